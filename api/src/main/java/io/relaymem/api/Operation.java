@@ -1,0 +1,41 @@
+package io.relaymem.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One change within a {@link WriteRequest}. {@code metadata} is the text of a JSON object. */
+public sealed interface Operation {
+    /** The {@code ifVersion} of an unconditional operation. */
+    long ANY_VERSION = -1;
+
+    /** The {@code ttlMs} of an operation that gives no time to live. */
+    long NO_TTL = -1;
+
+    /** Inserts or replaces a whole memory. */
+    record Remember(
+            byte[] id,
+            byte[] text,
+            List<byte[]> tags,
+            float @Nullable [] vector,
+            byte @Nullable [] metadata,
+            long ttlMs,
+            long ifVersion)
+            implements Operation {}
+
+    /** Replaces the given fields of an existing memory. A null field, or {@link #NO_TTL}, keeps the stored value. */
+    record Update(
+            byte[] id,
+            byte @Nullable [] text,
+            @Nullable List<byte[]> tags,
+            float @Nullable [] vector,
+            byte @Nullable [] metadata,
+            long ttlMs,
+            long ifVersion)
+            implements Operation {}
+
+    /** Deletes one memory. */
+    record Forget(byte[] id, long ifVersion) implements Operation {}
+
+    /** Deletes all memories of the namespace. It is always the only operation of its request. */
+    record ForgetAll() implements Operation {}
+}

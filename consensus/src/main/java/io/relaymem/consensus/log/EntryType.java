@@ -1,0 +1,23 @@
+package io.relaymem.consensus.log;
+
+/** The kinds of log entry. The ordinal is part of the WAL and peer formats: add new kinds at the end. */
+public enum EntryType {
+    /** A leader's first entry. Its payload holds the state machine's settings. */
+    LEADER_START,
+    /** A client's write. Its key is the namespace hash. */
+    WRITE,
+    /** Removes expired memories. It counts as a write to every namespace. */
+    EXPIRE,
+    /** Makes the process whose incarnation is the key current. */
+    REJOIN,
+    /** Makes every node report its state digest. */
+    DIGEST_CHECK,
+    /** The legacy entry that lets Raft campaign. */
+    RAFT_ENABLED,
+    MIGRATION_START,
+    MIGRATION_ABORT,
+    HANDOFF_INTENT,
+    /** Its payload holds E and the last legacy position. */
+    FENCE,
+    MIGRATION_FINALIZE
+}

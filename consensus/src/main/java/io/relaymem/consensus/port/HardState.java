@@ -1,0 +1,46 @@
+package io.relaymem.consensus.port;
+
+import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.view.DiskStatus;
+
+/** The durable state of a node apart from its logs. {@code votedFor} is 0 if the node has not voted in the term. */
+public record HardState(
+        long legacyEpoch,
+        long raftTerm,
+        int votedFor,
+        long votedIncarnation,
+        boolean sealed,
+        DiskStatus legacyStatus,
+        DiskStatus raftStatus) {
+    /** The state of a newly formatted disk. */
+    public static final HardState INITIAL = new HardState(0, 0, 0, 0, false, DiskStatus.CURRENT, DiskStatus.CURRENT);
+
+    public long getEpoch(Layer layer) {
+        return layer == Layer.LEGACY ? legacyEpoch : raftTerm;
+    }
+
+    public DiskStatus getStatus(Layer layer) {
+        return layer == Layer.LEGACY ? legacyStatus : raftStatus;
+    }
+
+    /** Returns this state in a higher {@code epoch} of {@code layer}. A new Raft term has no vote. */
+    public HardState withEpoch(Layer layer, long epoch) {
+        return layer == Layer.LEGACY
+                ? new HardState(epoch, raftTerm, votedFor, votedIncarnation, sealed, legacyStatus, raftStatus)
+                : new HardState(legacyEpoch, epoch, 0, 0, sealed, legacyStatus, raftStatus);
+    }
+
+    public HardState withVote(int nodeId, long incarnation) {
+        return new HardState(legacyEpoch, raftTerm, nodeId, incarnation, sealed, legacyStatus, raftStatus);
+    }
+
+    public HardState withSeal() {
+        return new HardState(legacyEpoch, raftTerm, votedFor, votedIncarnation, true, legacyStatus, raftStatus);
+    }
+
+    public HardState withStatus(Layer layer, DiskStatus status) {
+        return layer == Layer.LEGACY
+                ? new HardState(legacyEpoch, raftTerm, votedFor, votedIncarnation, sealed, status, raftStatus)
+                : new HardState(legacyEpoch, raftTerm, votedFor, votedIncarnation, sealed, legacyStatus, status);
+    }
+}

@@ -1,0 +1,34 @@
+package io.relaymem.consensus.port;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the node's latest snapshot. No method blocks, and each callback runs later, on the replica's thread. Apart from
+ * {@link #readChunk}, the replica has at most one call in progress.
+ */
+public interface SnapshotStore {
+    /**
+     * Captures the state machine's state during this call and writes it in the background. The callback receives the
+     * snapshot once it is durable and the latest, or null if it could not be written.
+     */
+    void createSnapshot(SnapshotMetadata metadata, Consumer<@Nullable SnapshotDescriptor> callback);
+
+    /** Reads 1 to {@code maxBytes} bytes of the stream, or yields null if {@code snapshotId} is not the latest. */
+    void readChunk(long snapshotId, long offset, int maxBytes, Consumer<byte @Nullable []> callback);
+
+    /**
+     * Stores the next chunk of a peer's snapshot. Chunks come in order, and offset 0 discards any earlier download. The
+     * callback receives whether the chunk was stored.
+     */
+    void writeChunk(SnapshotDescriptor snapshot, long offset, byte[] chunk, Consumer<Boolean> callback);
+
+    /** Verifies the complete download and durably makes it the latest snapshot. On failure, nothing changes. */
+    void commitDownload(SnapshotDescriptor snapshot, Consumer<Boolean> callback);
+
+    /**
+     * Replaces the state machine's content with the latest snapshot. The replica does not call the state machine until
+     * the callback runs. A failure stops the node.
+     */
+    void loadSnapshot(Runnable callback);
+}

@@ -1,0 +1,32 @@
+package io.relaymem.consensus.port;
+
+import io.relaymem.consensus.request.WriteOutcome;
+import java.nio.ByteBuffer;
+
+/**
+ * The deterministic consumer of the committed history. It receives each client-visible index once, in order, through
+ * one of the apply methods. Timestamps never decrease. Buffers are little-endian, are valid only during the call, and
+ * must be read with absolute offsets.
+ */
+public interface StateMachine {
+    WriteOutcome.Applied applyWrite(
+            long epoch, long index, long timestampMs, ByteBuffer buffer, int offset, int length);
+
+    /** Removes a bounded number of the memories that expire at or before {@code timestampMs}. */
+    void applyExpiry(long index, long timestampMs);
+
+    /** Adopts the settings that a new leader obtained from {@link #encodeSettings}. */
+    void applySettings(long index, ByteBuffer buffer, int offset, int length);
+
+    /** Advances the applied index over a control entry. */
+    void applyControl(long index);
+
+    /** Returns this node's configured settings that affect applying, such as {@code max-memory}. */
+    byte[] encodeSettings();
+
+    /** Returns the earliest expiry time of any memory, or {@link Long#MAX_VALUE}. Takes constant time. */
+    long getNextExpiryMs();
+
+    /** Returns a digest of the whole applied state. Takes constant time. */
+    long getDigest();
+}

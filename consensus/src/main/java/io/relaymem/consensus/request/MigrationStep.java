@@ -1,0 +1,9 @@
+package io.relaymem.consensus.request;
+
+/** An operator's migration command. */
+public enum MigrationStep {
+    START,
+    ABORT,
+    HANDOFF,
+    FINALIZE
+}

@@ -1,0 +1,21 @@
+package io.relaymem.consensus.request;
+
+/**
+ * A recall that waits for permission to read the state machine. The replica calls either {@link #allow} or
+ * {@link #refuse} once, on its thread, possibly during submission. Neither may call the replica.
+ */
+public interface ReadSubmission {
+    /** Returns the same hash as {@link WriteSubmission#getNamespaceHash}. */
+    long getNamespaceHash();
+
+    /** Returns the index that must be applied, or a negative number for a linearizable recall. */
+    long getMinIndex();
+
+    /** Returns the monotonic time at which the replica stops waiting and refuses the recall. */
+    long getDeadlineNanos();
+
+    /** From now on, the applied state of the namespace is new enough for this recall. */
+    void allow();
+
+    void refuse(Refusal refusal);
+}

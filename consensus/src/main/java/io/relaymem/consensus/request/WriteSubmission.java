@@ -1,0 +1,22 @@
+package io.relaymem.consensus.request;
+
+/**
+ * A validated write. Writes that are not forwardable commit in the order of their submission to one replica, if they
+ * commit.
+ */
+public interface WriteSubmission {
+    /** Returns a hash of the namespace that is equal on every node. */
+    long getNamespaceHash();
+
+    /** Returns the state machine's command. */
+    byte[] getCommand();
+
+    /** Returns whether a follower forwards the write to the leader instead of redirecting the client. */
+    boolean isForwardable();
+
+    /** Returns the monotonic time at which the replica stops waiting and refuses the write. */
+    long getDeadlineNanos();
+
+    /** Called once, on the replica's thread, possibly during submission. It must not call the replica. */
+    void complete(WriteOutcome outcome);
+}

@@ -1,0 +1,15 @@
+package io.relaymem.consensus.view;
+
+/** How far a node's disk can be trusted, in ascending order. */
+public enum DiskStatus {
+    /** Empty, corrupt or known to be old. The node counts in no quorum. */
+    STALE,
+    /** Valid but without a witness, as after a reboot. The node counts only in quorums of a majority plus one. */
+    UNVERIFIED,
+    /** Holds everything that the node ever acknowledged. */
+    CURRENT;
+
+    public static DiskStatus min(DiskStatus first, DiskStatus second) {
+        return first.compareTo(second) <= 0 ? first : second;
+    }
+}

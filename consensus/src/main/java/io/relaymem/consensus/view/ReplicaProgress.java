@@ -1,0 +1,23 @@
+package io.relaymem.consensus.view;
+
+import java.util.List;
+
+/**
+ * Counters that change with every write and are therefore not part of the {@link ClusterView}. Indexes use the
+ * numbering of acknowledgements.
+ *
+ * @param logBytes the size of the entries that the node holds in memory
+ * @param downloadedBytes the received part of the snapshot in transfer
+ * @param downloadTotalBytes the size of the snapshot in transfer, or 0 if there is none
+ */
+public record ReplicaProgress(
+        long commitIndex,
+        long appliedIndex,
+        long snapshotIndex,
+        long logBytes,
+        long downloadedBytes,
+        long downloadTotalBytes,
+        List<Peer> peers) {
+    /** The last report of another node. */
+    public record Peer(int nodeId, boolean reachable, DiskStatus status, long appliedIndex) {}
+}
