@@ -1,0 +1,40 @@
+package io.relaymem.api;
+
+/** Maps a namespace to its Redis Cluster hash slot. */
+public final class HashSlots {
+    public static final int SLOT_COUNT = 16_384;
+
+    private static final int CRC16_POLYNOMIAL = 0x1021;
+
+    private HashSlots() {}
+
+    /** Returns the slot of the first non-empty hash tag, {@code {tag}}, or otherwise of the whole name. */
+    public static int computeSlot(byte[] namespace) {
+        int tagStart = findByte(namespace, '{', 0) + 1;
+        int tagEnd = tagStart == 0 ? -1 : findByte(namespace, '}', tagStart);
+        int crc = tagEnd > tagStart
+                ? computeCrc16(namespace, tagStart, tagEnd)
+                : computeCrc16(namespace, 0, namespace.length);
+        return crc & (SLOT_COUNT - 1);
+    }
+
+    private static int findByte(byte[] bytes, char value, int start) {
+        for (int index = start; index < bytes.length; index++) {
+            if (bytes[index] == value) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    private static int computeCrc16(byte[] bytes, int start, int end) {
+        int crc = 0;
+        for (int index = start; index < end; index++) {
+            crc ^= (bytes[index] & 0xFF) << 8;
+            for (int bit = 0; bit < Byte.SIZE; bit++) {
+                crc = (crc & 0x8000) == 0 ? crc << 1 : (crc << 1) ^ CRC16_POLYNOMIAL;
+            }
+        }
+        return crc & 0xFFFF;
+    }
+}

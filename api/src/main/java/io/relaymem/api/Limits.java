@@ -1,0 +1,27 @@
+package io.relaymem.api;
+
+/** The size limits of requests, equal for both protocols. */
+public final class Limits {
+    /** The limit for a namespace, id, tag or request id. */
+    public static final int MAX_NAME_BYTES = 256;
+
+    public static final int MAX_TAG_COUNT = 64;
+    public static final int MAX_TEXT_BYTES = 64 << 10;
+    public static final int MAX_METADATA_BYTES = 16 << 10;
+    public static final int MAX_METADATA_DEPTH = 128;
+
+    /** The limit for {@code k} and {@code limit}. */
+    public static final int MAX_RESULT_COUNT = 1_000;
+
+    public static final int DEFAULT_RESULT_COUNT = 10;
+    public static final int MAX_BATCH_OPERATIONS = 1_000;
+    public static final int MAX_REQUEST_BYTES = 4 << 20;
+
+    /** 1,000 years, which keeps every expiry time exact in a JSON parser that uses doubles. */
+    public static final long MAX_TTL_MS = 1_000 * 365 * 86_400_000L;
+
+    public static final int DEFAULT_DIMENSION = 64;
+    public static final int MAX_DIMENSION = 4_096;
+
+    private Limits() {}
+}

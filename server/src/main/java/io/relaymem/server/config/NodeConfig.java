@@ -1,0 +1,69 @@
+package io.relaymem.server.config;
+
+import io.relaymem.consensus.config.ReplicaConfig;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+
+/**
+ * The configuration of one node. {@link NodeConfigFile} reads and writes it.
+ *
+ * @param nodes all nodes of the cluster, with the ids 1 to n in order
+ */
+public record NodeConfig(
+        int version,
+        String clusterName,
+        UUID clusterId,
+        Path secretFile,
+        int nodeId,
+        List<NodeAddress> nodes,
+        Path dataDir,
+        Path witnessDir,
+        NodeSettings settings,
+        List<DialOverride> dialOverrides) {
+    /** The version of the file format. */
+    public static final int VERSION = 1;
+
+    public NodeConfig {
+        ConfigChecks.requireValue("cluster_name", clusterName);
+        ConfigChecks.requireValue("cluster_id", clusterId);
+        ConfigChecks.requireValue("secret_file", secretFile);
+        ConfigChecks.requireValue("nodes", nodes);
+        ConfigChecks.requireValue("data_dir", dataDir);
+        ConfigChecks.requireValue("witness_dir", witnessDir);
+        nodes = List.copyOf(nodes);
+        settings = Objects.requireNonNullElse(settings, NodeSettings.DEFAULT);
+        dialOverrides = List.copyOf(Objects.requireNonNullElse(dialOverrides, List.of()));
+        ConfigChecks.requireRange("the length of nodes", nodes.size(), 1, ReplicaConfig.MAX_NODE_COUNT);
+        ConfigChecks.requireRange("node_id", nodeId, 1, nodes.size());
+        for (int index = 0; index < nodes.size(); index++) {
+            int id = nodes.get(index).id();
+            if (id != index + 1) {
+                throw new ConfigException("nodes[%d].id must be %d, got %d".formatted(index, index + 1, id));
+            }
+        }
+        for (DialOverride override : dialOverrides) {
+            ConfigChecks.requireRange("dial_overrides[].id", override.id(), 1, nodes.size());
+        }
+    }
+
+    public NodeAddress getNode(int id) {
+        return nodes.get(id - 1);
+    }
+
+    /** Returns this configuration with its relative paths resolved against {@code directory}. */
+    NodeConfig resolvePaths(Path directory) {
+        return new NodeConfig(
+                version,
+                clusterName,
+                clusterId,
+                directory.resolve(secretFile),
+                nodeId,
+                nodes,
+                directory.resolve(dataDir),
+                directory.resolve(witnessDir),
+                settings,
+                dialOverrides);
+    }
+}

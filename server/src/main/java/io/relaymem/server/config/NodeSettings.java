@@ -1,0 +1,63 @@
+package io.relaymem.server.config;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.relaymem.api.Limits;
+import io.relaymem.consensus.config.LogLimits;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings that have defaults.
+ *
+ * @param ioThreads the number of event loops; the first one also runs the replica
+ * @param snapshotMinBytes the log growth that starts a snapshot once {@code snapshotIntervalMs} has passed
+ */
+public record NodeSettings(
+        int dimension,
+        long maxMemoryBytes,
+        long leaseMs,
+        int ioThreads,
+        long snapshotMinBytes,
+        long snapshotIntervalMs,
+        int maxConnections) {
+    public static final NodeSettings DEFAULT = new NodeSettings(
+            Limits.DEFAULT_DIMENSION,
+            200L << 20,
+            1_000,
+            1,
+            LogLimits.DEFAULT.snapshotMinBytes(),
+            TimeUnit.NANOSECONDS.toMillis(LogLimits.DEFAULT.snapshotIntervalNanos()),
+            20_000);
+
+    public NodeSettings {
+        ConfigChecks.requireRange("dimension", dimension, 1, Limits.MAX_DIMENSION);
+        ConfigChecks.requireRange("max_memory_bytes", maxMemoryBytes, 1, 1L << 42);
+        ConfigChecks.requireRange("lease_ms", leaseMs, 100, 86_400_000);
+        ConfigChecks.requireRange("io_threads", ioThreads, 1, 64);
+        ConfigChecks.requireRange("snapshot_min_bytes", snapshotMinBytes, 1, 1L << 40);
+        ConfigChecks.requireRange("snapshot_interval_ms", snapshotIntervalMs, 0, 86_400_000);
+        ConfigChecks.requireRange("max_connections", maxConnections, 1, 1_000_000);
+    }
+
+    /** Returns the settings with the default in place of each null argument. */
+    @JsonCreator
+    public static NodeSettings createWithDefaults(
+            @JsonProperty("dimension") @Nullable Integer dimension,
+            @JsonProperty("max_memory_bytes") @Nullable Long maxMemoryBytes,
+            @JsonProperty("lease_ms") @Nullable Long leaseMs,
+            @JsonProperty("io_threads") @Nullable Integer ioThreads,
+            @JsonProperty("snapshot_min_bytes") @Nullable Long snapshotMinBytes,
+            @JsonProperty("snapshot_interval_ms") @Nullable Long snapshotIntervalMs,
+            @JsonProperty("max_connections") @Nullable Integer maxConnections) {
+        return new NodeSettings(
+                Objects.requireNonNullElse(dimension, DEFAULT.dimension),
+                Objects.requireNonNullElse(maxMemoryBytes, DEFAULT.maxMemoryBytes),
+                Objects.requireNonNullElse(leaseMs, DEFAULT.leaseMs),
+                Objects.requireNonNullElse(ioThreads, DEFAULT.ioThreads),
+                Objects.requireNonNullElse(snapshotMinBytes, DEFAULT.snapshotMinBytes),
+                Objects.requireNonNullElse(snapshotIntervalMs, DEFAULT.snapshotIntervalMs),
+                Objects.requireNonNullElse(maxConnections, DEFAULT.maxConnections));
+    }
+}
