@@ -1,6 +1,7 @@
 package io.relaymem.consensus.log;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /**
  * Consecutive encoded entries: all of {@code bytes}, from index 0 to its limit. The log, the WAL and the peer protocol
@@ -9,6 +10,10 @@ import java.nio.ByteBuffer;
  */
 public record EntryBatch(int entryCount, ByteBuffer bytes) {
     public static final EntryBatch EMPTY = new EntryBatch(0, ByteBuffer.allocate(0));
+
+    public EntryBatch {
+        bytes.order(ByteOrder.LITTLE_ENDIAN);
+    }
 
     public int getByteCount() {
         return bytes.limit();

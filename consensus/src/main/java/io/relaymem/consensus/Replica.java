@@ -1,0 +1,255 @@
+package io.relaymem.consensus;
+
+import io.relaymem.consensus.apply.Applier;
+import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.consensus.election.Election;
+import io.relaymem.consensus.election.LegacyFetch;
+import io.relaymem.consensus.election.QuorumRound;
+import io.relaymem.consensus.handoff.DigestTable;
+import io.relaymem.consensus.handoff.Handoff;
+import io.relaymem.consensus.handoff.MigrationRequests;
+import io.relaymem.consensus.lease.LeaseRules;
+import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.message.Envelope;
+import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.message.RoundKind;
+import io.relaymem.consensus.port.ReplicaListener;
+import io.relaymem.consensus.port.ReplicaPorts;
+import io.relaymem.consensus.raft.VoteRules;
+import io.relaymem.consensus.read.ReadBarrier;
+import io.relaymem.consensus.recovery.RecoveredState;
+import io.relaymem.consensus.recovery.Rejoin;
+import io.relaymem.consensus.replication.ControlRequests;
+import io.relaymem.consensus.replication.Follower;
+import io.relaymem.consensus.replication.Leader;
+import io.relaymem.consensus.request.MigrationOutcome;
+import io.relaymem.consensus.request.MigrationStep;
+import io.relaymem.consensus.request.ReadSubmission;
+import io.relaymem.consensus.request.WriteSubmission;
+import io.relaymem.consensus.snapshot.Snapshots;
+import io.relaymem.consensus.state.PeerTable;
+import io.relaymem.consensus.state.ReplicaContext;
+import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.status.ProgressReports;
+import io.relaymem.consensus.status.ViewPublisher;
+import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.consensus.view.ReplicaProgress;
+import io.relaymem.consensus.write.WriteRouter;
+import java.util.function.Consumer;
+
+/**
+ * One node's part of the protocol: both layers, the handoff, the read barrier and recovery. It has no threads and does
+ * no I/O. The host passes it a batch of inputs and then calls {@link #poll}, all on one thread; only {@link #getView}
+ * may be called from others.
+ */
+public final class Replica {
+    private final ReplicaContext context;
+    private final ReplicaState state;
+    private final PeerTable peers;
+    private final WriteRouter writes;
+    private final Snapshots snapshots;
+    private final Leader legacyLeader;
+    private final Leader raftLeader;
+    private final Election legacyElection;
+    private final Election raftElection;
+    private final Follower follower;
+    private final Handoff handoff;
+    private final DigestTable digests;
+    private final ControlRequests controlRequests;
+    private final MigrationRequests migrationRequests;
+    private final Rejoin rejoin;
+    private final Applier applier;
+    private final ReadBarrier reads;
+    private final ViewPublisher views;
+    private long nextTimersNanos;
+    private long appliedIndexAtTimers;
+
+    /** Creates the replica of one process start. {@code incarnation} must be random and not 0. */
+    public Replica(ReplicaConfig config, RecoveredState recovered, long incarnation, ReplicaPorts ports) {
+        context = new ReplicaContext(config, incarnation, ports);
+        state = recovered.toReplicaState(context);
+        peers = new PeerTable(state);
+        writes = new WriteRouter(state, peers, this::getLeader);
+        snapshots = new Snapshots(state, peers, recovered.getSnapshot(), writes::onSnapshotInstalled);
+        legacyLeader = new Leader(state, peers, Layer.LEGACY, snapshots::getLatest);
+        raftLeader = new Leader(state, peers, Layer.RAFT, snapshots::getLatest);
+        legacyElection = new Election(state, new LeaseRules(state), legacyLeader);
+        raftElection = new Election(state, new VoteRules(state), raftLeader);
+        follower = new Follower(state, layer -> getElection(layer).onLeaderContact());
+        handoff = new Handoff(state, raftLeader);
+        digests = new DigestTable(context);
+        controlRequests = new ControlRequests(state, this::getLeader, this::isHandoffReady);
+        migrationRequests = new MigrationRequests(state, peers, controlRequests, digests);
+        rejoin = new Rejoin(state, controlRequests);
+        applier = new Applier(state, writes, rejoin, digests, migrationRequests);
+        reads = new ReadBarrier(state, peers, snapshots::isLoading);
+        views = new ViewPublisher(state, peers, this::getLeader, snapshots);
+        nextTimersNanos = context.getNowNanos();
+    }
+
+    /** Handles a peer's message. Its buffers are not used after the call. */
+    public void receive(Envelope envelope) {
+        int sender = envelope.sender();
+        switch (envelope.message()) {
+            case Message.Barrier request -> reads.onRequest(sender, request);
+            case Message.BarrierReply reply -> reads.onReply(sender, reply);
+            case Message.Append append -> follower.onAppend(envelope, append);
+            case Message.AppendReply reply -> getLeader(reply.layer()).onReply(envelope, reply);
+            case Message.Forward forward -> writes.onForward(envelope, forward);
+            case Message.ForwardReply reply -> writes.onForwardReply(envelope, reply);
+            case Message.PeerReport report -> peers.onReport(sender, envelope.incarnation(), report);
+            case Message.PreVote request -> getElection(request.layer()).onPreVote(sender, request);
+            case Message.PreVoteReply reply -> getElection(reply.layer()).onPreVoteReply(sender, reply);
+            case Message.RoundRequest request
+            when request.kind() == RoundKind.SEAL -> handoff.onSealRequest(sender, request);
+            case Message.RoundRequest request ->
+                getElection(request.kind().getLayer()).onRequest(envelope, request);
+            case Message.RoundReply reply -> getRound(reply.kind()).onReply(sender, envelope.incarnation(), reply);
+            case Message.Confirm request ->
+                context.send(
+                        sender,
+                        new Message.ConfirmReply(
+                                request.kind(),
+                                request.roundId(),
+                                state.getStatus(request.kind().getLayer())));
+            case Message.ConfirmReply reply ->
+                getRound(reply.kind()).onConfirmation(sender, envelope.incarnation(), reply);
+            case Message.Fetch request -> LegacyFetch.serveRequest(state, sender, request, snapshots.getLatest());
+            case Message.FetchReply reply -> getRound(reply.kind()).onFetchReply(reply);
+            case Message.FetchSnapshot reply -> {
+                if (getRound(reply.kind()).acceptFetchProgress(reply.roundId())) {
+                    snapshots.onOffer(sender, reply.snapshot());
+                }
+            }
+            case Message.Copy copy -> follower.onCopy(envelope, copy);
+            case Message.SnapshotOffer offer -> {
+                if (follower.acceptLeader(envelope, offer.layer(), offer.epoch())) {
+                    snapshots.onOffer(sender, offer.snapshot());
+                }
+            }
+            case Message.ChunkRequest request -> snapshots.onChunkRequest(sender, request);
+            case Message.ChunkReply reply -> snapshots.onChunkReply(reply);
+            case Message.ControlRequest request -> controlRequests.onRequest(request);
+            case Message.DigestReport report -> digests.onReport(sender, report);
+        }
+    }
+
+    /** Reports that an established connection to {@code nodeId} closed, which suggests that its process ended. */
+    public void onPeerDisconnected(int nodeId) {
+        peers.onDisconnected(nodeId);
+        legacyElection.onPeerDisconnected(nodeId);
+        raftElection.onPeerDisconnected(nodeId);
+    }
+
+    /** Reports that the WAL is durable through the request {@code syncId}. */
+    public void onDurable(long syncId) {
+        state.getSyncQueue().onDurable(syncId);
+    }
+
+    public void submitWrite(WriteSubmission write) {
+        writes.submit(write);
+    }
+
+    public void submitRead(ReadSubmission read) {
+        reads.submit(read);
+    }
+
+    public void requestMigration(MigrationStep step, Consumer<MigrationOutcome> callback) {
+        migrationRequests.submit(step, callback);
+    }
+
+    /** Compares all nodes' state digests at one index. */
+    public void checkDigests(Consumer<MigrationOutcome> callback) {
+        migrationRequests.submit(null, callback);
+    }
+
+    /** Trusts this node's disk on the operator's word. Acknowledged writes that no reachable node holds are lost. */
+    public void declareCurrent() {
+        for (Layer layer : Layer.values()) {
+            state.markCurrent(layer, ReplicaListener.Event.DECLARED_CURRENT);
+        }
+    }
+
+    /** Campaigns at once, without a pre-vote. */
+    public void startElection(Layer layer) {
+        getElection(layer).startCampaign();
+    }
+
+    /**
+     * Does the work that the inputs since the last call have enabled, in batches.
+     *
+     * @return the nanoseconds after which it must be called again even without input
+     */
+    public long poll() {
+        boolean hasApplyBacklog = !snapshots.isLoading() && applier.applyBatch();
+        long nowNanos = context.getNowNanos();
+        peers.sendReportIfDue(nowNanos);
+        if (nowNanos - nextTimersNanos >= 0) {
+            runTimers(nowNanos);
+        }
+        long delayNanos = Math.min(
+                nextTimersNanos - nowNanos, Math.min(legacyElection.poll(nowNanos), raftElection.poll(nowNanos)));
+        handoff.poll(nowNanos);
+        ClusterView view = views.publishView(nowNanos);
+        migrationRequests.completeRequests(view, nowNanos);
+        writes.proposeExpiry(view);
+        delayNanos = Math.min(delayNanos, writes.routeWrites(view, nowNanos));
+        legacyLeader.flush(nowNanos);
+        raftLeader.flush(nowNanos);
+        state.requestSync();
+        delayNanos = Math.min(delayNanos, reads.poll(nowNanos));
+        return hasApplyBacklog ? 0 : delayNanos;
+    }
+
+    /** Returns the published view. Callers must apply {@link ClusterView#resolveAt} to it. */
+    public ClusterView getView() {
+        return views.getView();
+    }
+
+    public ReplicaProgress getProgress() {
+        return ProgressReports.createReport(state, peers, snapshots);
+    }
+
+    /** Returns the internal state, for inspection by the simulator. */
+    public ReplicaState getState() {
+        return state;
+    }
+
+    private void runTimers(long nowNanos) {
+        nextTimersNanos = nowNanos + context.getTimeouts().heartbeatNanos() / 2;
+        boolean isIdle = appliedIndexAtTimers == state.getApplied().getClientIndex();
+        appliedIndexAtTimers = state.getApplied().getClientIndex();
+        for (Layer layer : Layer.values()) {
+            getLeader(layer).checkLeadership(nowNanos);
+            if (isIdle) {
+                state.recordIdleCommitIndex(layer);
+            }
+        }
+        rejoin.requestEntries();
+        migrationRequests.requestEntries();
+        snapshots.runTimers(nowNanos);
+        writes.expireWrites(views.getView(), nowNanos);
+        reads.expireReads(nowNanos);
+    }
+
+    /** Writes stop from the intent until the fence, so the leader must not have much of the legacy log to fetch. */
+    private boolean isHandoffReady() {
+        return digests.findKnownDifference() == 0
+                && peers.getApplyLag(context.getNowNanos())
+                        <= context.getLimits().applyBatchCount();
+    }
+
+    private Leader getLeader(Layer layer) {
+        return layer == Layer.LEGACY ? legacyLeader : raftLeader;
+    }
+
+    private Election getElection(Layer layer) {
+        return layer == Layer.LEGACY ? legacyElection : raftElection;
+    }
+
+    private QuorumRound getRound(RoundKind kind) {
+        return kind == RoundKind.SEAL
+                ? handoff.getSealRound()
+                : getElection(kind.getLayer()).getRound();
+    }
+}

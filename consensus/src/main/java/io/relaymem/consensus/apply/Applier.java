@@ -1,0 +1,116 @@
+package io.relaymem.consensus.apply;
+
+import io.relaymem.consensus.handoff.DigestTable;
+import io.relaymem.consensus.handoff.MigrationRequests;
+import io.relaymem.consensus.log.Entry;
+import io.relaymem.consensus.log.Fence;
+import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.port.StateMachine;
+import io.relaymem.consensus.recovery.Rejoin;
+import io.relaymem.consensus.state.AppliedState;
+import io.relaymem.consensus.state.LayerState;
+import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.write.WriteRouter;
+import org.jspecify.annotations.Nullable;
+
+/** Feeds the one committed history to the state machine: the legacy entries through F, then Raft's from the fence on. */
+public final class Applier {
+    private final ReplicaState state;
+    private final StateMachine stateMachine;
+    private final AppliedState applied;
+    private final LayerState legacy;
+    private final LayerState raft;
+    private final WriteRouter writes;
+    private final Rejoin rejoin;
+    private final DigestTable digests;
+    private final MigrationRequests migrationRequests;
+
+    public Applier(
+            ReplicaState state,
+            WriteRouter writes,
+            Rejoin rejoin,
+            DigestTable digests,
+            MigrationRequests migrationRequests) {
+        this.state = state;
+        this.stateMachine = state.getContext().ports().stateMachine();
+        this.applied = state.getApplied();
+        this.legacy = state.getLayer(Layer.LEGACY);
+        this.raft = state.getLayer(Layer.RAFT);
+        this.writes = writes;
+        this.rejoin = rejoin;
+        this.digests = digests;
+        this.migrationRequests = migrationRequests;
+    }
+
+    /** Applies a bounded number of committed entries. Returns whether more may remain. */
+    public boolean applyBatch() {
+        for (int count = 0; count < state.getContext().getLimits().applyBatchCount(); count++) {
+            if (!applyNextEntry()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean applyNextEntry() {
+        if (raft.getAppliedIndex() < raft.getCommitIndex()) {
+            applyNextRaftEntry();
+            return true;
+        }
+        if (!applied.hasFence() && legacy.getAppliedIndex() < legacy.getCommitIndex()) {
+            applyHistoryEntry(Layer.LEGACY, null);
+            return true;
+        }
+        return false;
+    }
+
+    private void applyNextRaftEntry() {
+        Fence fence = state.getFence();
+        if (fence == null || raft.getAppliedIndex() + 1 < fence.position().index()) {
+            applyControlEntry(Layer.RAFT, raft.getLog().getEntry(raft.incrementAppliedIndex()));
+        } else if (legacy.getAppliedIndex() < fence.lastLegacy().index()) {
+            // The committed fence commits the legacy entries through F, which precede it in the history.
+            applyHistoryEntry(Layer.LEGACY, null);
+        } else {
+            applyHistoryEntry(Layer.RAFT, fence);
+        }
+    }
+
+    private void applyHistoryEntry(Layer layer, @Nullable Fence fence) {
+        LayerState layerState = state.getLayer(layer);
+        long layerIndex = layerState.incrementAppliedIndex();
+        Entry entry = layerState.getLog().getEntry(layerIndex);
+        applied.advance(new Position(layer, entry.getEpoch(), layerIndex), fence, entry.getTimestampMs());
+        long index = applied.getClientIndex();
+        switch (entry.getType()) {
+            case WRITE ->
+                writes.onWriteApplied(
+                        applied.getPosition(),
+                        stateMachine.applyWrite(
+                                applied.getClientEpoch(),
+                                index,
+                                applied.getTimestampMs(),
+                                entry.buffer(),
+                                entry.getPayloadOffset(),
+                                entry.getPayloadLength()));
+            case EXPIRE -> stateMachine.applyExpiry(index, applied.getTimestampMs());
+            case LEADER_START ->
+                stateMachine.applySettings(index, entry.buffer(), entry.getPayloadOffset(), entry.getPayloadLength());
+            default -> {
+                stateMachine.applyControl(index);
+                applyControlEntry(layer, entry);
+            }
+        }
+    }
+
+    private void applyControlEntry(Layer layer, Entry entry) {
+        switch (entry.getType()) {
+            case REJOIN -> rejoin.onRejoinApplied(layer, entry.getKey());
+            case RAFT_ENABLED -> applied.enableRaft();
+            case DIGEST_CHECK -> digests.onCheckApplied(applied.getClientIndex());
+            default -> applied.applyMigrationEntry(entry.getType());
+        }
+        migrationRequests.onEntryApplied(entry.getType(), entry.getKey());
+    }
+}

@@ -1,0 +1,190 @@
+package io.relaymem.consensus.election;
+
+import io.relaymem.consensus.config.Timeouts;
+import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.message.Envelope;
+import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.port.ReplicaListener;
+import io.relaymem.consensus.replication.Leader;
+import io.relaymem.consensus.state.Quorum;
+import io.relaymem.consensus.state.ReplicaContext;
+import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.consensus.view.DiskStatus;
+import org.jspecify.annotations.Nullable;
+
+/** Failure detection, pre-vote and candidacy in one layer, and this node's answers to other candidates. */
+public final class Election {
+    private final ReplicaState state;
+    private final ReplicaContext context;
+    private final Timeouts timeouts;
+    private final ElectionRules rules;
+    private final Layer layer;
+    private final QuorumRound round;
+
+    /** The leader or candidate that this node supports until {@link #supportEndNanos}. */
+    private int supportedId = ClusterView.NO_NODE;
+
+    private long supportEndNanos;
+    private long leaderContactNanos;
+    private long campaignNanos;
+
+    /** Separates the campaigns of different nodes. It is drawn once for each campaign. */
+    private long jitterNanos;
+
+    private long preVoteId;
+    private @Nullable Quorum preVotes;
+
+    public Election(ReplicaState state, ElectionRules rules, Leader leader) {
+        this.state = state;
+        this.context = state.getContext();
+        this.timeouts = context.getTimeouts();
+        this.rules = rules;
+        this.layer = rules.getKind().getLayer();
+        this.round = new QuorumRound(state, rules.getKind(), _ -> leader.start());
+        drawJitter();
+        supportNode(ClusterView.NO_NODE, timeouts.electionNanos());
+    }
+
+    public QuorumRound getRound() {
+        return round;
+    }
+
+    public void onLeaderContact() {
+        leaderContactNanos = context.getNowNanos();
+        supportNode(state.getLayer(layer).getLeaderId(), rules.getSupportNanos());
+    }
+
+    /** Reacts to the loss of the leader's connection. The nodes campaign in turn, so that they do not split the vote. */
+    public void onPeerDisconnected(int nodeId) {
+        if (state.getLayer(layer).getLeaderId() != nodeId) {
+            return;
+        }
+        state.clearLeader(layer, "its connection closed");
+        if (rules.endsSupportOnDisconnect()) {
+            supportedId = ClusterView.NO_NODE;
+            int rank = Math.floorMod(context.getNodeId() - nodeId, context.getNodeCount());
+            campaignNanos =
+                    context.getNowNanos() + rules.getCampaignDelayNanos() + rank * timeouts.heartbeatNanos() / 12;
+        }
+    }
+
+    /** Campaigns if that is due. Returns the nanoseconds until the next campaign could be. */
+    public long poll(long nowNanos) {
+        if (state.getLayer(layer).getLeaderId() != ClusterView.NO_NODE
+                && !state.isLeader(layer)
+                && nowNanos - leaderContactNanos > timeouts.electionNanos()) {
+            state.clearLeader(layer, "it is silent");
+        }
+        round.retryFetch(nowNanos);
+        if (!isEligible()) {
+            campaignNanos = Math.max(
+                    campaignNanos, nowNanos + rules.getCampaignDelayNanos() + timeouts.heartbeatNanos() + jitterNanos);
+        } else if (nowNanos - campaignNanos >= 0) {
+            drawJitter();
+            campaignNanos = nowNanos + timeouts.heartbeatNanos() + jitterNanos;
+            if (!round.isProgressing(nowNanos)) {
+                startPreVote();
+            }
+        }
+        return campaignNanos - nowNanos;
+    }
+
+    /** Campaigns under a new epoch. */
+    public void startCampaign() {
+        if (!isEligible()) {
+            return;
+        }
+        long epoch = state.getEpoch(layer) + 1;
+        rules.decideRequest(
+                context.getNodeId(),
+                context.incarnation(),
+                epoch,
+                state.getLog(layer).getEnd(),
+                false);
+        supportNode(ClusterView.NO_NODE, timeouts.heartbeatNanos());
+        round.start();
+        context.reportEvent(ReplicaListener.Event.ELECTION_STARTED, "layer=" + layer + " epoch=" + epoch);
+    }
+
+    public void onPreVote(int candidateId, Message.PreVote request) {
+        if (state.isRefusing(layer)) {
+            return;
+        }
+        long nowNanos = context.getNowNanos();
+        boolean granted = !supportsOther(candidateId)
+                && !round.isProgressing(nowNanos)
+                && rules.acceptsCandidateLog(request.logEnd());
+        // Of two nodes that ask at the same time, the higher id yields, so that they do not split the vote.
+        if (granted && (preVotes == null || candidateId < context.getNodeId())) {
+            preVotes = null;
+            campaignNanos = Math.max(campaignNanos, nowNanos + timeouts.heartbeatNanos() / 2);
+        }
+        context.send(
+                candidateId,
+                new Message.PreVoteReply(
+                        layer, request.roundId(), granted, state.getEpoch(layer), state.getStatus(layer)));
+    }
+
+    public void onPreVoteReply(int nodeId, Message.PreVoteReply reply) {
+        if (preVotes == null || reply.roundId() != preVoteId || state.isRefusing(layer)) {
+            return;
+        }
+        state.observeEpoch(layer, reply.epoch());
+        if (reply.granted()) {
+            preVotes.add(nodeId, reply.status());
+            if (preVotes.isReached()) {
+                startCampaign();
+            }
+        }
+    }
+
+    public void onRequest(Envelope envelope, Message.RoundRequest request) {
+        if (state.isRefusing(layer) || state.getStatus(layer) == DiskStatus.STALE) {
+            return;
+        }
+        int candidateId = envelope.sender();
+        boolean granted = rules.decideRequest(
+                candidateId, envelope.incarnation(), request.epoch(), request.logEnd(), supportsOther(candidateId));
+        if (granted) {
+            // Only the winner's first append extends this to a whole lease, so a split vote ends soon.
+            supportNode(candidateId, timeouts.electionNanos() / 2);
+        }
+        QuorumRound.sendReply(state, candidateId, request, granted);
+    }
+
+    private void startPreVote() {
+        preVoteId = context.ports().random().nextLong();
+        preVotes = new Quorum(context.config());
+        context.broadcast(
+                new Message.PreVote(layer, preVoteId, state.getLog(layer).getEnd()));
+        onPreVoteReply(
+                context.getNodeId(),
+                new Message.PreVoteReply(layer, preVoteId, true, state.getEpoch(layer), state.getStatus(layer)));
+    }
+
+    private boolean isEligible() {
+        return !state.isLeader(layer)
+                && rules.canCampaign()
+                && state.getStatus(layer) != DiskStatus.STALE
+                && !state.getSyncQueue().isStalled();
+    }
+
+    private boolean supportsOther(int candidateId) {
+        return state.isLeader(layer)
+                || (supportedId != ClusterView.NO_NODE
+                        && supportedId != candidateId
+                        && context.getNowNanos() - supportEndNanos < 0);
+    }
+
+    private void supportNode(int nodeId, long durationNanos) {
+        supportedId = nodeId;
+        supportEndNanos = context.getNowNanos() + durationNanos;
+        campaignNanos = supportEndNanos + rules.getCampaignDelayNanos() + jitterNanos;
+        preVotes = null;
+    }
+
+    private void drawJitter() {
+        jitterNanos = context.ports().random().nextLong(timeouts.electionNanos() / 3 + 1);
+    }
+}

@@ -1,0 +1,61 @@
+package io.relaymem.consensus.handoff;
+
+import io.relaymem.consensus.election.QuorumRound;
+import io.relaymem.consensus.log.EntryFormat;
+import io.relaymem.consensus.log.EntryType;
+import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.message.RoundKind;
+import io.relaymem.consensus.port.ReplicaListener;
+import io.relaymem.consensus.replication.Leader;
+import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.view.Phase;
+
+/** The Raft leader's part of the handoff: seal a quorum, fetch the highest legacy log, and append the fence. */
+public final class Handoff {
+    private final ReplicaState state;
+    private final Leader raftLeader;
+    private final QuorumRound sealRound;
+
+    public Handoff(ReplicaState state, Leader raftLeader) {
+        this.state = state;
+        this.raftLeader = raftLeader;
+        this.sealRound = new QuorumRound(state, RoundKind.SEAL, this::appendFence);
+    }
+
+    public QuorumRound getSealRound() {
+        return sealRound;
+    }
+
+    /** Starts or repeats the seal round. The intent must be applied: one that is only appended can still be lost. */
+    public void poll(long nowNanos) {
+        if (!state.isLeader(Layer.RAFT) || state.getApplied().getPhase() != Phase.SEALING || state.getFence() != null) {
+            return;
+        }
+        if (sealRound.isProgressing(nowNanos)) {
+            sealRound.retryFetch(nowNanos);
+        } else {
+            state.seal();
+            sealRound.start();
+            state.getContext()
+                    .reportEvent(ReplicaListener.Event.SEAL_ROUND_STARTED, "term=" + state.getEpoch(Layer.RAFT));
+        }
+    }
+
+    /** Seals this node. The sender's term does not matter, because any sender has applied the intent. */
+    public void onSealRequest(int nodeId, Message.RoundRequest request) {
+        state.seal();
+        QuorumRound.sendReply(state, nodeId, request, true);
+    }
+
+    private void appendFence(QuorumRound.Outcome outcome) {
+        long fenceEpoch = outcome.highestEpoch() + 1;
+        raftLeader.appendControlEntry(
+                EntryType.FENCE, 0, EntryFormat.encodeFencePayload(fenceEpoch, outcome.highestEnd()));
+        state.getContext()
+                .reportEvent(
+                        ReplicaListener.Event.FENCE_APPENDED,
+                        "epoch=" + fenceEpoch + " lastLegacyIndex="
+                                + outcome.highestEnd().index());
+    }
+}

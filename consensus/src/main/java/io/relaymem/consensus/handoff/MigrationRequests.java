@@ -1,0 +1,195 @@
+package io.relaymem.consensus.handoff;
+
+import io.relaymem.consensus.log.EntryType;
+import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.replication.ControlRequests;
+import io.relaymem.consensus.request.MigrationOutcome;
+import io.relaymem.consensus.request.MigrationStep;
+import io.relaymem.consensus.request.Refusal;
+import io.relaymem.consensus.state.AppliedState;
+import io.relaymem.consensus.state.PeerTable;
+import io.relaymem.consensus.state.ReplicaContext;
+import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.consensus.view.Owner;
+import io.relaymem.consensus.view.Phase;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries out the operator's commands that this node received. Each becomes a log entry with a random token, and its
+ * outcome is the phase just after that entry, so that racing commands have one winner.
+ */
+public final class MigrationRequests {
+    private static final int MAX_PENDING_COUNT = 64;
+
+    private static final class Request {
+        /** Null for a digest check. */
+        final @Nullable MigrationStep step;
+
+        final long token;
+        final long startNanos;
+        final Consumer<MigrationOutcome> callback;
+
+        /** The phase just after the request's entry, or null until that is applied. */
+        @Nullable
+        Phase judgedPhase;
+
+        long judgedIndex;
+        long judgedNanos;
+
+        Request(@Nullable MigrationStep step, long token, long startNanos, Consumer<MigrationOutcome> callback) {
+            this.step = step;
+            this.token = token;
+            this.startNanos = startNanos;
+            this.callback = callback;
+        }
+    }
+
+    private final ReplicaContext context;
+    private final AppliedState applied;
+    private final PeerTable peers;
+    private final ControlRequests controlRequests;
+    private final DigestTable digests;
+    private final List<Request> pending = new ArrayList<>();
+
+    public MigrationRequests(
+            ReplicaState state, PeerTable peers, ControlRequests controlRequests, DigestTable digests) {
+        this.context = state.getContext();
+        this.applied = state.getApplied();
+        this.peers = peers;
+        this.controlRequests = controlRequests;
+        this.digests = digests;
+    }
+
+    /** Starts {@code step}, or a digest check if it is null. */
+    public void submit(@Nullable MigrationStep step, Consumer<MigrationOutcome> callback) {
+        if (pending.size() >= MAX_PENDING_COUNT) {
+            callback.accept(new MigrationOutcome.Unavailable(
+                    Refusal.OVERLOADED, MAX_PENDING_COUNT + " migration commands are in progress"));
+            return;
+        }
+        Request request = new Request(step, context.ports().random().nextLong(), context.getNowNanos(), callback);
+        pending.add(request);
+        requestEntry(request);
+    }
+
+    public void requestEntries() {
+        pending.forEach(this::requestEntry);
+    }
+
+    public void onEntryApplied(EntryType type, long token) {
+        for (Request request : pending) {
+            if (request.token == token && request.judgedPhase == null && type == getEntryType(request)) {
+                request.judgedPhase = applied.getPhase();
+                request.judgedIndex = applied.getClientIndex();
+                request.judgedNanos = context.getNowNanos();
+            }
+        }
+    }
+
+    /** Answers the requests that are decided, after {@code view} has been published. */
+    public void completeRequests(ClusterView view, long nowNanos) {
+        for (Iterator<Request> iterator = pending.iterator(); iterator.hasNext(); ) {
+            Request request = iterator.next();
+            MigrationOutcome outcome = request.step == null
+                    ? decideCheck(request, nowNanos)
+                    : decideStep(request.step, request.judgedPhase, view);
+            if (outcome == null
+                    && nowNanos - request.startNanos > context.getTimeouts().migrationNanos()) {
+                outcome = explainTimeout(view);
+            }
+            if (outcome != null) {
+                iterator.remove();
+                request.callback.accept(outcome);
+            }
+        }
+    }
+
+    private void requestEntry(Request request) {
+        EntryType type = getEntryType(request);
+        if (request.judgedPhase != null || (type == EntryType.HANDOFF_INTENT && digests.findKnownDifference() != 0)) {
+            return;
+        }
+        switch (type) {
+            case RAFT_ENABLED -> controlRequests.requestEntry(Layer.LEGACY, type, 0);
+            case DIGEST_CHECK ->
+                controlRequests.requestEntry(applied.hasFence() ? Layer.RAFT : Layer.LEGACY, type, request.token);
+            default -> controlRequests.requestEntry(Layer.RAFT, type, request.token);
+        }
+    }
+
+    private EntryType getEntryType(Request request) {
+        if (request.step == null) {
+            return EntryType.DIGEST_CHECK;
+        }
+        if (!applied.isRaftEnabled()) {
+            // Any entry of the legacy log proves that Raft is still disabled, and not merely on this node.
+            return request.step == MigrationStep.START ? EntryType.RAFT_ENABLED : EntryType.DIGEST_CHECK;
+        }
+        return switch (request.step) {
+            case START -> EntryType.MIGRATION_START;
+            case ABORT -> EntryType.MIGRATION_ABORT;
+            case HANDOFF -> EntryType.HANDOFF_INTENT;
+            case FINALIZE -> EntryType.MIGRATION_FINALIZE;
+        };
+    }
+
+    private @Nullable MigrationOutcome decideStep(MigrationStep step, @Nullable Phase judgedPhase, ClusterView view) {
+        if (step == MigrationStep.HANDOFF && view.owner() != Owner.LEGACY) {
+            return view.owner() == Owner.RAFT && view.leader() != ClusterView.NO_NODE
+                    ? new MigrationOutcome.Done()
+                    : null;
+        }
+        if (judgedPhase == null) {
+            long differenceIndex = step == MigrationStep.HANDOFF ? digests.findKnownDifference() : 0;
+            return differenceIndex == 0
+                    ? null
+                    : new MigrationOutcome.Blocked("the state digests differ at index " + differenceIndex
+                            + "; replace the disk of the node that differs, then run the check again");
+        }
+        String phaseName = judgedPhase.name().toLowerCase(Locale.ROOT);
+        return switch (step) {
+            case START, ABORT ->
+                judgedPhase.getOwner() == Owner.LEGACY
+                        ? new MigrationOutcome.Done()
+                        : new MigrationOutcome.Blocked(
+                                "the phase is " + phaseName + ", and a handoff cannot be undone");
+            case HANDOFF ->
+                new MigrationOutcome.Blocked("the phase is " + phaseName + "; start the migration before the handoff");
+            case FINALIZE ->
+                judgedPhase == Phase.FINALIZED
+                        ? new MigrationOutcome.Done()
+                        : new MigrationOutcome.Blocked(
+                                "the phase is " + phaseName + "; complete the handoff before finalizing");
+        };
+    }
+
+    private @Nullable MigrationOutcome decideCheck(Request request, long nowNanos) {
+        if (request.judgedPhase == null) {
+            return null;
+        }
+        MigrationOutcome.Checked result = digests.compareAt(request.judgedIndex);
+        boolean isReportExpected = result.nodes().stream()
+                .anyMatch(node -> node.comparison() == MigrationOutcome.Comparison.UNVERIFIED
+                        && peers.isReachable(node.nodeId(), nowNanos));
+        return isReportExpected
+                        && nowNanos - request.judgedNanos
+                                < 2 * context.getTimeouts().holdNanos()
+                ? null
+                : result;
+    }
+
+    private static MigrationOutcome explainTimeout(ClusterView view) {
+        String quorumProblem = view.quorumProblem();
+        return quorumProblem != null
+                ? new MigrationOutcome.Unavailable(Refusal.NO_QUORUM, quorumProblem)
+                : new MigrationOutcome.Unavailable(
+                        Refusal.NO_LEADER,
+                        "no leader completed the step in time; it may still complete, and is safe to repeat");
+    }
+}

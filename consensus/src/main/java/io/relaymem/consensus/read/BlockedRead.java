@@ -1,0 +1,43 @@
+package io.relaymem.consensus.read;
+
+import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.request.ReadSubmission;
+import io.relaymem.consensus.state.ReplicaState;
+import org.jspecify.annotations.Nullable;
+
+/** A linearizable recall that has its barrier, and waits for entries to arrive or to be applied. */
+final class BlockedRead {
+    final ReadSubmission submission;
+    final long blockedNanos;
+
+    /** The barrier, until this node's end position has reached it. */
+    private @Nullable Position unreachedBarrier;
+
+    /** The lowest position known to make the recall fresh once it is applied. */
+    private @Nullable Position target;
+
+    BlockedRead(ReadSubmission submission, Position barrier, long blockedNanos) {
+        this.submission = submission;
+        this.unreachedBarrier = barrier;
+        this.blockedNanos = blockedNanos;
+    }
+
+    void offerTarget(Position position) {
+        if (target == null || target.isAtLeast(position)) {
+            target = position;
+        }
+    }
+
+    /** Allows the recall and returns true, if the applied state is fresh for its namespace. */
+    boolean allowIfFresh(ReplicaState state, Position end) {
+        if (unreachedBarrier != null && end.isAtLeast(unreachedBarrier)) {
+            offerTarget(LastWrites.find(state, submission.getNamespaceHash(), unreachedBarrier));
+            unreachedBarrier = null;
+        }
+        boolean fresh = target != null && state.getApplied().getPosition().isAtLeast(target);
+        if (fresh) {
+            submission.allow();
+        }
+        return fresh;
+    }
+}

@@ -1,0 +1,192 @@
+package io.relaymem.consensus.read;
+
+import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.request.ReadSubmission;
+import io.relaymem.consensus.request.Refusal;
+import io.relaymem.consensus.state.AppliedState;
+import io.relaymem.consensus.state.PeerTable;
+import io.relaymem.consensus.state.ReplicaContext;
+import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.view.DiskStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a recall may read the applied state. It needs no leader, no lease and no clock, in any phase. */
+public final class ReadBarrier {
+    /** A node that has this many entries to apply refuses recalls at once, so that clients ask another. */
+    public static final long MAX_LAG = 16_384;
+
+    private static final int MAX_WAITING_COUNT = 1 << 19;
+    private static final long NAMESPACE_ROUND_DELAY_NANOS = 10_000_000;
+
+    private record IndexRead(ReadSubmission submission, long submittedNanos) {}
+
+    private final ReplicaState state;
+    private final ReplicaContext context;
+    private final AppliedState applied;
+    private final BooleanSupplier isLoadingSnapshot;
+    private final EndBarrierRound endRound;
+    private final List<BlockedRead> blockedReads = new ArrayList<>();
+    private final PriorityQueue<IndexRead> indexReads =
+            new PriorityQueue<>(Comparator.comparingLong(read -> read.submission.getMinIndex()));
+
+    /** Recalls that arrived after the active round was sent. Its replies may predate them, so they need the next. */
+    private List<ReadSubmission> nextRoundReads = new ArrayList<>();
+
+    private List<ReadSubmission> roundReads = new ArrayList<>();
+    private long roundStartNanos;
+    private @Nullable NamespaceBarrierRound namespaceRound;
+    private long namespaceRoundNanos;
+    private Position checkedApplied = Position.ORIGIN;
+    private Position checkedEnd = Position.ORIGIN;
+
+    public ReadBarrier(ReplicaState state, PeerTable peers, BooleanSupplier isLoadingSnapshot) {
+        this.state = state;
+        this.context = state.getContext();
+        this.applied = state.getApplied();
+        this.isLoadingSnapshot = isLoadingSnapshot;
+        this.endRound = new EndBarrierRound(state, peers);
+        this.namespaceRoundNanos = context.getNowNanos();
+    }
+
+    public void submit(ReadSubmission read) {
+        long minIndex = read.getMinIndex();
+        if (state.getStatus(Layer.LEGACY) != DiskStatus.CURRENT || isLoadingSnapshot.getAsBoolean()) {
+            read.refuse(Refusal.RECOVERING);
+        } else if (nextRoundReads.size() + blockedReads.size() + indexReads.size() >= MAX_WAITING_COUNT) {
+            read.refuse(Refusal.OVERLOADED);
+        } else if (minIndex < 0) {
+            nextRoundReads.add(read);
+        } else if (minIndex <= applied.getClientIndex()) {
+            read.allow();
+        } else if (minIndex - applied.getClientIndex() > MAX_LAG) {
+            read.refuse(Refusal.REPLICA_BEHIND);
+        } else {
+            indexReads.add(new IndexRead(read, context.getNowNanos()));
+        }
+    }
+
+    public void onRequest(int nodeId, Message.Barrier request) {
+        context.send(nodeId, createReply(request));
+    }
+
+    public void onReply(int nodeId, Message.BarrierReply reply) {
+        if (reply.lastWrites().isEmpty()) {
+            endRound.onReply(nodeId, reply);
+        } else if (namespaceRound != null) {
+            namespaceRound.onReply(nodeId, reply);
+            if (!isLoadingSnapshot.getAsBoolean()) {
+                allowFreshReads(state.getEnd());
+            }
+        }
+    }
+
+    /** Allows the recalls that are ready and starts the next round. Returns the nanoseconds until a timer is due. */
+    public long poll(long nowNanos) {
+        if (isLoadingSnapshot.getAsBoolean()) {
+            return Long.MAX_VALUE;
+        }
+        while (!indexReads.isEmpty() && indexReads.element().submission.getMinIndex() <= applied.getClientIndex()) {
+            indexReads.remove().submission.allow();
+        }
+        Position end = state.getEnd();
+        if (applied.getPosition().compareTo(checkedApplied) != 0 || end.compareTo(checkedEnd) != 0) {
+            allowFreshReads(end);
+        }
+        finishRound(end, nowNanos);
+        if (roundReads.isEmpty() && !nextRoundReads.isEmpty()) {
+            startRound(nowNanos);
+            finishRound(end, nowNanos);
+        }
+        long hedgeDelayNanos = roundReads.isEmpty() ? Long.MAX_VALUE : endRound.hedgeIfDue(nowNanos);
+        return Math.min(hedgeDelayNanos, startNamespaceRoundIfDue(nowNanos));
+    }
+
+    public void expireReads(long nowNanos) {
+        roundReads.removeIf(read -> refuseIfExpired(read, roundStartNanos, nowNanos, Refusal.NO_QUORUM));
+        nextRoundReads.removeIf(read -> refuseIfExpired(read, nowNanos, nowNanos, Refusal.NO_QUORUM));
+        blockedReads.removeIf(
+                read -> refuseIfExpired(read.submission, read.blockedNanos, nowNanos, Refusal.REPLICA_BEHIND));
+        indexReads.removeIf(
+                read -> refuseIfExpired(read.submission, read.submittedNanos, nowNanos, Refusal.REPLICA_BEHIND));
+    }
+
+    private boolean refuseIfExpired(ReadSubmission read, long waitStartNanos, long nowNanos, Refusal refusal) {
+        boolean expired = nowNanos - waitStartNanos >= context.getTimeouts().holdNanos()
+                || nowNanos - read.getDeadlineNanos() >= 0;
+        if (expired) {
+            read.refuse(refusal);
+        }
+        return expired;
+    }
+
+    private void startRound(long nowNanos) {
+        List<ReadSubmission> emptyList = roundReads;
+        roundReads = nextRoundReads;
+        nextRoundReads = emptyList;
+        roundStartNanos = nowNanos;
+        endRound.start(nowNanos);
+    }
+
+    private void finishRound(Position end, long nowNanos) {
+        Position barrier = endRound.getBarrier();
+        if (roundReads.isEmpty() || barrier == null) {
+            return;
+        }
+        boolean isApplied = applied.getPosition().isAtLeast(barrier);
+        boolean isFarBehind = barrier.index() - state.getLayer(barrier.layer()).getAppliedIndex() > MAX_LAG;
+        for (ReadSubmission submission : roundReads) {
+            if (isApplied) {
+                submission.allow();
+            } else if (isFarBehind) {
+                submission.refuse(Refusal.REPLICA_BEHIND);
+            } else {
+                BlockedRead read = new BlockedRead(submission, barrier, nowNanos);
+                if (!read.allowIfFresh(state, end)) {
+                    blockedReads.add(read);
+                }
+            }
+        }
+        roundReads.clear();
+    }
+
+    private void allowFreshReads(Position end) {
+        checkedApplied = applied.getPosition();
+        checkedEnd = end;
+        blockedReads.removeIf(read -> read.allowIfFresh(state, end));
+    }
+
+    private long startNamespaceRoundIfDue(long nowNanos) {
+        if (blockedReads.isEmpty()) {
+            namespaceRound = null;
+            return Long.MAX_VALUE;
+        }
+        long remainingNanos = Math.max(
+                blockedReads.getFirst().blockedNanos + NAMESPACE_ROUND_DELAY_NANOS - nowNanos,
+                namespaceRoundNanos - nowNanos);
+        if (remainingNanos > 0) {
+            return remainingNanos;
+        }
+        namespaceRound = new NamespaceBarrierRound(context, blockedReads);
+        Message.Barrier request = namespaceRound.createRequest();
+        namespaceRound.onReply(context.getNodeId(), createReply(request));
+        context.broadcast(request);
+        namespaceRoundNanos = nowNanos + context.getTimeouts().heartbeatNanos() / 2;
+        return namespaceRoundNanos - nowNanos;
+    }
+
+    private Message.BarrierReply createReply(Message.Barrier request) {
+        List<Position> lastWrites = new ArrayList<>(request.namespaceHashes().length);
+        for (long namespaceHash : request.namespaceHashes()) {
+            lastWrites.add(LastWrites.find(state, namespaceHash, state.getEnd()));
+        }
+        return new Message.BarrierReply(
+                request.roundId(), state.getDurableLegacyStatus(), state.getDurableEnd(), lastWrites);
+    }
+}

@@ -1,0 +1,85 @@
+package io.relaymem.consensus.replication;
+
+import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.consensus.log.EntryLog;
+import io.relaymem.consensus.log.EntryType;
+import io.relaymem.consensus.state.Quorum;
+import io.relaymem.consensus.view.DiskStatus;
+import java.util.Arrays;
+
+/** The durable acknowledgements that a leader has received in its epoch, including its own. */
+final class Acknowledgements {
+    /** {@code sentNanos} is the leader's time when it asked, so a reply that waited in a socket does not look recent. */
+    record Acknowledgement(int nodeId, long incarnation, DiskStatus status, long index, long sentNanos) {}
+
+    private final ReplicaConfig config;
+    private final EntryLog log;
+    private final Acknowledgement[] latest;
+    private long quorumContactNanos;
+
+    Acknowledgements(ReplicaConfig config, EntryLog log, long electedNanos) {
+        this.config = config;
+        this.log = log;
+        this.quorumContactNanos = electedNanos;
+        this.latest = new Acknowledgement[config.nodeCount()];
+        Arrays.setAll(latest, slot -> new Acknowledgement(slot + 1, 0, DiskStatus.STALE, 0, electedNanos));
+    }
+
+    /** Stores {@code received}. A new incarnation may have lost its disk, so it replaces the old one even if lower. */
+    void add(Acknowledgement received) {
+        Acknowledgement previous = latest[received.nodeId - 1];
+        if (previous.incarnation != received.incarnation || received.index >= previous.index) {
+            latest[received.nodeId - 1] = received;
+        }
+        for (Acknowledgement candidate : latest) {
+            if (candidate.sentNanos - quorumContactNanos > 0
+                    && countSince(candidate.sentNanos).isReached()) {
+                quorumContactNanos = candidate.sentNanos;
+            }
+        }
+    }
+
+    /** Returns the highest index above {@code minIndex} that a quorum holds, or {@code minIndex}. */
+    long findQuorumIndex(long minIndex) {
+        long quorumIndex = minIndex;
+        for (Acknowledgement candidate : latest) {
+            if (candidate.index > quorumIndex && hasQuorumAt(candidate.index)) {
+                quorumIndex = candidate.index;
+            }
+        }
+        return quorumIndex;
+    }
+
+    /** Returns the latest time since which a quorum has acknowledged, or the time of the election. */
+    long getQuorumContactNanos() {
+        return quorumContactNanos;
+    }
+
+    /** Counts the nodes that acknowledged a request sent at or after {@code sinceNanos}. */
+    Quorum countSince(long sinceNanos) {
+        Quorum quorum = new Quorum(config);
+        for (Acknowledgement acknowledgement : latest) {
+            if (acknowledgement.sentNanos - sinceNanos >= 0) {
+                quorum.add(acknowledgement.nodeId, acknowledgement.status);
+            }
+        }
+        return quorum;
+    }
+
+    private boolean hasQuorumAt(long index) {
+        Quorum quorum = new Quorum(config);
+        for (Acknowledgement acknowledgement : latest) {
+            if (acknowledgement.index >= index
+                    && (acknowledgement.status != DiskStatus.UNVERIFIED || hasRejoinThrough(acknowledgement, index))) {
+                quorum.add(acknowledgement.nodeId, acknowledgement.status);
+            }
+        }
+        return quorum.isReached();
+    }
+
+    /** Without this bound, two old disks, one after the other, could complete one quorum. */
+    private boolean hasRejoinThrough(Acknowledgement acknowledgement, long index) {
+        long rejoinIndex = log.findControlEntry(EntryType.REJOIN, acknowledgement.incarnation, 0);
+        return rejoinIndex != 0 && rejoinIndex <= index;
+    }
+}

@@ -1,0 +1,152 @@
+package io.relaymem.consensus.replication;
+
+import io.relaymem.consensus.config.LogLimits;
+import io.relaymem.consensus.log.EntryBatch;
+import io.relaymem.consensus.log.EntryLog;
+import io.relaymem.consensus.log.Fence;
+import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.port.ReplicaListener;
+import io.relaymem.consensus.port.SnapshotDescriptor;
+import io.relaymem.consensus.state.ReplicaContext;
+import io.relaymem.consensus.state.ReplicaState;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a leader's log to one follower: pipelined appends, the copy that a fence needs, or a snapshot offer. */
+final class FollowerStream {
+    private final ReplicaState state;
+    private final ReplicaContext context;
+    private final Layer layer;
+    private final EntryLog log;
+    private final int followerId;
+    private final Supplier<@Nullable SnapshotDescriptor> latestSnapshot;
+
+    /** The entries after this index, through {@link #sentIndex}, are in flight. */
+    private long windowStartIndex;
+
+    private long sentIndex;
+    private long sentCommitIndex;
+    private long lastRequestNanos;
+    private int attempt;
+    private boolean copying;
+
+    FollowerStream(
+            ReplicaState state, Layer layer, int followerId, Supplier<@Nullable SnapshotDescriptor> latestSnapshot) {
+        this.state = state;
+        this.context = state.getContext();
+        this.layer = layer;
+        this.log = state.getLog(layer);
+        this.followerId = followerId;
+        this.latestSnapshot = latestSnapshot;
+        this.sentIndex = log.getLastIndex();
+        this.windowStartIndex = sentIndex;
+        this.lastRequestNanos = context.getNowNanos();
+    }
+
+    /** Sends the new entries that fit the window; if there are none, a due heartbeat or a new commit index. */
+    void flush(long nowNanos, boolean hasCurrentQuorum) {
+        LogLimits limits = context.getLimits();
+        boolean streaming = !copying && sentIndex >= log.getBase().index();
+        while (streaming
+                && sentIndex < log.getLastIndex()
+                && log.getByteCount(windowStartIndex, sentIndex) < limits.inFlightBytes()) {
+            EntryBatch batch = log.getBatch(sentIndex, log.getLastIndex(), limits.batchBytes());
+            sendAppend(batch, nowNanos, true, hasCurrentQuorum);
+            sentIndex += batch.entryCount();
+        }
+        boolean heartbeatDue =
+                nowNanos - lastRequestNanos >= context.getTimeouts().heartbeatNanos();
+        if (heartbeatDue
+                || (streaming
+                        && sentCommitIndex < Math.min(state.getLayer(layer).getCommitIndex(), sentIndex))) {
+            sendAppend(EntryBatch.EMPTY, nowNanos, heartbeatDue, hasCurrentQuorum);
+        }
+    }
+
+    void onReply(Message.AppendReply reply) {
+        if (reply.attempt() != attempt) {
+            return;
+        }
+        switch (reply.result()) {
+            case MATCHED -> {
+                windowStartIndex = Math.max(windowStartIndex, reply.index());
+                sentIndex = Math.max(sentIndex, reply.index());
+                // A heartbeat's reply overtakes a copy's only if the copy was lost. The fence then asks for another.
+                copying = false;
+            }
+            case MISMATCHED -> {
+                restartAfter(Math.min(reply.index(), log.getLastIndex()));
+                if (sentIndex < log.getBase().index()) {
+                    offerSnapshot();
+                }
+            }
+            case NEEDS_COPY -> sendCopy(reply.index());
+            case OLD_EPOCH -> {}
+        }
+    }
+
+    private void restartAfter(long index) {
+        attempt++;
+        sentIndex = index;
+        windowStartIndex = index;
+        copying = false;
+    }
+
+    private void sendAppend(EntryBatch batch, long nowNanos, boolean needsReply, boolean hasCurrentQuorum) {
+        // While the follower needs a snapshot, heartbeats name the base, which reveals when it has caught up.
+        Position previous = log.getPosition(Math.max(sentIndex, log.getBase().index()));
+        sentCommitIndex = state.getLayer(layer).getCommitIndex();
+        context.send(
+                followerId,
+                new Message.Append(
+                        state.getEpoch(layer),
+                        previous,
+                        sentCommitIndex,
+                        attempt,
+                        nowNanos,
+                        needsReply,
+                        hasCurrentQuorum,
+                        batch));
+        if (needsReply) {
+            lastRequestNanos = nowNanos;
+        }
+    }
+
+    private void sendCopy(long requestedIndex) {
+        Fence fence = Objects.requireNonNull(state.getFence());
+        EntryLog legacyLog = state.getLog(Layer.LEGACY);
+        long previousIndex = Math.min(requestedIndex, fence.lastLegacy().index());
+        boolean continued = copying;
+        restartAfter(fence.position().index() - 1);
+        copying = true;
+        if (previousIndex < legacyLog.getBase().index()) {
+            offerSnapshot();
+            return;
+        }
+        lastRequestNanos = context.getNowNanos();
+        EntryBatch batch = legacyLog.getBatch(
+                previousIndex, fence.lastLegacy().index(), context.getLimits().batchBytes());
+        context.send(
+                followerId,
+                new Message.Copy(
+                        state.getEpoch(layer),
+                        fence,
+                        legacyLog.getPosition(previousIndex),
+                        attempt,
+                        lastRequestNanos,
+                        batch));
+        if (!continued) {
+            context.reportEvent(
+                    ReplicaListener.Event.COPY_STARTED, "node=" + followerId + " previousIndex=" + previousIndex);
+        }
+    }
+
+    private void offerSnapshot() {
+        context.send(
+                followerId,
+                new Message.SnapshotOffer(layer, state.getEpoch(layer), Objects.requireNonNull(latestSnapshot.get())));
+    }
+}

@@ -1,0 +1,173 @@
+package io.relaymem.consensus.replication;
+
+import io.relaymem.consensus.config.Timeouts;
+import io.relaymem.consensus.log.EntryLog;
+import io.relaymem.consensus.log.EntryType;
+import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.message.Envelope;
+import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.port.ReplicaListener;
+import io.relaymem.consensus.port.SnapshotDescriptor;
+import io.relaymem.consensus.request.WriteSubmission;
+import io.relaymem.consensus.state.LayerState;
+import io.relaymem.consensus.state.PeerTable;
+import io.relaymem.consensus.state.ReplicaContext;
+import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.view.DiskStatus;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's side of replication. Each layer has one instance, which is inactive while the node does not lead. */
+public final class Leader {
+    private static final byte[] NO_PAYLOAD = {};
+
+    private final ReplicaState state;
+    private final ReplicaContext context;
+    private final PeerTable peers;
+    private final Layer layer;
+    private final LayerState layerState;
+    private final EntryLog log;
+    private final Supplier<@Nullable SnapshotDescriptor> latestSnapshot;
+    private final Map<Integer, FollowerStream> streams = new LinkedHashMap<>();
+    private Acknowledgements acknowledgements;
+    private long startIndex;
+    private long ownAcknowledgementNanos;
+
+    public Leader(
+            ReplicaState state, PeerTable peers, Layer layer, Supplier<@Nullable SnapshotDescriptor> latestSnapshot) {
+        this.state = state;
+        this.context = state.getContext();
+        this.peers = peers;
+        this.layer = layer;
+        this.layerState = state.getLayer(layer);
+        this.log = layerState.getLog();
+        this.latestSnapshot = latestSnapshot;
+        this.acknowledgements = new Acknowledgements(context.config(), log, context.getNowNanos());
+    }
+
+    /** Starts to lead the current epoch. The start entry lets the entries of earlier epochs commit. */
+    public void start() {
+        state.setLeader(layer, context.getNodeId(), context.incarnation());
+        acknowledgements = new Acknowledgements(context.config(), log, context.getNowNanos());
+        for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
+            if (nodeId != context.getNodeId()) {
+                streams.put(nodeId, new FollowerStream(state, layer, nodeId, latestSnapshot));
+            }
+        }
+        startIndex = log.getLastIndex() + 1;
+        appendControlEntry(
+                EntryType.LEADER_START, 0, context.ports().stateMachine().encodeSettings());
+        context.reportEvent(ReplicaListener.Event.BECAME_LEADER, "layer=" + layer + " epoch=" + state.getEpoch(layer));
+    }
+
+    public void appendControlEntry(EntryType type, long token) {
+        appendControlEntry(type, token, NO_PAYLOAD);
+    }
+
+    public void appendControlEntry(EntryType type, long token, byte[] payload) {
+        log.append(type, state.getEpoch(layer), peers.estimateClusterTimeMs(), token, payload);
+        recordAppend(log.getLastIndex() - 1);
+    }
+
+    /** Appends one entry for each of {@code writes}, in order. */
+    public void appendWrites(List<WriteSubmission> writes) {
+        long previousIndex = log.getLastIndex();
+        long timestampMs = peers.estimateClusterTimeMs();
+        for (WriteSubmission write : writes) {
+            log.append(
+                    EntryType.WRITE, state.getEpoch(layer), timestampMs, write.getNamespaceHash(), write.getCommand());
+        }
+        recordAppend(previousIndex);
+    }
+
+    public void onReply(Envelope envelope, Message.AppendReply reply) {
+        if (state.isRefusing(layer)) {
+            return;
+        }
+        state.observeEpoch(layer, reply.epoch());
+        if (!state.isLeader(layer) || reply.epoch() != state.getEpoch(layer)) {
+            return;
+        }
+        Objects.requireNonNull(streams.get(envelope.sender())).onReply(reply);
+        if (reply.result() == Message.AppendResult.MATCHED) {
+            countAcknowledgement(new Acknowledgements.Acknowledgement(
+                    envelope.sender(), envelope.incarnation(), reply.status(), reply.index(), reply.sentNanos()));
+        }
+    }
+
+    /** Sends new entries, commit indexes and heartbeats. */
+    public void flush(long nowNanos) {
+        if (!state.isLeader(layer)) {
+            return;
+        }
+        if (nowNanos - ownAcknowledgementNanos >= context.getTimeouts().heartbeatNanos()) {
+            acknowledgeOwnLog();
+        }
+        boolean hasCurrentQuorum = state.getStatus(layer) == DiskStatus.CURRENT
+                && acknowledgements
+                        .countSince(nowNanos - context.getTimeouts().getContactNanos())
+                        .hasCurrentMajority();
+        for (FollowerStream stream : streams.values()) {
+            stream.flush(nowNanos, hasCurrentQuorum);
+        }
+    }
+
+    /** Steps down without a quorum, or if only this node's disk is stalled; an election cannot cure a common stall. */
+    public void checkLeadership(long nowNanos) {
+        if (!state.isLeader(layer)) {
+            return;
+        }
+        Timeouts timeouts = context.getTimeouts();
+        long silenceNanos = nowNanos - getQuorumContactNanos();
+        if (silenceNanos
+                > Math.max(2 * timeouts.getContactNanos(), layer == Layer.LEGACY ? timeouts.leaseNanos() : 0)) {
+            state.clearLeader(layer, "no quorum acknowledges its entries");
+        } else if (state.getSyncQueue().isStalled() && silenceNanos < timeouts.electionNanos()) {
+            state.clearLeader(layer, "its disk is stalled");
+        }
+    }
+
+    /** Returns the latest time since which a quorum has durably acknowledged this leader. */
+    public long getQuorumContactNanos() {
+        return acknowledgements.getQuorumContactNanos();
+    }
+
+    /** Returns whether this node leads and has applied an entry of its own epoch. */
+    public boolean isEstablished() {
+        return state.isLeader(layer) && layerState.getAppliedIndex() >= startIndex;
+    }
+
+    private void recordAppend(long previousIndex) {
+        state.recordLogChange(layer, previousIndex);
+        acknowledgeOwnLog();
+    }
+
+    private void acknowledgeOwnLog() {
+        ownAcknowledgementNanos = context.getNowNanos();
+        long roleVersion = layerState.getRoleVersion();
+        var own = new Acknowledgements.Acknowledgement(
+                context.getNodeId(),
+                context.incarnation(),
+                state.getStatus(layer),
+                log.getLastIndex(),
+                ownAcknowledgementNanos);
+        state.getSyncQueue().runWhenDurable(() -> {
+            if (layerState.getRoleVersion() == roleVersion) {
+                countAcknowledgement(own);
+            }
+        });
+    }
+
+    private void countAcknowledgement(Acknowledgements.Acknowledgement acknowledgement) {
+        acknowledgements.add(acknowledgement);
+        long quorumIndex = acknowledgements.findQuorumIndex(layerState.getCommitIndex());
+        // Counting replicas commits only entries of the leader's own epoch (Raft paper, section 5.4.2).
+        if (quorumIndex >= startIndex) {
+            layerState.advanceCommitIndex(quorumIndex);
+        }
+    }
+}

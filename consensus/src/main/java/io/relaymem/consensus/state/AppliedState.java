@@ -1,0 +1,82 @@
+package io.relaymem.consensus.state;
+
+import io.relaymem.consensus.log.EntryType;
+import io.relaymem.consensus.log.Fence;
+import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.port.SnapshotMetadata;
+import io.relaymem.consensus.view.Owner;
+import io.relaymem.consensus.view.Phase;
+import org.jspecify.annotations.Nullable;
+
+/** What the applied entries have established, apart from the state machine's content. */
+public final class AppliedState {
+    private Position position = Position.ORIGIN;
+    private long clientIndex;
+    private long clientEpoch;
+    private long timestampMs;
+    private boolean raftEnabled;
+    private Phase phase = Phase.LEGACY;
+
+    /** Returns the last applied entry of the history. Raft entries before the fence are not part of the history. */
+    public Position getPosition() {
+        return position;
+    }
+
+    public long getClientIndex() {
+        return clientIndex;
+    }
+
+    public long getClientEpoch() {
+        return clientEpoch;
+    }
+
+    /** Returns the highest timestamp of any applied entry. */
+    public long getTimestampMs() {
+        return timestampMs;
+    }
+
+    public boolean isRaftEnabled() {
+        return raftEnabled;
+    }
+
+    public void enableRaft() {
+        raftEnabled = true;
+    }
+
+    /** Returns the phase according to the applied entries alone, without regard to the seal. */
+    public Phase getPhase() {
+        return phase;
+    }
+
+    public boolean hasFence() {
+        return phase.getOwner() == Owner.RAFT;
+    }
+
+    /** Judges a migration entry. Outside the phase in which it is valid, it has no effect. */
+    public void applyMigrationEntry(EntryType type) {
+        phase = switch (type) {
+            case MIGRATION_START -> phase == Phase.LEGACY ? Phase.SHADOW : phase;
+            case MIGRATION_ABORT -> phase == Phase.SHADOW ? Phase.LEGACY : phase;
+            case HANDOFF_INTENT -> phase == Phase.SHADOW ? Phase.SEALING : phase;
+            case FENCE -> Phase.RAFT;
+            case MIGRATION_FINALIZE -> phase == Phase.RAFT ? Phase.FINALIZED : phase;
+            default -> phase;
+        };
+    }
+
+    /** Moves to the next entry of the history. {@code fence} is null for a legacy entry. */
+    public void advance(Position entryPosition, @Nullable Fence fence, long entryTimestampMs) {
+        position = entryPosition;
+        clientIndex = fence == null ? position.index() : fence.toClientIndex(position.index());
+        clientEpoch = fence == null ? position.epoch() : fence.toClientEpoch(position.epoch());
+        timestampMs = Math.max(timestampMs, entryTimestampMs);
+    }
+
+    void adoptSnapshot(SnapshotMetadata snapshot) {
+        advance(snapshot.position(), snapshot.fence(), snapshot.timestampMs());
+        raftEnabled = snapshot.raftEnabled();
+        if (snapshot.fence() != null) {
+            phase = snapshot.finalized() ? Phase.FINALIZED : Phase.RAFT;
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package io.relaymem.consensus.state;
+
+import io.relaymem.consensus.config.LogLimits;
+import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.consensus.config.Timeouts;
+import io.relaymem.consensus.message.Envelope;
+import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.port.ReplicaListener;
+import io.relaymem.consensus.port.ReplicaPorts;
+
+/** The identity of this process and its access to the outside, shared by all parts of a replica. */
+public record ReplicaContext(ReplicaConfig config, long incarnation, ReplicaPorts ports) {
+    public int getNodeId() {
+        return config.nodeId();
+    }
+
+    public int getNodeCount() {
+        return config.nodeCount();
+    }
+
+    public Timeouts getTimeouts() {
+        return config.timeouts();
+    }
+
+    public LogLimits getLimits() {
+        return config.limits();
+    }
+
+    public long getNowNanos() {
+        return ports.clock().getMonotonicNanos();
+    }
+
+    public void send(int nodeId, Message message) {
+        ports.transport().send(nodeId, new Envelope(getNodeId(), incarnation, message));
+    }
+
+    /** Sends {@code message} to every other node. */
+    public void broadcast(Message message) {
+        for (int nodeId = 1; nodeId <= getNodeCount(); nodeId++) {
+            if (nodeId != getNodeId()) {
+                send(nodeId, message);
+            }
+        }
+    }
+
+    public void reportEvent(ReplicaListener.Event event, String detail) {
+        ports.listener().onEvent(event, detail);
+    }
+}

@@ -1,0 +1,255 @@
+package io.relaymem.consensus.state;
+
+import io.relaymem.consensus.log.Entry;
+import io.relaymem.consensus.log.EntryBatch;
+import io.relaymem.consensus.log.EntryFormat;
+import io.relaymem.consensus.log.EntryLog;
+import io.relaymem.consensus.log.EntryType;
+import io.relaymem.consensus.log.Fence;
+import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.port.HardState;
+import io.relaymem.consensus.port.ReplicaListener;
+import io.relaymem.consensus.port.SnapshotMetadata;
+import io.relaymem.consensus.port.WriteAheadLog;
+import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.consensus.view.DiskStatus;
+import org.jspecify.annotations.Nullable;
+
+/** The state that all parts of a replica share. Every durable change goes through here, into the one WAL, in order. */
+public final class ReplicaState {
+    private final ReplicaContext context;
+    private final WriteAheadLog wal;
+    private final SyncQueue syncQueue;
+    private final LayerState legacy;
+    private final LayerState raft;
+    private final AppliedState applied = new AppliedState();
+    private HardState hardState;
+    private @Nullable Fence fence;
+    private Position durableEnd;
+    private DiskStatus durableLegacyStatus;
+
+    /** Until this time, an unverified node acts and reports as stale. */
+    private long actStaleUntilNanos;
+
+    /** Starts from recovered state, all of which is durable. */
+    public ReplicaState(
+            ReplicaContext context,
+            HardState hardState,
+            LayerState legacy,
+            LayerState raft,
+            @Nullable SnapshotMetadata snapshot) {
+        this.context = context;
+        this.wal = context.ports().wal();
+        this.syncQueue = new SyncQueue(context);
+        this.hardState = hardState;
+        this.legacy = legacy;
+        this.raft = raft;
+        this.actStaleUntilNanos = context.getNowNanos() + context.getTimeouts().unverifiedDelayNanos();
+        refreshFence();
+        if (snapshot != null) {
+            adoptSnapshot(snapshot);
+        }
+        this.durableEnd = getEnd();
+        this.durableLegacyStatus = hardState.legacyStatus();
+    }
+
+    public ReplicaContext getContext() {
+        return context;
+    }
+
+    public SyncQueue getSyncQueue() {
+        return syncQueue;
+    }
+
+    public HardState getHardState() {
+        return hardState;
+    }
+
+    public AppliedState getApplied() {
+        return applied;
+    }
+
+    public LayerState getLayer(Layer layer) {
+        return layer == Layer.LEGACY ? legacy : raft;
+    }
+
+    public EntryLog getLog(Layer layer) {
+        return getLayer(layer).getLog();
+    }
+
+    public long getEpoch(Layer layer) {
+        return hardState.getEpoch(layer);
+    }
+
+    public boolean isLeader(Layer layer) {
+        return getLayer(layer).getLeaderId() == context.getNodeId();
+    }
+
+    /** Returns the fence that the Raft log or the snapshot holds, committed or not. */
+    public @Nullable Fence getFence() {
+        return fence;
+    }
+
+    /** Returns the end of the Raft log if it holds a fence, and otherwise the end of the legacy log. */
+    public Position getEnd() {
+        return (fence == null ? legacy : raft).getLog().getEnd();
+    }
+
+    public Position getDurableEnd() {
+        return durableEnd;
+    }
+
+    public DiskStatus getDurableLegacyStatus() {
+        return durableLegacyStatus;
+    }
+
+    /** Returns the status that this node acts on and reports in {@code layer}. */
+    public DiskStatus getStatus(Layer layer) {
+        DiskStatus status = hardState.getStatus(layer);
+        return status == DiskStatus.UNVERIFIED && context.getNowNanos() - actStaleUntilNanos < 0
+                ? DiskStatus.STALE
+                : status;
+    }
+
+    /** Returns whether the seal forbids this node to take part in {@code layer}. */
+    public boolean isRefusing(Layer layer) {
+        return layer == Layer.LEGACY && hardState.sealed();
+    }
+
+    /** Keeps an unverified node out of all quorums while a current quorum catches it up in {@code layer}. */
+    public void onCurrentQuorumContact(Layer layer) {
+        if (hardState.getStatus(layer) == DiskStatus.UNVERIFIED) {
+            actStaleUntilNanos = Math.max(
+                    actStaleUntilNanos,
+                    context.getNowNanos() + context.getTimeouts().getContactNanos());
+        }
+    }
+
+    public void markCurrent(Layer layer, ReplicaListener.Event cause) {
+        if (hardState.getStatus(layer) != DiskStatus.CURRENT) {
+            recordHardState(hardState.withStatus(layer, DiskStatus.CURRENT));
+            context.reportEvent(cause, "layer=" + layer);
+        }
+    }
+
+    /** Adopts {@code epoch} if it is higher than any seen, which ends this node's leadership or candidacy. */
+    public void observeEpoch(Layer layer, long epoch) {
+        if (epoch > getEpoch(layer)) {
+            clearLeader(layer, "a higher epoch exists");
+            recordHardState(hardState.withEpoch(layer, epoch));
+        }
+    }
+
+    public void setLeader(Layer layer, int nodeId, long incarnation) {
+        getLayer(layer).setLeader(nodeId, incarnation);
+    }
+
+    /** Forgets the leader of {@code layer}, and ends this node's own leadership or candidacy. */
+    public void clearLeader(Layer layer, String reason) {
+        boolean wasLeader = isLeader(layer);
+        setLeader(layer, ClusterView.NO_NODE, 0);
+        if (wasLeader) {
+            context.reportEvent(
+                    ReplicaListener.Event.STEPPED_DOWN, "layer=" + layer + " epoch=" + getEpoch(layer) + ": " + reason);
+        }
+    }
+
+    /** Refuses legacy grants and appends for ever. */
+    public void seal() {
+        if (!hardState.sealed()) {
+            recordHardState(hardState.withSeal());
+            clearLeader(Layer.LEGACY, "the node is sealed");
+            context.reportEvent(
+                    ReplicaListener.Event.SEALED,
+                    "legacyIndex=" + legacy.getLog().getLastIndex());
+        }
+    }
+
+    public void recordHardState(HardState newState) {
+        hardState = newState;
+        wal.appendHardState(newState);
+        syncQueue.onRecordAppended();
+    }
+
+    /** Writes to the WAL that the log of {@code layer} changed after {@code previousIndex}. */
+    public void recordLogChange(Layer layer, long previousIndex) {
+        EntryLog log = getLog(layer);
+        long index = previousIndex;
+        do {
+            EntryBatch batch = log.getBatch(index, log.getLastIndex(), Integer.MAX_VALUE);
+            recordEntries(log.getPosition(index), batch);
+            index += batch.entryCount();
+        } while (index < log.getLastIndex());
+        if (layer == Layer.RAFT) {
+            refreshFence();
+        }
+    }
+
+    /** Writes the whole Raft log again, as one record, so that no crash can leave only a part of it. */
+    public void rewriteRaftLog() {
+        recordEntries(raft.getLog().getBase(), raft.getLog().copyEntries());
+    }
+
+    /** Records the commit index of an idle log, so that a restart can apply it without a leader. */
+    public void recordIdleCommitIndex(Layer layer) {
+        LayerState layerState = getLayer(layer);
+        long lastIndex = layerState.getLog().getLastIndex();
+        if (layerState.getCommitIndex() == lastIndex && layerState.recordedCommitIndex < lastIndex) {
+            recordLogChange(layer, lastIndex);
+        }
+    }
+
+    /** Continues from a durable snapshot that is ahead of the applied state. */
+    public void adoptSnapshot(SnapshotMetadata snapshot) {
+        if (snapshot.fence() != null) {
+            fence = snapshot.fence();
+            seal();
+        }
+        for (Layer layer : Layer.values()) {
+            Position last = snapshot.getLastPosition(layer);
+            observeEpoch(layer, last.epoch());
+            if (isLeader(layer) && !getLog(layer).contains(last)) {
+                clearLeader(layer, "its log lacks committed entries");
+            }
+            getLayer(layer).adoptSnapshotPosition(last);
+        }
+        applied.adoptSnapshot(snapshot);
+    }
+
+    /** Requests one fsync for everything recorded since the last request. */
+    public void requestSync() {
+        if (syncQueue.hasUnrequestedRecords()) {
+            Position end = getEnd();
+            DiskStatus legacyStatus = hardState.legacyStatus();
+            syncQueue.requestSync(() -> {
+                durableEnd = end;
+                durableLegacyStatus = legacyStatus;
+            });
+        }
+    }
+
+    private void recordEntries(Position previous, EntryBatch batch) {
+        LayerState layerState = getLayer(previous.layer());
+        layerState.recordedCommitIndex = Math.min(layerState.getCommitIndex(), previous.index() + batch.entryCount());
+        wal.appendEntries(previous, layerState.recordedCommitIndex, batch);
+        syncQueue.onRecordAppended();
+    }
+
+    private void refreshFence() {
+        if (applied.hasFence()) {
+            return;
+        }
+        Fence previousFence = fence;
+        long index = raft.getLog().findControlEntry(EntryType.FENCE, 0, 0);
+        if (index == 0) {
+            fence = null;
+        } else {
+            Entry entry = raft.getLog().getEntry(index);
+            fence = EntryFormat.decodeFence(entry.buffer(), entry.offset(), index);
+        }
+        if (previousFence != null && !raft.getLog().contains(previousFence.position())) {
+            context.reportEvent(ReplicaListener.Event.FENCE_TRUNCATED, previousFence.toString());
+        }
+    }
+}

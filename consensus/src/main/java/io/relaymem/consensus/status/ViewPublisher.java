@@ -1,0 +1,149 @@
+package io.relaymem.consensus.status;
+
+import io.relaymem.consensus.log.Fence;
+import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.port.ReplicaListener;
+import io.relaymem.consensus.read.ReadBarrier;
+import io.relaymem.consensus.replication.Leader;
+import io.relaymem.consensus.snapshot.Snapshots;
+import io.relaymem.consensus.state.AppliedState;
+import io.relaymem.consensus.state.PeerTable;
+import io.relaymem.consensus.state.Quorum;
+import io.relaymem.consensus.state.ReplicaContext;
+import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.consensus.view.Owner;
+import io.relaymem.consensus.view.Phase;
+import java.util.Locale;
+import java.util.function.Function;
+
+/** The only writer of the {@link ClusterView}: it reduces the two layers' opinions to one answer. */
+public final class ViewPublisher {
+    /** A reader may already have seen a view expire that this thread finds to have this long left. */
+    private static final long EXPIRY_MARGIN_NANOS = 10_000_000;
+
+    private final ReplicaState state;
+    private final ReplicaContext context;
+    private final PeerTable peers;
+    private final Function<Layer, Leader> leaders;
+    private final Snapshots snapshots;
+    private volatile ClusterView view;
+
+    public ViewPublisher(ReplicaState state, PeerTable peers, Function<Layer, Leader> leaders, Snapshots snapshots) {
+        this.state = state;
+        this.context = state.getContext();
+        this.peers = peers;
+        this.leaders = leaders;
+        this.snapshots = snapshots;
+        this.view = deriveView(2, context.getNowNanos());
+    }
+
+    public ClusterView getView() {
+        return view;
+    }
+
+    /** Publishes the current view, under a new version if its content changed or the previous one expired. */
+    public ClusterView publishView(long nowNanos) {
+        ClusterView previous = view;
+        ClusterView next = deriveView(previous.version(), nowNanos);
+        boolean isUnchanged =
+                next.withValidity(previous.version(), previous.deadlineNanos()).equals(previous);
+        if (!isUnchanged || previous.deadlineNanos() - nowNanos < EXPIRY_MARGIN_NANOS) {
+            next = next.withValidity(previous.version() + 2, next.deadlineNanos());
+        }
+        view = next;
+        if (next.phase() != previous.phase()) {
+            context.reportEvent(ReplicaListener.Event.PHASE_CHANGED, "phase=" + next.phase());
+        }
+        return next;
+    }
+
+    private ClusterView deriveView(long version, long nowNanos) {
+        AppliedState applied = state.getApplied();
+        Phase phase = state.getHardState().sealed() && !applied.hasFence() ? Phase.SEALING : applied.getPhase();
+        Layer layer = phase.getOwner() == Owner.LEGACY ? Layer.LEGACY : Layer.RAFT;
+        int leaderId = phase == Phase.SEALING
+                ? ClusterView.NO_NODE
+                : state.getLayer(layer).getLeaderId();
+        long deadlineNanos = nowNanos + context.getTimeouts().getContactNanos();
+        if (leaderId == context.getNodeId()) {
+            Leader leader = leaders.apply(layer);
+            long authorityEndNanos =
+                    leader.getQuorumContactNanos() + context.getTimeouts().getContactNanos();
+            if (leader.isEstablished()
+                    && nowNanos - authorityEndNanos < 0
+                    && peers.hasClockMajority()
+                    && !snapshots.isLoading()) {
+                deadlineNanos = authorityEndNanos;
+            } else {
+                leaderId = ClusterView.NO_NODE;
+            }
+        }
+        ClusterView.Layers layers = new ClusterView.Layers(
+                state.getLayer(Layer.LEGACY).getLeaderId(),
+                state.getHardState().sealed(),
+                state.getStatus(Layer.LEGACY),
+                state.getLayer(Layer.RAFT).getLeaderId(),
+                state.getStatus(Layer.RAFT));
+        Fence fence = applied.hasFence() ? state.getFence() : null;
+        long leaderEpoch = fence == null ? state.getEpoch(layer) : fence.toClientEpoch(state.getEpoch(layer));
+        return new ClusterView(
+                version,
+                phase,
+                leaderId == ClusterView.NO_NODE ? applied.getClientEpoch() : leaderEpoch,
+                leaderId,
+                leaderId == context.getNodeId(),
+                canServeRecalls(nowNanos),
+                fence == null
+                        ? null
+                        : new ClusterView.FenceView(
+                                fence.epoch(),
+                                fence.toClientIndex(fence.position().index())),
+                layers,
+                countReachable(layer, nowNanos).isReached() ? null : describeQuorumProblem(layer, nowNanos),
+                deadlineNanos);
+    }
+
+    private boolean canServeRecalls(long nowNanos) {
+        return state.getStatus(Layer.LEGACY) == DiskStatus.CURRENT
+                && !snapshots.isLoading()
+                && countReachable(Layer.LEGACY, nowNanos).hasCurrentMajority()
+                && peers.getApplyLag(nowNanos) <= ReadBarrier.MAX_LAG;
+    }
+
+    private Quorum countReachable(Layer layer, long nowNanos) {
+        Quorum quorum = new Quorum(context.config());
+        for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
+            if (peers.isReachable(nodeId, nowNanos)) {
+                quorum.add(nodeId, getReportedStatus(nodeId, layer));
+            }
+        }
+        return quorum;
+    }
+
+    private String describeQuorumProblem(Layer layer, long nowNanos) {
+        int majority = context.config().getMajority();
+        StringBuilder text = new StringBuilder("a quorum needs ")
+                .append(majority)
+                .append(" current nodes, or ")
+                .append(majority + 1)
+                .append(" that are not stale");
+        for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
+            text.append(nodeId == 1 ? ": node " : ", node ")
+                    .append(nodeId)
+                    .append(" is ")
+                    .append(
+                            peers.isReachable(nodeId, nowNanos)
+                                    ? getReportedStatus(nodeId, layer).name().toLowerCase(Locale.ROOT)
+                                    : "unreachable");
+        }
+        return text.toString();
+    }
+
+    private DiskStatus getReportedStatus(int nodeId, Layer layer) {
+        Message.PeerReport report = peers.getReport(nodeId);
+        return layer == Layer.LEGACY ? report.legacyStatus() : report.raftStatus();
+    }
+}

@@ -1,0 +1,51 @@
+package io.relaymem.consensus.write;
+
+import io.relaymem.consensus.request.Refusal;
+import io.relaymem.consensus.request.WriteOutcome;
+import io.relaymem.consensus.request.WriteSubmission;
+
+/** A write that this node has not answered yet. */
+final class PendingWrite {
+    /** The {@link #requiredEpoch} of a write that any epoch may append. */
+    static final long ANY_EPOCH = 0;
+
+    final WriteSubmission submission;
+    final long holdEndNanos;
+
+    /** The client-visible epoch to which a peer forwarded the write. */
+    final long requiredEpoch;
+
+    /** The index of the write's entry in its layer, while it is appended. */
+    long index;
+
+    /** Whether an earlier forward went unanswered, so that a refusal could be false. */
+    boolean possiblyCommitted;
+
+    PendingWrite(WriteSubmission submission, long holdEndNanos, long requiredEpoch) {
+        this.submission = submission;
+        this.holdEndNanos = holdEndNanos;
+        this.requiredEpoch = requiredEpoch;
+    }
+
+    void refuse(Refusal refusal) {
+        submission.complete(new WriteOutcome.Refused(possiblyCommitted ? Refusal.OUTCOME_UNKNOWN : refusal));
+    }
+
+    /** Refuses a write that is in no log, and returns true, if it has waited too long. */
+    boolean refuseIfHeldTooLong(long nowNanos, Refusal refusal) {
+        boolean expired = nowNanos - holdEndNanos >= 0 || nowNanos - submission.getDeadlineNanos() >= 0;
+        if (expired) {
+            refuse(refusal);
+        }
+        return expired;
+    }
+
+    /** Gives up on a write that may be in a log, and returns true, if its deadline has passed. */
+    boolean abandonIfPastDeadline(long nowNanos) {
+        boolean expired = nowNanos - submission.getDeadlineNanos() >= 0;
+        if (expired) {
+            refuse(Refusal.OUTCOME_UNKNOWN);
+        }
+        return expired;
+    }
+}

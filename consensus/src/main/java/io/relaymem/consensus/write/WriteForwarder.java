@@ -1,0 +1,98 @@
+package io.relaymem.consensus.write;
+
+import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.request.Refusal;
+import io.relaymem.consensus.request.WriteOutcome;
+import io.relaymem.consensus.state.ReplicaContext;
+import io.relaymem.consensus.view.ClusterView;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Forwards writes to the leader and tracks them until their outcome is known. */
+final class WriteForwarder {
+    private static final class Forwarded {
+        final PendingWrite write;
+        final long epoch;
+        final long leaderIncarnation;
+        boolean refusedUnappended;
+
+        Forwarded(PendingWrite write, long epoch, long leaderIncarnation) {
+            this.write = write;
+            this.epoch = epoch;
+            this.leaderIncarnation = leaderIncarnation;
+        }
+    }
+
+    private final ReplicaContext context;
+    private final Map<Long, Forwarded> forwardedById = new LinkedHashMap<>();
+    private long lastForwardId;
+
+    WriteForwarder(ReplicaContext context) {
+        this.context = context;
+        // A random start keeps a reply to an earlier process of this node from matching a new forward.
+        this.lastForwardId = context.ports().random().nextLong();
+    }
+
+    int getPendingCount() {
+        return forwardedById.size();
+    }
+
+    void forward(PendingWrite write, ClusterView view, long leaderIncarnation) {
+        forwardedById.put(++lastForwardId, new Forwarded(write, view.epoch(), leaderIncarnation));
+        context.send(
+                view.leader(),
+                new Message.Forward(
+                        lastForwardId,
+                        view.epoch(),
+                        write.submission.getNamespaceHash(),
+                        write.submission.getCommand()));
+    }
+
+    void onReply(long incarnation, Message.ForwardReply reply) {
+        Forwarded forwarded = forwardedById.get(reply.forwardId());
+        // A restarted leader cannot know whether its earlier process appended the write.
+        if (forwarded == null || forwarded.leaderIncarnation != incarnation) {
+            return;
+        }
+        switch (reply.outcome()) {
+            case WriteOutcome.Applied outcome -> {
+                forwardedById.remove(reply.forwardId());
+                forwarded.write.submission.complete(outcome);
+            }
+            case WriteOutcome.Refused(Refusal refusal)
+            when refusal != Refusal.NO_LEADER -> {
+                forwardedById.remove(reply.forwardId());
+                forwarded.write.refuse(refusal);
+            }
+            default -> forwarded.refusedUnappended = true;
+        }
+    }
+
+    /**
+     * Returns the writes forwarded to an epoch below {@code appliedEpoch}. They can no longer commit there; if one
+     * already has, its request id makes the next leader return the first result.
+     */
+    List<PendingWrite> removeSuperseded(long appliedEpoch) {
+        List<PendingWrite> superseded = new ArrayList<>();
+        for (Iterator<Forwarded> iterator = forwardedById.values().iterator(); iterator.hasNext(); ) {
+            Forwarded forwarded = iterator.next();
+            if (forwarded.epoch < appliedEpoch) {
+                iterator.remove();
+                forwarded.write.possiblyCommitted |= !forwarded.refusedUnappended;
+                superseded.add(forwarded.write);
+            }
+        }
+        return superseded;
+    }
+
+    void expireWrites(long nowNanos) {
+        forwardedById
+                .values()
+                .removeIf(forwarded -> forwarded.refusedUnappended
+                        ? forwarded.write.refuseIfHeldTooLong(nowNanos, Refusal.NO_LEADER)
+                        : forwarded.write.abandonIfPastDeadline(nowNanos));
+    }
+}

@@ -1,0 +1,202 @@
+package io.relaymem.consensus.write;
+
+import io.relaymem.consensus.log.EntryLog;
+import io.relaymem.consensus.log.EntryType;
+import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.message.Envelope;
+import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.replication.Leader;
+import io.relaymem.consensus.request.Refusal;
+import io.relaymem.consensus.request.WriteOutcome;
+import io.relaymem.consensus.request.WriteSubmission;
+import io.relaymem.consensus.state.PeerTable;
+import io.relaymem.consensus.state.ReplicaContext;
+import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.consensus.view.Owner;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Takes each write from submission to outcome. According to the view, it proposes the write, forwards it, redirects the
+ * client, or holds it through a handoff or an election.
+ */
+public final class WriteRouter {
+    private static final int MAX_WAITING_COUNT = 1 << 18;
+    private static final int MAX_FORWARDING_INCARNATIONS = 64;
+
+    /** How long new writes wait for the previous batch to commit. Larger batches share messages and fsyncs. */
+    private static final long PIPELINE_DELAY_NANOS = 2_000_000;
+
+    private final ReplicaState state;
+    private final ReplicaContext context;
+    private final PeerTable peers;
+    private final Function<Layer, Leader> leaders;
+    private final WriteForwarder forwarder;
+    private final Deque<PendingWrite> held = new ArrayDeque<>();
+
+    /** The writes in this node's log, in order. All were appended in the layer and epoch of {@link #batchEnd}. */
+    private final Deque<PendingWrite> appended = new ArrayDeque<>();
+
+    private final LinkedHashMap<Long, Long> lastForwardIdByIncarnation = new LinkedHashMap<>();
+    private Position batchEnd = Position.ORIGIN;
+    private Position lastExpiry = Position.ORIGIN;
+    private long batchNanos;
+    private long reconciledEpoch;
+
+    public WriteRouter(ReplicaState state, PeerTable peers, Function<Layer, Leader> leaders) {
+        this.state = state;
+        this.context = state.getContext();
+        this.peers = peers;
+        this.leaders = leaders;
+        this.forwarder = new WriteForwarder(context);
+    }
+
+    public void submit(WriteSubmission submission) {
+        hold(submission, PendingWrite.ANY_EPOCH);
+    }
+
+    /** Takes each forward at most once, so that a refusal cannot be followed by the append of a duplicate. */
+    public void onForward(Envelope envelope, Message.Forward forward) {
+        Long lastForwardId = lastForwardIdByIncarnation.get(envelope.incarnation());
+        if (lastForwardId != null && forward.forwardId() - lastForwardId <= 0) {
+            return;
+        }
+        lastForwardIdByIncarnation.putLast(envelope.incarnation(), forward.forwardId());
+        if (lastForwardIdByIncarnation.size() > MAX_FORWARDING_INCARNATIONS) {
+            lastForwardIdByIncarnation.pollFirstEntry();
+        }
+        long deadlineNanos = context.getNowNanos() + 2 * context.getTimeouts().holdNanos();
+        hold(new ForwardedWrite(context, envelope.sender(), forward, deadlineNanos), forward.epoch());
+    }
+
+    public void onForwardReply(Envelope envelope, Message.ForwardReply reply) {
+        forwarder.onReply(envelope.incarnation(), reply);
+    }
+
+    /** Acknowledges the write whose own entry is {@code position}. An equal index in another epoch is another entry. */
+    public void onWriteApplied(Position position, WriteOutcome.Applied outcome) {
+        if (!appended.isEmpty()
+                && appended.getFirst().index == position.index()
+                && position.layer() == batchEnd.layer()
+                && position.epoch() == batchEnd.epoch()) {
+            appended.removeFirst().submission.complete(outcome);
+        }
+    }
+
+    /** A snapshot does not tell which of the appended writes it contains. */
+    public void onSnapshotInstalled() {
+        while (!appended.isEmpty()) {
+            appended.removeFirst().refuse(Refusal.OUTCOME_UNKNOWN);
+        }
+    }
+
+    /** Routes the held writes according to {@code view}. Returns the nanoseconds until the next batch is due. */
+    public long routeWrites(ClusterView view, long nowNanos) {
+        reclaimSupersededWrites();
+        if (held.isEmpty() || view.leader() == ClusterView.NO_NODE) {
+            return Long.MAX_VALUE;
+        }
+        Layer layer = getOwningLayer(view);
+        if (!view.acceptsWrites()) {
+            passToLeader(view, layer);
+            return Long.MAX_VALUE;
+        }
+        long remainingNanos = batchNanos + PIPELINE_DELAY_NANOS - nowNanos;
+        if (!appended.isEmpty() && remainingNanos > 0) {
+            return remainingNanos;
+        }
+        proposeBatch(view, layer);
+        batchNanos = nowNanos;
+        return Long.MAX_VALUE;
+    }
+
+    /** Appends an expiry entry if a memory is due and the previous such entry has been applied. */
+    public void proposeExpiry(ClusterView view) {
+        if (!view.acceptsWrites() || !state.getApplied().getPosition().isAtLeast(lastExpiry)) {
+            return;
+        }
+        long nextExpiryMs = context.ports().stateMachine().getNextExpiryMs();
+        if (nextExpiryMs != Long.MAX_VALUE && nextExpiryMs <= peers.estimateClusterTimeMs()) {
+            Layer layer = getOwningLayer(view);
+            leaders.apply(layer).appendControlEntry(EntryType.EXPIRE, 0);
+            lastExpiry = state.getLog(layer).getEnd();
+        }
+    }
+
+    public void expireWrites(ClusterView view, long nowNanos) {
+        Refusal refusal = view.quorumProblem() == null ? Refusal.NO_LEADER : Refusal.NO_QUORUM;
+        held.removeIf(write -> write.refuseIfHeldTooLong(nowNanos, refusal));
+        appended.removeIf(write -> write.abandonIfPastDeadline(nowNanos));
+        forwarder.expireWrites(nowNanos);
+    }
+
+    private static Layer getOwningLayer(ClusterView view) {
+        return view.owner() == Owner.RAFT ? Layer.RAFT : Layer.LEGACY;
+    }
+
+    private void hold(WriteSubmission submission, long requiredEpoch) {
+        PendingWrite write = new PendingWrite(
+                submission, context.getNowNanos() + context.getTimeouts().holdNanos(), requiredEpoch);
+        if (held.size() + forwarder.getPendingCount() < MAX_WAITING_COUNT) {
+            held.add(write);
+        } else {
+            write.refuse(Refusal.OVERLOADED);
+        }
+    }
+
+    /** Once a later epoch is applied without a write, that attempt can never commit, and the write is routed anew. */
+    private void reclaimSupersededWrites() {
+        long appliedEpoch = state.getApplied().getClientEpoch();
+        if (appliedEpoch > reconciledEpoch) {
+            reconciledEpoch = appliedEpoch;
+            while (!appended.isEmpty()) {
+                held.addFirst(appended.removeLast());
+            }
+            held.addAll(forwarder.removeSuperseded(appliedEpoch));
+        }
+    }
+
+    private void passToLeader(ClusterView view, Layer layer) {
+        WriteOutcome redirect = new WriteOutcome.Redirected(view.leader());
+        for (int remaining = held.size(); remaining > 0; remaining--) {
+            PendingWrite write = held.removeFirst();
+            if (write.submission.isForwardable()) {
+                forwarder.forward(write, view, state.getLayer(layer).getLeaderIncarnation());
+            } else if (appended.isEmpty()) {
+                write.submission.complete(redirect);
+            } else {
+                // A redirected write could overtake an earlier one whose outcome is still open.
+                held.add(write);
+            }
+        }
+    }
+
+    private void proposeBatch(ClusterView view, Layer layer) {
+        EntryLog log = state.getLog(layer);
+        long unappliedBytes = log.getByteCount(state.getLayer(layer).getAppliedIndex(), log.getLastIndex());
+        List<WriteSubmission> batch = new ArrayList<>(held.size());
+        while (!held.isEmpty()) {
+            PendingWrite write = held.removeFirst();
+            if (write.requiredEpoch != PendingWrite.ANY_EPOCH && write.requiredEpoch != view.epoch()) {
+                write.refuse(Refusal.NO_LEADER);
+            } else if (unappliedBytes >= context.getLimits().unappliedBytes()) {
+                write.refuse(Refusal.OVERLOADED);
+            } else {
+                batch.add(write.submission);
+                unappliedBytes += write.submission.getCommand().length;
+                write.index = log.getLastIndex() + batch.size();
+                appended.add(write);
+            }
+        }
+        if (!batch.isEmpty()) {
+            leaders.apply(layer).appendWrites(batch);
+            batchEnd = log.getEnd();
+        }
+    }
+}
