@@ -1,0 +1,117 @@
+package io.relaymem.consensus.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.relaymem.consensus.log.ChunkPool;
+import io.relaymem.consensus.log.EntryBatch;
+import io.relaymem.consensus.log.EntryFormat;
+import io.relaymem.consensus.log.EntryLog;
+import io.relaymem.consensus.log.EntryType;
+import io.relaymem.consensus.log.Fence;
+import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.port.SnapshotDescriptor;
+import io.relaymem.consensus.port.SnapshotMetadata;
+import io.relaymem.consensus.request.Refusal;
+import io.relaymem.consensus.request.WriteOutcome;
+import io.relaymem.consensus.view.DiskStatus;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** Round trips and seeded fuzzing of the peer protocol's encoding. */
+class MessageCodecTest {
+    @Test
+    void everyMessageTypeSurvivesARoundTrip() {
+        Set<Class<?>> coveredTypes = new HashSet<>();
+        for (Message message : createSamples()) {
+            assertThat(MessageCodec.decode(encode(message)))
+                    .usingRecursiveComparison()
+                    .isEqualTo(new Envelope(3, -17, message));
+            coveredTypes.add(message.getClass());
+        }
+        assertThat(coveredTypes).containsExactlyInAnyOrder(Message.class.getPermittedSubclasses());
+    }
+
+    @Test
+    void truncatedMessageIsRejected() {
+        for (Message message : createSamples()) {
+            for (int length = 0; length < encode(message).limit(); length++) {
+                ByteBuffer truncated = encode(message).limit(length);
+                assertThatIllegalArgumentException().isThrownBy(() -> MessageCodec.decode(truncated));
+            }
+        }
+    }
+
+    @Test
+    void damagedMessageDecodesOrIsRejected() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<Throwable> failures = new ArrayList<>();
+        for (Message message : createSamples()) {
+            for (int attempt = 0; attempt < 2_000; attempt++) {
+                ByteBuffer bytes = encode(message);
+                bytes.put(random.nextInt(bytes.limit()), (byte) random.nextInt());
+                failures.add(catchThrowable(() -> MessageCodec.decode(bytes)));
+            }
+        }
+        assertThat(failures)
+                .filteredOn(Objects::nonNull)
+                .isNotEmpty()
+                .hasOnlyElementsOfType(IllegalArgumentException.class);
+    }
+
+    private static ByteBuffer encode(Message message) {
+        Envelope envelope = new Envelope(3, -17, message);
+        ByteBuffer output =
+                ByteBuffer.allocate(MessageCodec.getMaxEncodedSize(envelope)).order(ByteOrder.LITTLE_ENDIAN);
+        MessageCodec.encode(envelope, output);
+        return output.flip();
+    }
+
+    private static List<Message> createSamples() {
+        Position legacy = new Position(Layer.LEGACY, 4, 90);
+        Position raft = new Position(Layer.RAFT, 2, 11);
+        Fence fence = new Fence(new Position(Layer.RAFT, 1, 6), 5, legacy);
+        EntryLog log = new EntryLog(Layer.RAFT, new ChunkPool(256));
+        log.append(EntryType.FENCE, 1, 1_000, 0, EntryFormat.encodeFencePayload(5, legacy));
+        log.append(EntryType.WRITE, 2, 1_001, 42, new byte[] {1, 2, 3});
+        EntryBatch entries = log.copyEntries();
+        return List.of(
+                new Message.PreVote(Layer.RAFT, 1, raft),
+                new Message.PreVoteReply(Layer.RAFT, 1, true, 2, DiskStatus.UNVERIFIED),
+                new Message.RoundRequest(RoundKind.SEAL, 1, 2, legacy),
+                new Message.RoundReply(RoundKind.VOTE, 1, true, 2, raft, DiskStatus.CURRENT),
+                new Message.Confirm(RoundKind.VOTE, 1),
+                new Message.ConfirmReply(RoundKind.SEAL, 1, DiskStatus.UNVERIFIED),
+                new Message.Fetch(RoundKind.GRANT, 1, 2, legacy),
+                new Message.FetchReply(RoundKind.SEAL, 1, legacy, entries),
+                new Message.FetchSnapshot(
+                        RoundKind.GRANT,
+                        1,
+                        new SnapshotDescriptor(2, 3, new SnapshotMetadata(legacy, 7, true, null, false))),
+                new Message.Append(1, raft, 2, 3, 4, true, false, entries),
+                new Message.AppendReply(Layer.RAFT, 1, Message.AppendResult.NEEDS_COPY, 2, 3, 4, DiskStatus.UNVERIFIED),
+                new Message.Copy(1, fence, legacy, 2, 3, entries),
+                new Message.SnapshotOffer(
+                        Layer.RAFT, 1, new SnapshotDescriptor(2, 3, new SnapshotMetadata(raft, 7, true, fence, true))),
+                new Message.ChunkRequest(1, 2),
+                new Message.ChunkReply(1, 2, new byte[] {5, 6}),
+                new Message.Barrier(1, new long[] {2, 3}),
+                new Message.BarrierReply(1, DiskStatus.CURRENT, raft, List.of(legacy, raft)),
+                new Message.ControlRequest(Layer.RAFT, EntryType.REJOIN, 1, 2),
+                new Message.Forward(1, 2, 3, new byte[] {4}),
+                new Message.ForwardReply(1, new WriteOutcome.Applied(2, 3, 4, 5)),
+                new Message.ForwardReply(1, new WriteOutcome.Redirected(2)),
+                new Message.ForwardReply(1, new WriteOutcome.Refused(Refusal.OVERLOADED)),
+                new Message.DigestReport(1, 2),
+                new Message.PeerReport(DiskStatus.CURRENT, DiskStatus.STALE, raft, 1, 2));
+    }
+}
