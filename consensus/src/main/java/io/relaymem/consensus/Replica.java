@@ -36,6 +36,7 @@ import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.consensus.write.WriteRouter;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
  * One node's part of the protocol: both layers, the handoff, the read barrier and recovery. It has no threads and does
@@ -105,6 +106,8 @@ public final class Replica {
             case Message.RoundRequest request ->
                 getElection(request.kind().getLayer()).onRequest(envelope, request);
             case Message.RoundReply reply -> getRound(reply.kind()).onReply(sender, envelope.incarnation(), reply);
+            case Message.Resignation resignation ->
+                getElection(resignation.layer()).onResignation(resignation);
             case Message.Confirm request ->
                 context.send(
                         sender,
@@ -168,6 +171,22 @@ public final class Replica {
         for (Layer layer : Layer.values()) {
             state.markCurrent(layer, ReplicaListener.Event.DECLARED_CURRENT);
         }
+    }
+
+    /**
+     * Passes this node's leadership of {@code layer} to one of {@code candidates}. Writes are held meanwhile.
+     *
+     * @return the successor, or {@link ClusterView#NO_NODE} if this node does not lead or no candidate is caught up
+     */
+    public int transferLeadership(Layer layer, IntPredicate candidates) {
+        getLeader(layer).flush(context.getNowNanos());
+        int successorId = state.isLeader(layer) ? getLeader(layer).findSuccessor(candidates) : ClusterView.NO_NODE;
+        if (successorId != ClusterView.NO_NODE) {
+            Message.Resignation resignation = new Message.Resignation(layer, state.getEpoch(layer), successorId);
+            context.broadcast(resignation);
+            getElection(layer).onResignation(resignation);
+        }
+        return successorId;
     }
 
     /** Campaigns at once, without a pre-vote. */

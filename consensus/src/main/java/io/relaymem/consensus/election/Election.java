@@ -69,6 +69,18 @@ public final class Election {
         }
     }
 
+    /** Ends the support for a leader that resigned, which may be this node. Its successor campaigns first. */
+    public void onResignation(Message.Resignation resignation) {
+        if (resignation.epoch() != state.getEpoch(layer)) {
+            return;
+        }
+        state.clearLeader(layer, "it resigned in favour of node " + resignation.successorId());
+        supportNode(ClusterView.NO_NODE, timeouts.heartbeatNanos());
+        if (resignation.successorId() == context.getNodeId()) {
+            startCampaign();
+        }
+    }
+
     /** Campaigns if that is due. Returns the nanoseconds until the next campaign could be. */
     public long poll(long nowNanos) {
         if (state.getLayer(layer).getLeaderId() != ClusterView.NO_NODE

@@ -31,6 +31,9 @@ public sealed interface Message {
     /** Answers a {@link Confirm}. */
     record ConfirmReply(RoundKind kind, long roundId, DiskStatus status) implements Message {}
 
+    /** The leader of {@code epoch} gives up its lease or term, and asks {@code successorId} to campaign at once. */
+    record Resignation(Layer layer, long epoch, int successorId) implements Message {}
+
     /** Asks for the legacy entries after {@code previousIndex}, up to {@code target}. */
     record Fetch(RoundKind kind, long roundId, long previousIndex, Position target) implements Message {}
 

@@ -42,7 +42,8 @@ public final class MessageCodec {
         FORWARD_REDIRECTED,
         FORWARD_REFUSED,
         DIGEST_REPORT,
-        PEER_REPORT
+        PEER_REPORT,
+        RESIGNATION
     }
 
     private MessageCodec() {}
@@ -194,6 +195,11 @@ public final class MessageCodec {
                         .putEnum(request.type())
                         .putLong(request.token())
                         .putLong(request.appliedIndex());
+            case Message.Resignation resignation ->
+                out.putEnum(Tag.RESIGNATION)
+                        .putEnum(resignation.layer())
+                        .putLong(resignation.epoch())
+                        .putInt(resignation.successorId());
             case Message.DigestReport report ->
                 out.putEnum(Tag.DIGEST_REPORT).putLong(report.index()).putLong(report.digest());
         }
@@ -269,6 +275,7 @@ public final class MessageCodec {
             case CHUNK_REPLY -> new Message.ChunkReply(in.getLong(), in.getLong(), in.getBytes());
             case CONTROL_REQUEST ->
                 new Message.ControlRequest(in.getLayer(), in.getEnum(EntryType.values()), in.getLong(), in.getLong());
+            case RESIGNATION -> new Message.Resignation(in.getLayer(), in.getLong(), in.getInt());
             case DIGEST_REPORT -> new Message.DigestReport(in.getLong(), in.getLong());
         };
     }

@@ -50,6 +50,10 @@ final class Acknowledgements {
         return quorumIndex;
     }
 
+    Acknowledgement getLatest(int nodeId) {
+        return latest[nodeId - 1];
+    }
+
     /** Returns the latest time since which a quorum has acknowledged, or the time of the election. */
     long getQuorumContactNanos() {
         return quorumContactNanos;

@@ -66,6 +66,10 @@ final class FollowerStream {
         }
     }
 
+    boolean hasSentAllEntries() {
+        return sentIndex == log.getLastIndex();
+    }
+
     void onReply(Message.AppendReply reply) {
         if (reply.attempt() != attempt) {
             return;

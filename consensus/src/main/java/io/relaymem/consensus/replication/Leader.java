@@ -13,11 +13,13 @@ import io.relaymem.consensus.state.LayerState;
 import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.DiskStatus;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -129,6 +131,23 @@ public final class Leader {
         } else if (state.getSyncQueue().isStalled() && silenceNanos < timeouts.electionNanos()) {
             state.clearLeader(layer, "its disk is stalled");
         }
+    }
+
+    /** Returns the most responsive current follower among {@code candidates} that was sent the whole log, if any. */
+    public int findSuccessor(IntPredicate candidates) {
+        int successorId = ClusterView.NO_NODE;
+        long latestNanos = context.getNowNanos() - context.getTimeouts().electionNanos();
+        for (Map.Entry<Integer, FollowerStream> stream : streams.entrySet()) {
+            Acknowledgements.Acknowledgement latest = acknowledgements.getLatest(stream.getKey());
+            if (candidates.test(latest.nodeId())
+                    && latest.status() == DiskStatus.CURRENT
+                    && stream.getValue().hasSentAllEntries()
+                    && latest.sentNanos() - latestNanos > 0) {
+                successorId = latest.nodeId();
+                latestNanos = latest.sentNanos();
+            }
+        }
+        return successorId;
     }
 
     /** Returns the latest time since which a quorum has durably acknowledged this leader. */

@@ -112,6 +112,7 @@ class MessageCodecTest {
                 new Message.ForwardReply(1, new WriteOutcome.Redirected(2)),
                 new Message.ForwardReply(1, new WriteOutcome.Refused(Refusal.OVERLOADED)),
                 new Message.DigestReport(1, 2),
+                new Message.Resignation(Layer.RAFT, 1, 2),
                 new Message.PeerReport(DiskStatus.CURRENT, DiskStatus.STALE, raft, 1, 2));
     }
 }
