@@ -1,0 +1,24 @@
+package io.relaymem.cli;
+
+import io.relaymem.cluster.ClusterException;
+import io.relaymem.cluster.LocalCluster;
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+
+/** The {@code --dir} option of the {@code cluster} commands. */
+@SuppressWarnings("NullAway.Init")
+final class DirectoryOption {
+    @Option(names = "--dir", paramLabel = "DIRECTORY", required = true, description = "The cluster's directory.")
+    private Path path;
+
+    Path getPath() {
+        if (path.toString().isEmpty()) {
+            throw new ClusterException("--dir must not be empty");
+        }
+        return path;
+    }
+
+    LocalCluster openCluster() {
+        return LocalCluster.open(getPath());
+    }
+}

@@ -1,0 +1,51 @@
+package io.relaymem.cli;
+
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+
+/** The entry point of the {@code relaymem} command. */
+@Command(
+        name = "relaymem",
+        description = "A replicated memory database for assistant agents.",
+        footer = "%nIn a checkout, `./relaymem test` checks the format, lints and runs all tests.",
+        subcommands = {ClusterCommand.class, MigrateCommand.class, RecoverCommand.class})
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    static CommandLine createCommandLine() {
+        CommandLine commandLine = new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setParameterExceptionHandler((exception, _) -> ErrorReporter.reportUsageError(exception))
+                .setExecutionExceptionHandler(
+                        (exception, command, _) -> ErrorReporter.reportFailure(exception, command));
+        addHelpOptions(commandLine);
+        return commandLine;
+    }
+
+    private static void addHelpOptions(CommandLine commandLine) {
+        CommandSpec spec = commandLine.getCommandSpec().versionProvider(new VersionProvider());
+        if (spec.findOption("--help") == null) {
+            spec.mixinStandardHelpOptions(true);
+        }
+        commandLine.getSubcommands().values().forEach(Main::addHelpOptions);
+    }
+
+    /** Reads the version from the jar's manifest. */
+    static final class VersionProvider implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {
+                "relaymem "
+                        + Objects.requireNonNullElse(
+                                Main.class.getPackage().getImplementationVersion(), "(not packaged)")
+            };
+        }
+    }
+}

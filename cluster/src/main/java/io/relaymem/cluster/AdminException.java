@@ -1,0 +1,26 @@
+package io.relaymem.cluster;
+
+/** An error reply to an operator's request, or the absence of a reply. */
+public final class AdminException extends ClusterException {
+    /** The code of a request that got no reply. */
+    public static final String UNREACHABLE = "UNREACHABLE";
+
+    private static final long serialVersionUID = 1;
+
+    private final String code;
+    private final boolean retryable;
+
+    AdminException(String code, String message, boolean retryable) {
+        super(code + ": " + message);
+        this.code = code;
+        this.retryable = retryable;
+    }
+
+    public String getCode() {
+        return code;
+    }
+
+    public boolean isRetryable() {
+        return retryable;
+    }
+}

@@ -1,0 +1,158 @@
+package io.relaymem.cluster;
+
+import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.config.NodeConfigFile;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+
+/** The file layout of a local cluster, and the lock that orders the commands that change it. */
+record ClusterDirectory(Path root) {
+    private static final int OPTIONS_FORMAT_VERSION = 1;
+    private static final String LOCK_FILE_NAME = "cluster.lock";
+
+    /** A file lock excludes only other processes. */
+    private static final ReentrantLock THREAD_LOCK = new ReentrantLock();
+
+    private record StoredOptions(int formatVersion, ClusterOptions options) {}
+
+    private record Manifest(List<ClusterNode> nodes) {}
+
+    ClusterDirectory {
+        root = root.toAbsolutePath().normalize();
+    }
+
+    Path getOptionsFile() {
+        return root.resolve("options.json");
+    }
+
+    Path getManifestFile() {
+        return root.resolve("cluster.json");
+    }
+
+    Path getSecretFile() {
+        return root.resolve("secret");
+    }
+
+    /** This file exists until the cluster has reached its initial phase once. */
+    Path getInitializationMarker() {
+        return root.resolve("initializing");
+    }
+
+    Path getNodeDirectory(int nodeId) {
+        return root.resolve("node" + nodeId);
+    }
+
+    Path getConfigFile(int nodeId) {
+        return getNodeDirectory(nodeId).resolve("config.json");
+    }
+
+    Path getDataDirectory(int nodeId) {
+        return getNodeDirectory(nodeId).resolve("data");
+    }
+
+    Path getLogFile(int nodeId) {
+        return getNodeDirectory(nodeId).resolve("node.log");
+    }
+
+    /** Returns the file with the standard output and error of the node's most recent process. */
+    Path getConsoleFile(int nodeId) {
+        return getNodeDirectory(nodeId).resolve("console.log");
+    }
+
+    NodeConfig readConfig(int nodeId) {
+        return NodeConfigFile.readConfig(getConfigFile(nodeId));
+    }
+
+    /** Returns what the creation of a cluster adds to the directory, which may also hold other files. */
+    List<Path> listClusterPaths(List<Integer> nodeIds) {
+        return Stream.concat(
+                        Stream.of(getOptionsFile(), getManifestFile(), getSecretFile(), getInitializationMarker()),
+                        nodeIds.stream().map(this::getNodeDirectory))
+                .toList();
+    }
+
+    void deleteInitializationMarker() {
+        deletePath(getInitializationMarker());
+    }
+
+    /** Deletes the witnesses and the cluster's own files, and the directory if nothing else is in it. */
+    void deleteCluster(List<Integer> nodeIds) {
+        deletePath(readConfig(nodeIds.getFirst()).witnessDir());
+        listClusterPaths(nodeIds).forEach(ClusterDirectory::deletePath);
+        deletePath(root.resolve(LOCK_FILE_NAME));
+        root.toFile().delete();
+    }
+
+    boolean hasCluster() {
+        return Files.exists(getOptionsFile());
+    }
+
+    ClusterOptions readOptions() {
+        if (!hasCluster()) {
+            throw new ClusterException(
+                    root + " has no cluster (options.json is missing); create one with `relaymem cluster up`");
+        }
+        StoredOptions stored = JsonFiles.readFile(getOptionsFile(), StoredOptions.class);
+        if (stored.formatVersion() != OPTIONS_FORMAT_VERSION) {
+            throw new ClusterException("%s has format_version %d, expected %d"
+                    .formatted(getOptionsFile(), stored.formatVersion(), OPTIONS_FORMAT_VERSION));
+        }
+        return stored.options();
+    }
+
+    void writeOptions(ClusterOptions options) {
+        JsonFiles.replaceFile(getOptionsFile(), new StoredOptions(OPTIONS_FORMAT_VERSION, options));
+    }
+
+    /** Returns the nodes with their present data directories, in case the cluster was moved. */
+    List<ClusterNode> readNodes() {
+        return JsonFiles.readFile(getManifestFile(), Manifest.class).nodes().stream()
+                .map(node -> node.withDataDir(getDataDirectory(node.id())))
+                .toList();
+    }
+
+    void writeNodes(List<ClusterNode> nodes) {
+        JsonFiles.replaceFile(getManifestFile(), new Manifest(nodes));
+    }
+
+    /** The caller holds the lock. */
+    void writePid(int nodeId, long pid) {
+        writeNodes(readNodes().stream()
+                .map(node -> node.id() == nodeId ? node.withPid(pid) : node)
+                .toList());
+    }
+
+    /** Runs {@code action} while no other thread or process does, and creates the directory if it is absent. */
+    void runLocked(Runnable action) {
+        THREAD_LOCK.lock();
+        try (FileChannel channel = FileChannel.open(
+                        Files.createDirectories(root).resolve(LOCK_FILE_NAME),
+                        StandardOpenOption.CREATE,
+                        StandardOpenOption.WRITE);
+                FileLock _ = channel.lock()) {
+            action.run();
+        } catch (IOException e) {
+            throw ClusterException.fromIoFailure("use " + root + " as a cluster directory", e);
+        } finally {
+            THREAD_LOCK.unlock();
+        }
+    }
+
+    private static void deletePath(Path path) {
+        try {
+            if (Files.exists(path)) {
+                PathUtils.delete(path);
+            }
+        } catch (IOException e) {
+            throw ClusterException.fromIoFailure("delete " + path, e);
+        }
+    }
+}

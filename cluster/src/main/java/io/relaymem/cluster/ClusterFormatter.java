@@ -1,0 +1,128 @@
+package io.relaymem.cluster;
+
+import io.relaymem.server.config.ConfigException;
+import io.relaymem.server.config.DialOverride;
+import io.relaymem.server.config.NodeAddress;
+import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.server.config.NodeSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * Creates the files of a new cluster. No other code formats a disk: a formatted disk counts in quorums, so formatting
+ * the empty disk of an existing node could lose acknowledged writes.
+ */
+final class ClusterFormatter {
+    private static final String CLUSTER_NAME = "c1";
+    private static final int SECRET_BYTES = 32;
+
+    private final ClusterDirectory directory;
+    private final ClusterOptions options;
+    private final List<ClusterNode> nodes;
+    private final UUID clusterId = UUID.randomUUID();
+
+    ClusterFormatter(ClusterDirectory directory, ClusterOptions options) {
+        this.directory = directory;
+        this.options = options;
+        this.nodes = options.listNodeIds().stream()
+                .map(nodeId -> options.createNode(nodeId, directory.getDataDirectory(nodeId)))
+                .toList();
+    }
+
+    /** Validates everything first, so that a refused command can be repeated with other options. */
+    void formatCluster() {
+        NodeSettings settings = createSettings();
+        requireNoClusterFiles();
+        nodes.forEach(FreePorts::requireFreePorts);
+        try {
+            writeSecret();
+            for (ClusterNode node : nodes) {
+                formatNode(node, settings);
+            }
+            Files.createFile(directory.getInitializationMarker());
+        } catch (IOException e) {
+            throw ClusterException.fromIoFailure("create a cluster in " + directory.root(), e);
+        }
+        directory.writeNodes(nodes);
+        // Last, because this file marks the cluster as created.
+        directory.writeOptions(options);
+    }
+
+    private NodeSettings createSettings() {
+        boolean hasTrigger = options.snapshotTriggerBytes() != 0;
+        try {
+            return NodeSettings.createWithDefaults(
+                    options.dimension(),
+                    options.maxMemoryBytes(),
+                    options.leaseMs(),
+                    options.ioThreadCount(),
+                    /* snapshotMinBytes= */ hasTrigger ? options.snapshotTriggerBytes() : null,
+                    /* snapshotIntervalMs= */ hasTrigger ? 0L : null,
+                    /* maxConnections= */ null);
+        } catch (ConfigException e) {
+            throw new ClusterException("invalid option: " + e.getMessage(), e);
+        }
+    }
+
+    private void requireNoClusterFiles() {
+        for (Path path : directory.listClusterPaths(options.listNodeIds())) {
+            if (Files.exists(path)) {
+                throw new ClusterException(
+                        path + " exists, but options.json is missing; restore that file, or use another directory");
+            }
+        }
+    }
+
+    private void writeSecret() throws IOException {
+        byte[] secret = new byte[SECRET_BYTES];
+        new SecureRandom().nextBytes(secret);
+        Files.createFile(
+                directory.getSecretFile(),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.writeString(directory.getSecretFile(), HexFormat.of().formatHex(secret) + "\n", StandardOpenOption.SYNC);
+    }
+
+    private void formatNode(ClusterNode node, NodeSettings settings) throws IOException {
+        Path nodeDirectory = Files.createDirectory(
+                directory.getNodeDirectory(node.id()),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        Path witnessDirectory = Path.of("/dev/shm/relaymem-" + clusterId);
+        // Relative paths let a stopped cluster be moved to another directory.
+        NodeConfig config = new NodeConfig(
+                NodeConfig.VERSION,
+                CLUSTER_NAME,
+                clusterId,
+                nodeDirectory.relativize(directory.getSecretFile()),
+                node.id(),
+                listAddresses(),
+                nodeDirectory.relativize(node.dataDir()),
+                witnessDirectory,
+                settings,
+                listDialOverrides(node.id()));
+        NodeConfigFile.writeConfig(directory.getConfigFile(node.id()), config);
+        JsonFiles.syncPath(directory.getConfigFile(node.id()));
+        JsonFiles.syncPath(nodeDirectory);
+    }
+
+    private List<NodeAddress> listAddresses() {
+        return nodes.stream()
+                .map(node -> new NodeAddress(node.id(), node.host(), node.respPort(), node.httpPort(), node.peerPort()))
+                .toList();
+    }
+
+    private List<DialOverride> listDialOverrides(int sourceId) {
+        return nodes.stream()
+                .filter(target -> options.proxyPeers() && target.id() != sourceId)
+                .map(target ->
+                        new DialOverride(target.id(), target.host(), options.getProxyPort(sourceId, target.id())))
+                .toList();
+    }
+}

@@ -1,0 +1,204 @@
+package io.relaymem.cluster;
+
+import io.relaymem.consensus.view.Phase;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The settings with which a cluster is created. They are stored in its directory and apply to every later start.
+ *
+ * @param hosts one IP address for all nodes, or one for each
+ * @param phase the phase that the first start establishes
+ * @param snapshotTriggerBytes the log growth that starts a snapshot at once, or 0 for the node's default policy
+ * @param ioThreadCount the event loops of each node
+ * @param proxyPeers whether peer connections pass through a {@link PeerNetwork} in the starting process
+ * @param jvmOptions options that follow, and so override, the default JVM options of a node
+ * @param classPathPrefix class path entries that precede those of the current process; may be empty
+ */
+public record ClusterOptions(
+        int nodeCount,
+        int basePort,
+        List<String> hosts,
+        Phase phase,
+        long maxMemoryBytes,
+        long leaseMs,
+        int dimension,
+        long snapshotTriggerBytes,
+        int ioThreadCount,
+        boolean proxyPeers,
+        List<String> jvmOptions,
+        String classPathPrefix) {
+    /** The number of consecutive ports that belong to one cluster. */
+    public static final int PORT_COUNT = 100;
+
+    private static final int MAX_BASE_PORT = 65_536 - PORT_COUNT;
+    private static final int HTTP_PORT_OFFSET = 10;
+    private static final int PEER_PORT_OFFSET = 20;
+    private static final int PROXY_PORT_OFFSET = 30;
+
+    public ClusterOptions {
+        hosts = List.copyOf(hosts);
+        jvmOptions = List.copyOf(jvmOptions);
+        require(nodeCount == 3 || nodeCount == 5 || nodeCount == 7, "nodes must be 3, 5 or 7, got " + nodeCount);
+        require(
+                basePort >= 1 && basePort <= MAX_BASE_PORT,
+                "base-port must be 1 to " + MAX_BASE_PORT + ", got " + basePort);
+        require(
+                hosts.size() == 1 || hosts.size() == nodeCount,
+                "hosts must have 1 or " + nodeCount + " addresses, got " + hosts.size());
+        require(phase != Phase.SEALING, "phase must be legacy, shadow, raft or finalized, got sealing");
+        hosts.forEach(ClusterOptions::validateHost);
+    }
+
+    public static Builder builder() {
+        return new Builder();
+    }
+
+    public Builder toBuilder() {
+        return builder()
+                .nodeCount(nodeCount)
+                .basePort(basePort)
+                .hosts(hosts)
+                .phase(phase)
+                .maxMemoryBytes(maxMemoryBytes)
+                .leaseMs(leaseMs)
+                .dimension(dimension)
+                .snapshotTriggerBytes(snapshotTriggerBytes)
+                .ioThreadCount(ioThreadCount)
+                .proxyPeers(proxyPeers)
+                .jvmOptions(jvmOptions)
+                .classPathPrefix(classPathPrefix);
+    }
+
+    List<Integer> listNodeIds() {
+        return IntStream.rangeClosed(1, nodeCount).boxed().toList();
+    }
+
+    /** Returns the addresses of a node that has not been started yet. */
+    ClusterNode createNode(int nodeId, Path dataDirectory) {
+        int respPort = basePort + nodeId;
+        String host = hosts.get((nodeId - 1) % hosts.size());
+        return new ClusterNode(
+                nodeId, 0, host, respPort, respPort + HTTP_PORT_OFFSET, respPort + PEER_PORT_OFFSET, dataDirectory);
+    }
+
+    /** Returns the port that {@code sourceId} dials to reach {@code targetId} if {@code proxyPeers} is set. */
+    int getProxyPort(int sourceId, int targetId) {
+        return basePort + PROXY_PORT_OFFSET + (sourceId - 1) * nodeCount + targetId;
+    }
+
+    private static void validateHost(String host) {
+        try {
+            require(
+                    !InetAddress.ofLiteral(host).isAnyLocalAddress(),
+                    "hosts must not contain the wildcard address " + host);
+        } catch (IllegalArgumentException e) {
+            throw new ClusterException("hosts must be IP addresses such as 127.0.0.1, got '" + host + "'", e);
+        }
+    }
+
+    private static void require(boolean condition, String message) {
+        if (!condition) {
+            throw new ClusterException(message);
+        }
+    }
+
+    /** Holds the default of every option. */
+    public static final class Builder {
+        /** The nodes and their clients share one machine, and a surplus event loop only adds thread wake-ups. */
+        private static final int CORES_PER_IO_THREAD = 8;
+
+        private int nodeCount = 5;
+        private int basePort = 7400;
+        private List<String> hosts = List.of("127.0.0.1");
+        private Phase phase = Phase.LEGACY;
+        private long maxMemoryBytes = 200L << 20;
+        private long leaseMs = 1_000;
+        private int dimension = 64;
+        private long snapshotTriggerBytes;
+        private int ioThreadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_IO_THREAD);
+        private boolean proxyPeers;
+        private List<String> jvmOptions = List.of();
+        private String classPathPrefix = "";
+
+        private Builder() {}
+
+        public Builder nodeCount(int value) {
+            nodeCount = value;
+            return this;
+        }
+
+        public Builder basePort(int value) {
+            basePort = value;
+            return this;
+        }
+
+        public Builder hosts(List<String> value) {
+            hosts = value;
+            return this;
+        }
+
+        public Builder phase(Phase value) {
+            phase = value;
+            return this;
+        }
+
+        public Builder maxMemoryBytes(long value) {
+            maxMemoryBytes = value;
+            return this;
+        }
+
+        public Builder leaseMs(long value) {
+            leaseMs = value;
+            return this;
+        }
+
+        public Builder dimension(int value) {
+            dimension = value;
+            return this;
+        }
+
+        public Builder snapshotTriggerBytes(long value) {
+            snapshotTriggerBytes = value;
+            return this;
+        }
+
+        public Builder ioThreadCount(int value) {
+            ioThreadCount = value;
+            return this;
+        }
+
+        public Builder proxyPeers(boolean value) {
+            proxyPeers = value;
+            return this;
+        }
+
+        public Builder jvmOptions(List<String> value) {
+            jvmOptions = value;
+            return this;
+        }
+
+        public Builder classPathPrefix(String value) {
+            classPathPrefix = value;
+            return this;
+        }
+
+        public ClusterOptions build() {
+            return new ClusterOptions(
+                    nodeCount,
+                    basePort,
+                    hosts,
+                    phase,
+                    maxMemoryBytes,
+                    leaseMs,
+                    dimension,
+                    snapshotTriggerBytes,
+                    ioThreadCount,
+                    proxyPeers,
+                    jvmOptions,
+                    classPathPrefix);
+        }
+    }
+}

@@ -1,0 +1,301 @@
+package io.relaymem.cluster;
+
+import io.relaymem.cluster.ClusterStatus.ProcessState;
+import io.relaymem.consensus.request.MigrationStep;
+import io.relaymem.consensus.view.Phase;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster of node processes on this machine. All of its state is in its directory, so any number of threads and
+ * processes may manage it at once, and the nodes outlive the process that started them.
+ */
+public final class LocalCluster implements MigrationTarget, AutoCloseable {
+    private static final Duration SERVING_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
+
+    private final ClusterDirectory directory;
+    private final ClusterOptions options;
+    private final NodeSupervisor supervisor;
+    private final @Nullable PeerNetwork network;
+
+    private LocalCluster(ClusterDirectory directory, boolean ownsProxy) {
+        this.directory = directory;
+        this.options = directory.readOptions();
+        this.supervisor = new NodeSupervisor(directory, options);
+        this.network = ownsProxy && options.proxyPeers() ? new PeerNetwork(options, directory.readNodes()) : null;
+    }
+
+    /**
+     * Starts all stopped nodes, and returns when every node serves. If {@code path} has no cluster, it is created with
+     * {@code creationOptions}; otherwise those are ignored. After a failure, the nodes of a new cluster are stopped,
+     * and those of an existing one keep running, because recovery needs them.
+     */
+    public static LocalCluster start(Path path, ClusterOptions creationOptions) {
+        ClusterDirectory directory = new ClusterDirectory(path);
+        directory.runLocked(() -> {
+            if (!directory.hasCluster()) {
+                new ClusterFormatter(directory, creationOptions).formatCluster();
+            }
+        });
+        LocalCluster cluster = new LocalCluster(directory, true);
+        try {
+            cluster.startAllNodes();
+            return cluster;
+        } catch (RuntimeException e) {
+            cluster.close();
+            if (cluster.isInitializing()) {
+                cluster.stop();
+            }
+            throw e;
+        }
+    }
+
+    /** Attaches to an existing cluster without starting anything. */
+    public static LocalCluster open(Path path) {
+        return new LocalCluster(new ClusterDirectory(path), false);
+    }
+
+    public Path getDirectory() {
+        return directory.root();
+    }
+
+    public ClusterOptions getOptions() {
+        return options;
+    }
+
+    public List<Integer> getNodeIds() {
+        return options.listNodeIds();
+    }
+
+    /** Reads {@code cluster.json}; the addresses never change, but the process ids do. */
+    public List<ClusterNode> getNodes() {
+        return directory.readNodes();
+    }
+
+    public ClusterNode getNode(int nodeId) {
+        if (nodeId < 1 || nodeId > options.nodeCount()) {
+            throw new ClusterException("node must be 1 to " + options.nodeCount() + ", got " + nodeId);
+        }
+        return getNodes().get(nodeId - 1);
+    }
+
+    public Path getLogFile(int nodeId) {
+        return directory.getLogFile(nodeId);
+    }
+
+    public Path getConsoleFile(int nodeId) {
+        return directory.getConsoleFile(nodeId);
+    }
+
+    /** Returns whether the node has a process, paused or not. */
+    public boolean isRunning(int nodeId) {
+        return supervisor.findProcess(getNode(nodeId)).isPresent();
+    }
+
+    /** Starts the node unless it is running. Returns when it answers status requests, before it has caught up. */
+    public void startNode(int nodeId) {
+        startNodes(nodeId);
+    }
+
+    /** Like {@link #startNode}, for several nodes in parallel. */
+    public void startNodes(int... nodeIds) {
+        supervisor.startNodes(
+                resolveNodes(nodeIds).stream().map(ClusterNode::id).toList());
+    }
+
+    /** Sends SIGKILL to those of the nodes that are running, and waits until they have exited. */
+    public void killNodes(int... nodeIds) {
+        supervisor.killNodes(resolveNodes(nodeIds));
+    }
+
+    public void pauseNode(int nodeId) {
+        requireProcess(nodeId).pause();
+    }
+
+    public void resumeNode(int nodeId) {
+        requireProcess(nodeId).resume();
+    }
+
+    public NodeDisk getDisk(int nodeId) {
+        return new NodeDisk(
+                directory.getDataDirectory(nodeId),
+                directory.readConfig(nodeId).witnessDir().resolve("node-" + nodeId + ".witness"),
+                () -> supervisor.getState(getNode(nodeId)));
+    }
+
+    public PeerNetwork getNetwork() {
+        if (network == null) {
+            throw new ClusterException(
+                    "the peer network needs a cluster that this process started with proxyPeers=true");
+        }
+        return network;
+    }
+
+    public AdminClient getAdmin(int nodeId) {
+        return createAdmin(getNode(nodeId));
+    }
+
+    /** Queries the nodes that are neither stopped nor paused. */
+    public ClusterStatus getClusterStatus() {
+        return new ClusterStatus(getNodes().stream().map(this::queryMember).toList());
+    }
+
+    /** Returns the status of each node that answers. */
+    public List<NodeStatus> getStatuses() {
+        return getClusterStatus().getStatuses();
+    }
+
+    /** Returns the id of the node that accepts writes. */
+    public int waitForLeader(Duration timeout) {
+        return Polling.waitForValue(
+                        "a node that accepts writes",
+                        timeout,
+                        () -> getClusterStatus().findLeader())
+                .node();
+    }
+
+    /** Waits until one node accepts writes, and every running, unpaused node follows it and serves recalls. */
+    public void waitUntilServing(Duration timeout) {
+        waitUntilServing(timeout, this::getClusterStatus);
+    }
+
+    @Override
+    public NodeStatus migrate(MigrationStep step) {
+        return callAnyNode(admin -> admin.migrate(step));
+    }
+
+    @Override
+    public DigestReport checkDigests() {
+        return callAnyNode(AdminClient::checkDigests);
+    }
+
+    /** Stops all nodes and keeps their files. */
+    public void stop() {
+        supervisor.stopAllNodes();
+    }
+
+    /** Stops all nodes, and deletes their files and witnesses. Repeated calls have no effect. */
+    public synchronized void destroy() {
+        close();
+        if (!directory.hasCluster()) {
+            return;
+        }
+        supervisor.killNodes(getNodes());
+        directory.deleteCluster(getNodeIds());
+    }
+
+    /** Closes the peer proxy, if there is one. The nodes keep running. */
+    @Override
+    public void close() {
+        if (network != null) {
+            network.close();
+        }
+    }
+
+    private boolean isInitializing() {
+        return Files.exists(directory.getInitializationMarker());
+    }
+
+    private void startAllNodes() {
+        // A restarted node grants no lease until its last grant may have expired.
+        Duration timeout = SERVING_TIMEOUT.plusMillis(2 * options.leaseMs());
+        supervisor.startNodes(getNodeIds());
+        waitUntilServing(timeout, this::requireAllRunning);
+        if (isInitializing()) {
+            listStepsTo(options.phase()).forEach(this::migrate);
+            waitUntilServing(timeout, this::requireAllRunning);
+            directory.runLocked(directory::deleteInitializationMarker);
+        }
+    }
+
+    /** Returns the steps from the current phase to {@code targetPhase}; an interrupted start may have run some. */
+    private List<MigrationStep> listStepsTo(Phase targetPhase) {
+        Phase currentPhase = callAnyNode(AdminClient::getStatus).phase();
+        Map<Phase, MigrationStep> stepByResult = Map.of(
+                Phase.SHADOW,
+                MigrationStep.START,
+                Phase.RAFT,
+                MigrationStep.HANDOFF,
+                Phase.FINALIZED,
+                MigrationStep.FINALIZE);
+        return stepByResult.keySet().stream()
+                .sorted()
+                .filter(phase -> phase.compareTo(currentPhase) > 0 && phase.compareTo(targetPhase) <= 0)
+                .map(stepByResult::get)
+                .toList();
+    }
+
+    private void waitUntilServing(Duration timeout, Supplier<ClusterStatus> statusSource) {
+        if (!Polling.pollUntil(timeout, () -> statusSource.get().isServing())) {
+            throw new ClusterException("the cluster does not serve after " + timeout.toSeconds() + " s: "
+                    + getClusterStatus().summarizeStates());
+        }
+    }
+
+    private ClusterStatus requireAllRunning() {
+        ClusterStatus status = getClusterStatus();
+        for (ClusterStatus.Member member : status.members()) {
+            if (member.processState() == ProcessState.STOPPED) {
+                throw supervisor.createExitException(member.node().id());
+            }
+        }
+        return status;
+    }
+
+    private ClusterStatus.Member queryMember(ClusterNode node) {
+        ProcessState state = supervisor.getState(node);
+        return new ClusterStatus.Member(
+                node,
+                state,
+                state == ProcessState.RUNNING ? createAdmin(node).findStatus().orElse(null) : null);
+    }
+
+    private <T> T callAnyNode(Function<AdminClient, T> idempotentCall) {
+        long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+        while (true) {
+            try {
+                return idempotentCall.apply(selectAdmin());
+            } catch (AdminException e) {
+                if (!e.isRetryable() || System.nanoTime() - deadlineNanos >= 0) {
+                    throw e;
+                }
+                Polling.sleepInterval();
+            }
+        }
+    }
+
+    /** Prefers a node that serves recalls, because it is in contact with a quorum. */
+    private AdminClient selectAdmin() {
+        ClusterStatus status = getClusterStatus();
+        boolean isAnyRunning =
+                status.members().stream().anyMatch(member -> member.processState() == ProcessState.RUNNING);
+        return status.getStatuses().stream()
+                .max(Comparator.comparing(NodeStatus::servesRecalls).thenComparingLong(NodeStatus::appliedIndex))
+                .map(nodeStatus -> getAdmin(nodeStatus.node()))
+                .orElseThrow(() -> new AdminException(
+                        AdminException.UNREACHABLE, "no node answers: " + status.summarizeStates(), isAnyRunning));
+    }
+
+    private List<ClusterNode> resolveNodes(int... nodeIds) {
+        return Arrays.stream(nodeIds).mapToObj(this::getNode).toList();
+    }
+
+    private NodeProcess requireProcess(int nodeId) {
+        return supervisor
+                .findProcess(getNode(nodeId))
+                .orElseThrow(() -> new ClusterException("node " + nodeId + " is not running"));
+    }
+
+    private static AdminClient createAdmin(ClusterNode node) {
+        return new AdminClient(node.host(), node.httpPort());
+    }
+}

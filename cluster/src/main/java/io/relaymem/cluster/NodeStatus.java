@@ -1,0 +1,54 @@
+package io.relaymem.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.relaymem.consensus.view.Owner;
+import io.relaymem.consensus.view.Phase;
+import java.util.Locale;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's reply to {@code GET /v1/status}.
+ *
+ * @param json the whole reply, including the fields that have no component here
+ */
+public record NodeStatus(
+        int node,
+        long viewVersion,
+        Phase phase,
+        Owner owner,
+        long epoch,
+        @Nullable Integer leader,
+        boolean acceptsWrites,
+        boolean servesRecalls,
+        long commitIndex,
+        long appliedIndex,
+        JsonNode json) {
+    public static NodeStatus fromJson(JsonNode json) {
+        if (!json.has("view_version")) {
+            throw new ClusterException("the status has no view_version; expected a relaymem node");
+        }
+        return new NodeStatus(
+                json.path("node").asInt(),
+                json.path("view_version").asLong(),
+                Phase.valueOf(json.path("phase").asText().toUpperCase(Locale.ROOT)),
+                Owner.valueOf(json.path("owner").asText().toUpperCase(Locale.ROOT)),
+                json.path("epoch").asLong(),
+                json.hasNonNull("leader") ? json.path("leader").asInt() : null,
+                json.path("accepts_writes").asBoolean(),
+                json.path("serves_recalls").asBoolean(),
+                json.path("commit_index").asLong(),
+                json.path("applied_index").asLong(),
+                json);
+    }
+
+    /** Returns why too few nodes qualify for a quorum, if they do. */
+    public Optional<String> findQuorumProblem() {
+        return Optional.ofNullable(json.path("quorum_problem").textValue());
+    }
+
+    /** Returns {@code current}, {@code unverified} or {@code stale}. */
+    public String getDiskStatus() {
+        return json.path("disk_status").asText();
+    }
+}
