@@ -1,0 +1,131 @@
+package io.relaymem.bench.workload;
+
+import io.relaymem.api.Limits;
+import java.util.List;
+
+/** The parameters of a benchmark. docs/benchmarking.md describes each field, and {@code steady.json} holds the defaults. */
+public record Workload(
+        String name,
+        String phase,
+        int durationSeconds,
+        int warmupSeconds,
+        List<NamespaceGroup> namespaces,
+        double zipfExponent,
+        double writeWeight,
+        double getWeight,
+        double listWeight,
+        double searchWeight,
+        double replaceFraction,
+        int listLimit,
+        int searchK,
+        int minTextBytes,
+        int maxTextBytes,
+        int tagCount,
+        int maxTagsPerMemory,
+        int dimension,
+        int vectorClusters,
+        double vectorSpread,
+        int connections,
+        int pipelineDepth,
+        int saturationConcurrency,
+        int sendIntervalMicros,
+        double exactCheckFraction,
+        List<Burst> bursts,
+        List<Event> events) {
+    public static final int MAX_DURATION_SECONDS = 3_600;
+
+    /** A text starts with its revision in this many hexadecimal digits. */
+    public static final int TEXT_HEADER_BYTES = 6;
+
+    private static final int MAX_MEMORY_COUNT = 100_000_000;
+    private static final int MEMORY_OVERHEAD_BYTES = 64;
+    private static final int TAG_BYTES = 8;
+    private static final int MAX_WEIGHT = 1_000_000;
+
+    /** {@code count} namespaces of about {@code memories} memories, which together get {@code trafficWeight}. */
+    public record NamespaceGroup(int count, int memories, double trafficWeight) {
+        public NamespaceGroup {
+            requireRange("namespaces.count", count, 1, 10_000_000);
+            requireRange("namespaces.memories", memories, 1, 5_000_000);
+            requireRange("namespaces.traffic_weight", trafficWeight, 1e-6, MAX_WEIGHT);
+        }
+    }
+
+    /** An interval in which the offered rate is multiplied by {@code factor}. */
+    public record Burst(double atSeconds, double durationSeconds, double factor) {
+        public Burst {
+            requireRange("bursts.at_seconds", atSeconds, 0, MAX_DURATION_SECONDS);
+            requireRange("bursts.duration_seconds", durationSeconds, 1e-6, MAX_DURATION_SECONDS);
+            requireRange("bursts.factor", factor, 0.01, 100);
+        }
+    }
+
+    /** An action at a time after the start of the timed part. */
+    public record Event(double atSeconds, Action action) {}
+
+    public Workload {
+        if (!List.of("legacy", "shadow", "raft").contains(phase)) {
+            throw new IllegalArgumentException("phase must be legacy, shadow or raft, but is " + phase);
+        }
+        requireRange("duration_seconds", durationSeconds, 1, MAX_DURATION_SECONDS);
+        requireRange("warmup_seconds", warmupSeconds, 0, MAX_DURATION_SECONDS);
+        requireRange("the number of memories in namespaces", (double) countMemories(namespaces), 1, MAX_MEMORY_COUNT);
+        requireRange("zipf_exponent", zipfExponent, 0, 10);
+        requireRange("write_weight", writeWeight, 0, MAX_WEIGHT);
+        requireRange("get_weight", getWeight, 0, MAX_WEIGHT);
+        requireRange("list_weight", listWeight, 0, MAX_WEIGHT);
+        requireRange("search_weight", searchWeight, 0, MAX_WEIGHT);
+        requireRange(
+                "the sum of the request weights",
+                writeWeight + getWeight + listWeight + searchWeight,
+                1e-6,
+                4 * MAX_WEIGHT);
+        requireRange("replace_fraction", replaceFraction, 0, 1);
+        requireRange("list_limit", listLimit, 1, Limits.MAX_RESULT_COUNT);
+        requireRange("search_k", searchK, 1, Limits.MAX_RESULT_COUNT);
+        requireRange("min_text_bytes", minTextBytes, 2 * TEXT_HEADER_BYTES, Limits.MAX_TEXT_BYTES);
+        requireRange("max_text_bytes", maxTextBytes, minTextBytes, Limits.MAX_TEXT_BYTES);
+        requireRange("tag_count", tagCount, 1, Long.SIZE);
+        requireRange("max_tags_per_memory", maxTagsPerMemory, 1, tagCount);
+        requireRange("dimension", dimension, searchWeight > 0 ? 1 : 0, Limits.MAX_DIMENSION);
+        requireRange("vector_clusters", vectorClusters, 1, 10_000);
+        requireRange("vector_spread", vectorSpread, 0, 1_000);
+        requireRange("connections", connections, 1, 50_000);
+        requireRange("pipeline_depth", pipelineDepth, 1, 65_536);
+        requireRange("saturation_concurrency", saturationConcurrency, 1, 16_384);
+        requireRange("send_interval_micros", sendIntervalMicros, 1, 100_000);
+        requireRange("exact_check_fraction", exactCheckFraction, 0.01, 1);
+        bursts.forEach(burst -> requireRange("bursts.at_seconds", burst.atSeconds(), 0, durationSeconds));
+        events.forEach(event -> requireRange("events.at_seconds", event.atSeconds(), 0, durationSeconds));
+    }
+
+    private static void requireRange(String field, double value, double min, double max) {
+        if (!(value >= min && value <= max)) {
+            throw new IllegalArgumentException("%s must be between %s and %s, but is %s"
+                    .formatted(field, formatNumber(min), formatNumber(max), formatNumber(value)));
+        }
+    }
+
+    private static String formatNumber(double value) {
+        return value == Math.rint(value) ? Long.toString((long) value) : Double.toString(value);
+    }
+
+    private static long countMemories(List<NamespaceGroup> groups) {
+        return groups.stream()
+                .mapToLong(group -> (long) group.count() * group.memories())
+                .sum();
+    }
+
+    public long getMemoryCount() {
+        return countMemories(namespaces);
+    }
+
+    /** Returns the approximate logical size of all memories. */
+    public long estimateDataBytes() {
+        int memoryBytes = (minTextBytes + maxTextBytes) / 2
+                + dimension * Float.BYTES
+                + maxTagsPerMemory * TAG_BYTES
+                + MEMORY_OVERHEAD_BYTES;
+        return getMemoryCount() * memoryBytes;
+    }
+}

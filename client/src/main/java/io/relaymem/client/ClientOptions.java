@@ -1,0 +1,64 @@
+package io.relaymem.client;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Settings of a client.
+ *
+ * @param timeout the time allowed for a request, including all retries
+ * @param connectionsPerNode the number of TCP connections to each node
+ * @param pipelineDepth the maximum number of unanswered requests on one connection
+ * @param maxPendingRequests the number of unfinished requests beyond which new ones fail with {@code OVERLOADED}
+ * @param token the access token, or null if the cluster requires none
+ */
+public record ClientOptions(
+        Duration timeout,
+        int connectionsPerNode,
+        int pipelineDepth,
+        int maxPendingRequests,
+        @Nullable String token) {
+    /** Nodes keep the result of a request id for 10 minutes, so retries must end before then. */
+    private static final Duration MAX_TIMEOUT = Duration.ofMinutes(5);
+
+    public static final ClientOptions DEFAULTS = new ClientOptions(Duration.ofSeconds(10), 1, 1024, 65_536, null);
+
+    public ClientOptions {
+        if (!timeout.isPositive() || timeout.compareTo(MAX_TIMEOUT) > 0) {
+            throw new IllegalArgumentException(
+                    "timeout must be positive and at most " + MAX_TIMEOUT + ", but is " + timeout);
+        }
+        requirePositive("connectionsPerNode", connectionsPerNode);
+        requirePositive("pipelineDepth", pipelineDepth);
+        requirePositive("maxPendingRequests", maxPendingRequests);
+    }
+
+    private static void requirePositive(String name, int value) {
+        if (value < 1) {
+            throw new IllegalArgumentException(name + " must be positive, but is " + value);
+        }
+    }
+
+    public ClientOptions withTimeout(Duration timeout) {
+        return new ClientOptions(timeout, connectionsPerNode, pipelineDepth, maxPendingRequests, token);
+    }
+
+    public ClientOptions withConnections(int connectionsPerNode, int pipelineDepth) {
+        return new ClientOptions(timeout, connectionsPerNode, pipelineDepth, maxPendingRequests, token);
+    }
+
+    public ClientOptions withMaxPendingRequests(int maxPendingRequests) {
+        return new ClientOptions(timeout, connectionsPerNode, pipelineDepth, maxPendingRequests, token);
+    }
+
+    public ClientOptions withToken(String token) {
+        return new ClientOptions(timeout, connectionsPerNode, pipelineDepth, maxPendingRequests, token);
+    }
+
+    /** Omits the token, which must not reach logs. */
+    @Override
+    public String toString() {
+        return "ClientOptions[timeout=%s, connectionsPerNode=%d, pipelineDepth=%d, maxPendingRequests=%d]"
+                .formatted(timeout, connectionsPerNode, pipelineDepth, maxPendingRequests);
+    }
+}

@@ -1,0 +1,146 @@
+package io.relaymem.client;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.relaymem.api.ErrorCode;
+import io.relaymem.api.Request;
+import io.relaymem.api.RequestException;
+import io.relaymem.api.RequestIds;
+import io.relaymem.api.WriteRequest;
+import io.relaymem.api.WriteResult;
+import io.relaymem.client.core.Addresses;
+import io.relaymem.client.core.Callback;
+import io.relaymem.client.core.ClientCore;
+import io.relaymem.client.core.ClusterLayout;
+import io.relaymem.client.core.Discovery;
+import io.relaymem.client.core.RecallReply;
+import io.relaymem.client.core.RespProtocol;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * A thread-safe client for a cluster or a fleet. A request fails with {@link RequestException}; after a write fails,
+ * it has not been applied unless the code is {@code OUTCOME_UNKNOWN}.
+ *
+ * <p>Futures complete on the client's I/O thread, so a dependent stage that blocks needs its own executor. Requests
+ * that are pending at the same time may take effect in any order.
+ */
+public final class RelaymemClient implements AutoCloseable {
+    private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory("relaymem-client", true), NioIoHandler.newFactory());
+    private final EventLoop loop = group.next();
+    private final ClientCore core;
+    private final AtomicBoolean closed = new AtomicBoolean();
+
+    private RelaymemClient(List<ClusterLayout> clusters, ClientOptions options) {
+        core = new ClientCore(loop, NioSocketChannel::new, new RespProtocol(options), clusters, options);
+    }
+
+    /** Discovers all nodes from the first of {@code addresses} ({@code host:port} of a RESP port) that answers. */
+    public static RelaymemClient connect(String... addresses) {
+        return connect(ClientOptions.DEFAULTS, addresses);
+    }
+
+    public static RelaymemClient connect(ClientOptions options, String... addresses) {
+        List<InetSocketAddress> seeds =
+                Stream.of(addresses).map(Addresses::parseAddress).toList();
+        return new RelaymemClient(Discovery.discoverClusters(seeds, options), options);
+    }
+
+    /** Applies {@code changes} atomically, exactly once, under a new UUIDv7 request id. */
+    public WriteResult write(String namespace, Change... changes) {
+        return waitForResult(() -> writeAsync(namespace, changes));
+    }
+
+    /** Uses the caller's {@code requestId}, so that the caller can repeat the write after {@code OUTCOME_UNKNOWN}. */
+    public WriteResult write(String namespace, String requestId, Change... changes) {
+        return waitForResult(() -> writeAsync(namespace, requestId, changes));
+    }
+
+    public CompletableFuture<WriteResult> writeAsync(String namespace, Change... changes) {
+        return writeAsync(namespace, RequestIds.generateId(), changes);
+    }
+
+    public CompletableFuture<WriteResult> writeAsync(String namespace, String requestId, Change... changes) {
+        WriteRequest request = new WriteRequest(
+                Arguments.encodeText("namespace", namespace),
+                Arguments.encodeText("requestId", requestId),
+                Stream.of(changes).map(Change::toOperation).toList());
+        return submitRequest(request, WriteResult.class);
+    }
+
+    /** Returns the memory {@code id} with all its fields. */
+    public Optional<Memory> get(String namespace, String id) {
+        return recall(namespace, Query.get(id).withAllFields()).memories().stream()
+                .findFirst();
+    }
+
+    public Recall recall(String namespace, Query query) {
+        return waitForResult(() -> recallAsync(namespace, query));
+    }
+
+    public CompletableFuture<Recall> recallAsync(String namespace, Query query) {
+        return submitRequest(query.toRequest(Arguments.encodeText("namespace", namespace)), Recall.class);
+    }
+
+    private <T> CompletableFuture<T> submitRequest(Request request, Class<T> resultType) {
+        FutureCallback<T> callback = new FutureCallback<>(new CompletableFuture<>(), resultType);
+        try {
+            loop.execute(() -> core.submitRequest(request, callback));
+        } catch (RejectedExecutionException _) {
+            callback.onFailed(ErrorCode.INVALID_ARGUMENT, "the client is closed");
+        }
+        return callback.future();
+    }
+
+    private <T> T waitForResult(Supplier<CompletableFuture<T>> request) {
+        if (loop.inEventLoop()) {
+            throw new IllegalStateException(
+                    "a blocking call on the client's I/O thread would deadlock; use the Async method");
+        }
+        try {
+            return request.get().join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RequestException failure ? failure : e;
+        }
+    }
+
+    /** Fails the pending requests and stops the I/O thread. */
+    @Override
+    public void close() {
+        if (closed.compareAndSet(false, true)) {
+            loop.execute(core::close);
+            var _ = group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        }
+    }
+
+    /** Completes {@code future} with the outcome of one request. */
+    private record FutureCallback<T>(CompletableFuture<T> future, Class<T> resultType) implements Callback {
+        @Override
+        public void onWritten(WriteResult result) {
+            future.complete(resultType.cast(result));
+        }
+
+        @Override
+        public void onRecalled(RecallReply reply) {
+            future.complete(resultType.cast(Recall.copyOf(reply)));
+        }
+
+        @Override
+        public void onFailed(ErrorCode code, String message) {
+            future.completeExceptionally(new RequestException(code, message));
+        }
+    }
+}

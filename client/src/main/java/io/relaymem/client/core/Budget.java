@@ -1,0 +1,26 @@
+package io.relaymem.client.core;
+
+/** A token bucket that limits extra attempts to a fraction of the requests, so that they cannot multiply the load. */
+final class Budget {
+    private final double tokensPerRequest;
+    private final double capacity;
+    private double tokens;
+
+    Budget(double tokensPerRequest, int capacity) {
+        this.tokensPerRequest = tokensPerRequest;
+        this.capacity = capacity;
+        tokens = capacity;
+    }
+
+    void recordRequest() {
+        tokens = Math.min(capacity, tokens + tokensPerRequest);
+    }
+
+    boolean tryAcquireToken() {
+        if (tokens < 1) {
+            return false;
+        }
+        tokens--;
+        return true;
+    }
+}

@@ -1,0 +1,40 @@
+package io.relaymem.client.core;
+
+import io.relaymem.api.Request;
+import io.relaymem.api.WriteRequest;
+import org.jspecify.annotations.Nullable;
+
+/** One request, from submission to its outcome, across all attempts. */
+final class Call {
+    final Request request;
+    final Callback callback;
+    final long deadlineNanos;
+    final boolean write;
+
+    boolean finished;
+    int inFlightCount;
+    int retryCount;
+
+    /** An attempt of this write ended without proof that it will not commit. */
+    boolean mayCommit;
+
+    @Nullable
+    Refusal lastRefusal;
+
+    /** The node of the latest attempt, which the next attempt avoids. */
+    @Nullable
+    Node lastNode;
+
+    @Nullable
+    Call previous;
+
+    @Nullable
+    Call next;
+
+    Call(Request request, Callback callback, long deadlineNanos) {
+        this.request = request;
+        this.callback = callback;
+        this.deadlineNanos = deadlineNanos;
+        write = request instanceof WriteRequest;
+    }
+}

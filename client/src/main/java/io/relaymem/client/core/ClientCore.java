@@ -1,0 +1,228 @@
+package io.relaymem.client.core;
+
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.relaymem.api.ErrorCode;
+import io.relaymem.api.HashSlots;
+import io.relaymem.api.Request;
+import io.relaymem.client.ClientOptions;
+import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client without futures or locks: routing, retries and hedging for callers that run on one event loop. Every
+ * method except the constructor must be called on that loop.
+ *
+ * <p>Submissions and replies only change state. One task per event-loop iteration then sends all queued requests, and
+ * one timer, which runs only while requests are pending, serves all deadlines.
+ */
+public final class ClientCore {
+    private static final long TIMER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final int MIN_READ_BYTES = 32 << 10;
+    private static final int MAX_READ_BYTES = 128 << 10;
+
+    private final EventLoop loop;
+    private final ChannelFactory<? extends Channel> channelFactory;
+    private final Protocol protocol;
+    private final ClientOptions options;
+    private final boolean singleCluster;
+    private final long timeoutNanos;
+    private final String timeoutMessage;
+    private final String queueFullMessage;
+    private final ClusterRouter[] routersBySlot = new ClusterRouter[HashSlots.SLOT_COUNT];
+    private final Map<InetSocketAddress, Node> nodesByAddress = new HashMap<>();
+
+    /** The clusters that have had a request. The client connects to no others. */
+    private final Set<ClusterRouter> activeRouters = new LinkedHashSet<>();
+
+    private final PendingCalls pendingCalls = new PendingCalls();
+    private final RetryScheduler retries = new RetryScheduler(this::routeCall);
+    private @Nullable ClusterRouter lastRouter;
+    private long nowNanos;
+    private boolean flushScheduled;
+    private boolean timerScheduled;
+    private boolean closed;
+
+    public ClientCore(
+            EventLoop loop,
+            ChannelFactory<? extends Channel> channelFactory,
+            Protocol protocol,
+            List<ClusterLayout> clusters,
+            ClientOptions options) {
+        this.loop = loop;
+        this.channelFactory = channelFactory;
+        this.protocol = protocol;
+        this.options = options;
+        singleCluster = clusters.size() == 1;
+        timeoutNanos = options.timeout().toNanos();
+        timeoutMessage = "no result within the timeout of " + options.timeout().toMillis() + " ms";
+        queueFullMessage = "the client has reached maxPendingRequests=" + options.maxPendingRequests();
+        nowNanos = System.nanoTime();
+        clusters.forEach(this::addCluster);
+    }
+
+    private void addCluster(ClusterLayout cluster) {
+        ClusterRouter router = new ClusterRouter(this, nowNanos);
+        if (nodesByAddress.isEmpty()) {
+            // The owner of an unlisted slot is learnt from this cluster's redirect.
+            Arrays.fill(routersBySlot, router);
+        }
+        cluster.nodes().forEach(address -> nodesByAddress.put(address, router.addNode(address, nowNanos)));
+        cluster.slots().forEach(range -> Arrays.fill(routersBySlot, range.first(), range.last() + 1, router));
+    }
+
+    /** Starts {@code request}, whose arrays must not change until {@code callback} has been called. */
+    public void submitRequest(Request request, Callback callback) {
+        if (closed) {
+            callback.onFailed(ErrorCode.INVALID_ARGUMENT, "the client is closed");
+        } else if (pendingCalls.getCount() >= options.maxPendingRequests()) {
+            callback.onFailed(ErrorCode.OVERLOADED, queueFullMessage);
+        } else {
+            Call call = new Call(request, callback, getNowNanos() + timeoutNanos);
+            pendingCalls.addCall(call);
+            retries.getBudget().recordRequest();
+            routeCall(call);
+        }
+    }
+
+    /** Fails the pending requests and closes all connections. */
+    public void close() {
+        closed = true;
+        pendingCalls.expireCalls(System.nanoTime() + timeoutNanos, "the client was closed");
+        nodesByAddress.values().forEach(Node::closeConnections);
+    }
+
+    private void routeCall(Call call) {
+        ClusterRouter router = routersBySlot[computeRoutingSlot(call)];
+        if (!router.equals(lastRouter)) {
+            activeRouters.add(router);
+            lastRouter = router;
+        }
+        router.enqueueCall(call);
+    }
+
+    /** One cluster owns every slot, so its requests need no checksum. */
+    private int computeRoutingSlot(Call call) {
+        return singleCluster ? 0 : HashSlots.computeSlot(call.request.namespace());
+    }
+
+    /** Returns the time of the first event of this event-loop iteration, and schedules the iteration's flush. */
+    long getNowNanos() {
+        if (!flushScheduled && !closed) {
+            flushScheduled = true;
+            nowNanos = System.nanoTime();
+            loop.execute(this::flushCalls);
+        }
+        return nowNanos;
+    }
+
+    private void flushCalls() {
+        flushScheduled = false;
+        nowNanos = System.nanoTime();
+        // A callback may activate another router.
+        for (ClusterRouter router : List.copyOf(activeRouters)) {
+            router.flushCalls(nowNanos);
+        }
+        if (!timerScheduled && pendingCalls.getCount() > 0) {
+            timerScheduled = true;
+            var _ = loop.schedule(this::runTimers, TIMER_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void runTimers() {
+        timerScheduled = false;
+        if (!closed) {
+            long now = getNowNanos();
+            activeRouters.forEach(router -> router.runTimers(now));
+            retries.sendDueCalls(now);
+            pendingCalls.expireCalls(now, timeoutMessage);
+        }
+    }
+
+    Connection openConnection(Node node) {
+        Channel channel = channelFactory.newChannel();
+        channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        channel.config()
+                .setRecvByteBufAllocator(
+                        new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
+        Connection connection = new Connection(this, node, channel, nowNanos);
+        protocol.initializePipeline(channel.pipeline(), connection);
+        channel.pipeline().addLast(connection);
+        // A separate task, because a channel can close while its node iterates over the connections.
+        var _ = channel.closeFuture().addListener(_ -> loop.execute(connection::onClosed));
+        var _ = loop.register(channel).addListener(_ -> {
+            var _ = channel.connect(node.getAddress()).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+        });
+        return connection;
+    }
+
+    boolean finishCall(Call call) {
+        return pendingCalls.finishCall(call);
+    }
+
+    void onRedirected(Call call, Node source, InetSocketAddress address) {
+        Node target =
+                nodesByAddress.computeIfAbsent(address, _ -> source.getRouter().addNode(address, getNowNanos()));
+        routersBySlot[computeRoutingSlot(call)] = target.getRouter();
+        target.getRouter().onRedirected(source, target);
+        retryLatestAttempt(call, source);
+    }
+
+    void onAttemptLost(Call call, Node node, Refusal refusal) {
+        call.mayCommit = true;
+        call.lastRefusal = refusal;
+        retryLatestAttempt(call, node);
+    }
+
+    /** An attempt that a hedge has superseded is not retried, so that the attempts of a call do not multiply. */
+    private static boolean isSuperseded(Call call, Node node) {
+        return call.finished || !node.equals(call.lastNode);
+    }
+
+    private void retryLatestAttempt(Call call, Node node) {
+        if (!isSuperseded(call, node)) {
+            retries.retryCall(call, getNowNanos());
+        }
+    }
+
+    void onRefused(Call call, Node node, Refusal refusal) {
+        ErrorCode code = refusal.code();
+        call.mayCommit |= code == ErrorCode.OUTCOME_UNKNOWN;
+        call.lastRefusal = refusal;
+        if (!code.isRetryable()) {
+            pendingCalls.failCall(call, code, refusal.message());
+        } else if (!isSuperseded(call, node)) {
+            retryWithinBudget(call, refusal);
+        }
+    }
+
+    private void retryWithinBudget(Call call, Refusal refusal) {
+        if (!retries.getBudget().tryAcquireToken()) {
+            pendingCalls.failCall(
+                    call, refusal.code(), "the retry budget is exhausted; last error: " + refusal.message());
+        } else if (refusal.code() == ErrorCode.OVERLOADED) {
+            retries.delayCall(call, getNowNanos());
+        } else {
+            retries.retryCall(call, getNowNanos());
+        }
+    }
+
+    ClientOptions getOptions() {
+        return options;
+    }
+
+    Protocol getProtocol() {
+        return protocol;
+    }
+}

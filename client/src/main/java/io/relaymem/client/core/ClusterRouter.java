@@ -1,0 +1,161 @@
+package io.relaymem.client.core;
+
+import io.relaymem.api.ErrorCode;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the node for each attempt within one cluster. Writes go to the leader. Recalls go to the node with the fewest
+ * unanswered recalls, so that each node's share is inversely proportional to its latency.
+ */
+final class ClusterRouter {
+    private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final int PREVIOUS_NODE_PENALTY = 1 << 22;
+    private static final int SILENCE_PENALTY = 1 << 24;
+
+    private final ClientCore core;
+    private final List<Node> nodes = new ArrayList<>();
+    private final HedgePolicy hedgePolicy = new HedgePolicy();
+    private final ArrayDeque<Call> leaderQueue = new ArrayDeque<>();
+    private final ArrayDeque<Call> anyNodeQueue = new ArrayDeque<>();
+    private @Nullable Node leader;
+    private long nextProbeNanos;
+    private int firstCandidate;
+
+    ClusterRouter(ClientCore core, long nowNanos) {
+        this.core = core;
+        nextProbeNanos = nowNanos;
+    }
+
+    /** The first node added is the presumed leader. */
+    Node addNode(InetSocketAddress address, long nowNanos) {
+        Node node = new Node(core, this, address, nowNanos);
+        if (nodes.isEmpty()) {
+            leader = node;
+        }
+        nodes.add(node);
+        return node;
+    }
+
+    HedgePolicy getHedgePolicy() {
+        return hedgePolicy;
+    }
+
+    /** Queues an attempt of {@code call} for the next {@link #flushCalls}. */
+    void enqueueCall(Call call) {
+        (call.write && !core.getProtocol().isWriteForwarded() ? leaderQueue : anyNodeQueue).addLast(call);
+    }
+
+    /** Sends the queued calls for which a node has capacity. */
+    void flushCalls(long nowNanos) {
+        drainQueue(leaderQueue, call -> selectWriteNode(call, nowNanos), nowNanos);
+        drainQueue(anyNodeQueue, call -> selectNode(call, nowNanos), nowNanos);
+        nodes.forEach(Node::flushOutput);
+    }
+
+    private static void drainQueue(ArrayDeque<Call> queue, Function<Call, @Nullable Node> selector, long nowNanos) {
+        for (Call call = queue.pollFirst(); call != null; call = queue.pollFirst()) {
+            if (!call.finished) {
+                Node node = selector.apply(call);
+                if (node == null) {
+                    queue.addFirst(call);
+                    return;
+                }
+                node.sendCall(call, nowNanos);
+            }
+        }
+    }
+
+    /**
+     * Without a responsive leader, writes stay queued and one at a time probes another node. That node holds the probe
+     * until the election ends, and its answer releases the queue. Sending every write instead would only multiply the
+     * redirects to the failed leader.
+     */
+    private @Nullable Node selectWriteNode(Call call, long nowNanos) {
+        if (leader != null && leader.isResponsive()) {
+            return leader.hasCapacity() ? leader : null;
+        }
+        Node probeTarget = nowNanos - nextProbeNanos >= 0 ? selectNode(call, nowNanos) : null;
+        if (probeTarget != null) {
+            nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+        }
+        return probeTarget;
+    }
+
+    private @Nullable Node selectNode(Call call, long nowNanos) {
+        Node best = null;
+        int lowestCost = Integer.MAX_VALUE;
+        int nodeCount = nodes.size();
+        // Rotating the first candidate spreads ties evenly.
+        firstCandidate = firstCandidate + 1 < nodeCount ? firstCandidate + 1 : 0;
+        for (int i = firstCandidate; i < firstCandidate + nodeCount; i++) {
+            Node node = nodes.get(i < nodeCount ? i : i - nodeCount);
+            int cost = node.getInFlightRecallCount()
+                    + node.getHealth().drawPenalty(nowNanos)
+                    + (node.equals(call.lastNode) ? PREVIOUS_NODE_PENALTY : 0)
+                    + (node.isSilent() ? SILENCE_PENALTY : 0);
+            if (cost < lowestCost && node.hasCapacity()) {
+                best = node;
+                lowestCost = cost;
+            }
+        }
+        return best;
+    }
+
+    void runTimers(long nowNanos) {
+        for (Node node : nodes) {
+            node.runTimers(nowNanos, hedgePolicy.getDelayNanos());
+        }
+    }
+
+    /** Repeats an overdue call if {@code slowNode} is silent, or if it is a recall and the hedge budget allows. */
+    void hedgeCall(Call call, Node slowNode) {
+        if (call.finished || !slowNode.equals(call.lastNode) || !hasAlternative(slowNode)) {
+            return;
+        }
+        if (slowNode.isSilent() || (!call.write && call.inFlightCount == 1 && hedgePolicy.tryAcquireToken())) {
+            enqueueCall(call);
+        }
+    }
+
+    private boolean hasAlternative(Node excluded) {
+        for (Node node : nodes) {
+            if (!node.equals(excluded) && node.isResponsive()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void onWriteAccepted(Node node) {
+        if (leader == null || !leader.isResponsive()) {
+            leader = node;
+        }
+    }
+
+    /** A follower's redirect may be outdated, so it does not replace a responsive leader, which redirects by itself. */
+    void onRedirected(Node source, Node target) {
+        if (leader == null || source.equals(leader) || !leader.isResponsive()) {
+            leader = target;
+        }
+    }
+
+    void onRefused(Node node, Call call, ErrorCode code) {
+        if (!code.isRetryable() || code == ErrorCode.OVERLOADED) {
+            return;
+        }
+        if (code == ErrorCode.RECOVERING) {
+            node.getHealth().beginSlowStart(core.getNowNanos());
+        }
+        if (!call.write) {
+            node.getHealth().beginExclusion(core.getNowNanos());
+        } else if (node.equals(leader)) {
+            leader = null;
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package io.relaymem.client.core;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.relaymem.api.ErrorCode;
+import io.relaymem.api.RequestException;
+import io.relaymem.client.ClientOptions;
+import io.relaymem.client.core.ClusterLayout.SlotRange;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Learns all clusters and their nodes from any one node, by CLUSTER NODES. */
+public final class Discovery {
+    private static final int SOCKET_TIMEOUT_MS = 3_000;
+    private static final int MAX_REPLY_BYTES = 4 << 20;
+    private static final int ID_COLUMN = 0;
+    private static final int ADDRESS_COLUMN = 1;
+    private static final int LEADER_ID_COLUMN = 3;
+    private static final int FIRST_SLOT_COLUMN = 8;
+
+    private Discovery() {}
+
+    /** Asks each of {@code seeds} in turn, blocking, and throws {@link RequestException} if none answers. */
+    public static List<ClusterLayout> discoverClusters(List<InetSocketAddress> seeds, ClientOptions options) {
+        List<String> failures = new ArrayList<>();
+        for (InetSocketAddress seed : seeds) {
+            try {
+                return parseNodeTable(fetchNodeTable(seed, options.token()));
+            } catch (IOException | IllegalArgumentException e) {
+                failures.add(Addresses.formatAddress(seed) + " (" + e.getMessage() + ")");
+            }
+        }
+        throw new RequestException(ErrorCode.NO_QUORUM, "no relaymem RESP port answered at " + failures);
+    }
+
+    private static String fetchNodeTable(InetSocketAddress seed, @Nullable String token) throws IOException {
+        OutputBuffer commands = new OutputBuffer();
+        if (token != null) {
+            RespEncoder.encodeCommand(commands, "AUTH", token);
+        }
+        RespEncoder.encodeCommand(commands, "CLUSTER", "NODES");
+        RespEncoder.encodeCommand(commands, "QUIT");
+        try (Socket socket = new Socket()) {
+            socket.connect(seed, SOCKET_TIMEOUT_MS);
+            socket.setSoTimeout(SOCKET_TIMEOUT_MS);
+            socket.getOutputStream().write(commands.getArray(), 0, commands.getLength());
+            return new String(socket.getInputStream().readNBytes(MAX_REPLY_BYTES), UTF_8);
+        }
+    }
+
+    static List<ClusterLayout> parseNodeTable(String replies) throws IOException {
+        Optional<Refusal> refusal = replies.lines()
+                .filter(line -> line.startsWith("-"))
+                .findFirst()
+                .map(line -> RespReplies.parseError(line.substring(1)));
+        if (refusal.isPresent() && refusal.get().code() == ErrorCode.UNAUTHENTICATED) {
+            throw new RequestException(ErrorCode.UNAUTHENTICATED, refusal.get().message());
+        }
+        List<String[]> rows = replies.lines()
+                .map(line -> line.strip().split(" ", -1))
+                .filter(row -> row.length >= FIRST_SLOT_COLUMN)
+                .toList();
+        List<ClusterLayout> clusters = rows.stream()
+                .filter(row -> row.length > FIRST_SLOT_COLUMN)
+                .map(leader -> parseCluster(leader, rows))
+                .toList();
+        if (clusters.isEmpty()) {
+            throw new IOException(refusal.map(Refusal::message).orElse("the reply to CLUSTER NODES assigns no slots"));
+        }
+        return clusters;
+    }
+
+    private static ClusterLayout parseCluster(String[] leader, List<String[]> rows) {
+        Stream<String[]> followers = rows.stream().filter(row -> row[LEADER_ID_COLUMN].equals(leader[ID_COLUMN]));
+        return new ClusterLayout(
+                Stream.concat(Stream.<String[]>of(leader), followers)
+                        .map(row -> Addresses.parseAddress(row[ADDRESS_COLUMN].replaceFirst("@.*", "")))
+                        .toList(),
+                Stream.of(leader)
+                        .skip(FIRST_SLOT_COLUMN)
+                        .map(Discovery::parseSlotRange)
+                        .toList());
+    }
+
+    private static SlotRange parseSlotRange(String range) {
+        String[] bounds = range.split("-", 2);
+        return new SlotRange(Integer.parseInt(bounds[0]), Integer.parseInt(bounds[bounds.length - 1]));
+    }
+}

@@ -1,0 +1,187 @@
+package io.relaymem.client.core;
+
+import io.relaymem.api.ErrorCode;
+import io.relaymem.api.Limits;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * The connections to one node and its observed responsiveness. The requests of one event-loop iteration share one
+ * connection, and the next iteration uses the next, because a write system call costs as much as several requests.
+ */
+final class Node {
+    private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long MIN_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final ClientCore core;
+    private final ClusterRouter router;
+    private final InetSocketAddress address;
+    private final NodeHealth health;
+    private final List<Connection> connections = new ArrayList<>();
+
+    /** The ready connections that are not full. The content of {@link #output} belongs to the first. */
+    private final ArrayDeque<Connection> availableConnections = new ArrayDeque<>();
+
+    private final OutputBuffer output = new OutputBuffer();
+    private int readyCount;
+    private int inFlightCount;
+    private int inFlightRecallCount;
+    private long lastProgressNanos;
+    private long nextConnectNanos;
+    private boolean silent;
+    private boolean down;
+
+    Node(ClientCore core, ClusterRouter router, InetSocketAddress address, long nowNanos) {
+        this.core = core;
+        this.router = router;
+        this.address = address;
+        health = new NodeHealth(nowNanos);
+        nextConnectNanos = nowNanos;
+    }
+
+    ClusterRouter getRouter() {
+        return router;
+    }
+
+    InetSocketAddress getAddress() {
+        return address;
+    }
+
+    NodeHealth getHealth() {
+        return health;
+    }
+
+    int getInFlightRecallCount() {
+        return inFlightRecallCount;
+    }
+
+    /** Returns true if the node has unanswered requests and has sent nothing for a long time, as when paused. */
+    boolean isSilent() {
+        return silent;
+    }
+
+    boolean isResponsive() {
+        return readyCount > 0 && !silent;
+    }
+
+    boolean hasCapacity() {
+        return !availableConnections.isEmpty();
+    }
+
+    /** Requires {@link #hasCapacity}. */
+    void sendCall(Call call, long nowNanos) {
+        int start = output.getLength();
+        core.getProtocol().encodeRequest(call.request, address, output);
+        int size = output.getLength() - start;
+        if (size > Limits.MAX_REQUEST_BYTES) {
+            // The node would close the connection, which other requests share.
+            output.truncate(start);
+            core.onRefused(
+                    call,
+                    this,
+                    new Refusal(
+                            ErrorCode.TOO_LARGE,
+                            "request has " + size + " bytes; the limit is " + Limits.MAX_REQUEST_BYTES,
+                            0));
+            return;
+        }
+        if (inFlightCount++ == 0) {
+            lastProgressNanos = nowNanos;
+        }
+        inFlightRecallCount += call.write ? 0 : 1;
+        call.inFlightCount++;
+        call.lastNode = this;
+        Connection connection = availableConnections.getFirst();
+        connection.addAttempt(call, nowNanos);
+        if (connection.isFull()) {
+            flushOutput();
+        }
+    }
+
+    void flushOutput() {
+        if (output.getLength() > 0) {
+            Connection connection = availableConnections.removeFirst();
+            connection.writeBytes(output);
+            output.truncate(0);
+            if (!connection.isFull()) {
+                availableConnections.addLast(connection);
+            }
+        }
+    }
+
+    /** Opens missing connections, closes broken ones and hedges overdue attempts. */
+    void runTimers(long nowNanos, long hedgeDelayNanos) {
+        openConnections(nowNanos);
+        boolean becameSilent = !silent
+                && inFlightCount > 0
+                && nowNanos - lastProgressNanos > Math.max(MIN_SILENCE_NANOS, 2 * hedgeDelayNanos);
+        silent |= becameSilent;
+        Consumer<Call> hedger = call -> router.hedgeCall(call, this);
+        for (Connection connection : connections) {
+            if (becameSilent) {
+                connection.resetHedging();
+            }
+            connection.visitOverdueCalls(nowNanos - hedgeDelayNanos, hedger);
+            connection.checkTimeout(nowNanos);
+        }
+    }
+
+    /** A node that is down gets one connection attempt at a time. */
+    private void openConnections(long nowNanos) {
+        int targetCount = down ? 1 : core.getOptions().connectionsPerNode();
+        if (connections.size() < targetCount && nowNanos - nextConnectNanos >= 0) {
+            connections.add(core.openConnection(this));
+        }
+    }
+
+    void closeConnections() {
+        connections.forEach(connection -> connection.close("was closed by the client"));
+    }
+
+    void onConnectionReady(Connection connection) {
+        if (down) {
+            down = false;
+            health.beginSlowStart(core.getNowNanos());
+        }
+        readyCount++;
+        onReply();
+        onConnectionAvailable(connection);
+    }
+
+    void onConnectionAvailable(Connection connection) {
+        availableConnections.addLast(connection);
+    }
+
+    void onConnectionClosed(Connection connection, boolean wasReady) {
+        if (connection.equals(availableConnections.peekFirst())) {
+            output.truncate(0);
+        }
+        availableConnections.remove(connection);
+        connections.remove(connection);
+        readyCount -= wasReady ? 1 : 0;
+        down = readyCount == 0;
+        nextConnectNanos = core.getNowNanos() + RECONNECT_DELAY_NANOS;
+        // The node's other connections are probably closing too.
+        health.beginExclusion(core.getNowNanos());
+    }
+
+    void onReply() {
+        lastProgressNanos = core.getNowNanos();
+        silent = false;
+    }
+
+    void onAttemptEnded(Call call) {
+        inFlightCount--;
+        inFlightRecallCount -= call.write ? 0 : 1;
+        call.inFlightCount--;
+    }
+
+    @Override
+    public String toString() {
+        return Addresses.formatAddress(address);
+    }
+}

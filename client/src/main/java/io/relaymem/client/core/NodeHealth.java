@@ -1,0 +1,48 @@
+package io.relaymem.client.core;
+
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/** Decides how much recall traffic a node gets after it has failed or refused. */
+final class NodeHealth {
+    /** A restarted JVM interprets its code at first, so its share of the recalls grows over this time. */
+    private static final long SLOW_START_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+    private static final double MIN_SLOW_START_SHARE = 0.005;
+    private static final long EXCLUSION_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** In units of unanswered recalls: a node in slow start is still preferred to one with a longer backlog. */
+    private static final int SLOW_START_PENALTY = 1 << 10;
+
+    private static final int EXCLUSION_PENALTY = 1 << 20;
+
+    private long slowStartEndNanos;
+    private long exclusionEndNanos;
+
+    NodeHealth(long nowNanos) {
+        slowStartEndNanos = nowNanos;
+        exclusionEndNanos = nowNanos;
+    }
+
+    void beginSlowStart(long nowNanos) {
+        slowStartEndNanos = nowNanos + SLOW_START_NANOS;
+    }
+
+    void beginExclusion(long nowNanos) {
+        exclusionEndNanos = nowNanos + EXCLUSION_NANOS;
+    }
+
+    /** Returns the cost to add to the node's count of unanswered recalls for one routing decision. */
+    int drawPenalty(long nowNanos) {
+        if (exclusionEndNanos - nowNanos > 0) {
+            return EXCLUSION_PENALTY;
+        }
+        long remainingNanos = slowStartEndNanos - nowNanos;
+        if (remainingNanos <= 0) {
+            return 0;
+        }
+        double progress = 1 - (double) remainingNanos / SLOW_START_NANOS;
+        double share = Math.max(MIN_SLOW_START_SHARE, progress * progress * progress);
+        return ThreadLocalRandom.current().nextDouble() < share ? 0 : SLOW_START_PENALTY;
+    }
+}

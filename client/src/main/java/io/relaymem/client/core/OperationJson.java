@@ -1,0 +1,70 @@
+package io.relaymem.client.core;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.relaymem.api.Operation;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON form of operations, which batches and HTTP bodies use. */
+public final class OperationJson {
+    private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+
+    private OperationJson() {}
+
+    /** Returns the operation's name in a batch, which is also the last segment of its HTTP path. */
+    public static String getName(Operation operation) {
+        return switch (operation) {
+            case Operation.Remember _ -> "remember";
+            case Operation.Update _ -> "update";
+            case Operation.Forget _ -> "forget";
+            case Operation.ForgetAll _ -> "forget-all";
+        };
+    }
+
+    public static ObjectNode encodeFields(Operation operation) {
+        ObjectNode json = NODES.objectNode();
+        OperationFields fields = OperationFields.of(operation);
+        putText(json, "id", fields.id());
+        putText(json, "text", fields.text());
+        if (fields.tags() != null) {
+            json.set("tags", encodeTags(fields.tags()));
+        }
+        if (fields.vector() != null) {
+            json.putPOJO("vector", fields.vector());
+        }
+        if (fields.metadata() != null) {
+            json.putRawValue("metadata", new RawValue(new String(fields.metadata(), UTF_8)));
+        }
+        if (fields.ttlMs() != Operation.NO_TTL) {
+            json.put("ttl_ms", fields.ttlMs());
+        }
+        if (fields.ifVersion() != Operation.ANY_VERSION) {
+            json.put("if_version", fields.ifVersion());
+        }
+        return json;
+    }
+
+    public static ArrayNode encodeTags(List<byte[]> tags) {
+        ArrayNode json = NODES.arrayNode();
+        tags.forEach(tag -> json.add(new String(tag, UTF_8)));
+        return json;
+    }
+
+    /** Sets the field {@code name} to the UTF-8 text {@code value}, unless that is null. */
+    public static void putText(ObjectNode json, String name, byte @Nullable [] value) {
+        if (value != null) {
+            json.put(name, new String(value, UTF_8));
+        }
+    }
+
+    static byte[] encodeBatch(List<Operation> operations) {
+        ArrayNode json = NODES.arrayNode();
+        operations.forEach(operation -> json.add(encodeFields(operation).put("op", getName(operation))));
+        return json.toString().getBytes(UTF_8);
+    }
+}

@@ -1,0 +1,31 @@
+package io.relaymem.client.core;
+
+import io.netty.channel.ChannelPipeline;
+import io.relaymem.api.Request;
+import io.relaymem.api.WriteResult;
+import java.net.InetSocketAddress;
+
+/** A wire protocol. Routing, retries and hedging do not depend on it. An instance serves one event loop. */
+public interface Protocol {
+    /** Installs the handlers that perform the handshake and decode replies. */
+    void initializePipeline(ChannelPipeline pipeline, ReplyListener listener);
+
+    void encodeRequest(Request request, InetSocketAddress node, OutputBuffer output);
+
+    /** Returns true if any node forwards writes to the leader, and false if followers redirect them. */
+    boolean isWriteForwarded();
+
+    /** Receives the replies of one connection. {@code sequence} counts its requests from 0. */
+    interface ReplyListener {
+        /** The node has answered the handshake. */
+        void onReady();
+
+        void onWritten(long sequence, WriteResult result);
+
+        void onRecalled(long sequence, RecallReply reply);
+
+        void onRedirected(long sequence, InetSocketAddress target);
+
+        void onRefused(long sequence, Refusal refusal);
+    }
+}

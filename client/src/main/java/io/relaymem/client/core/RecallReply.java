@@ -1,0 +1,169 @@
+package io.relaymem.client.core;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer to a recall, as offsets into one byte array. It is reused for every answer, so that decoding allocates
+ * nothing: a receiver copies what it keeps.
+ */
+public final class RecallReply {
+    /** The length of a field that is null. */
+    public static final int ABSENT = -1;
+
+    /** The byte-string fields of a memory. */
+    public enum Field {
+        ID,
+        TEXT,
+        METADATA,
+        SCORE,
+        VECTOR
+    }
+
+    /** The integer fields of a memory. The timestamps are {@link #ABSENT} if null or not requested. */
+    public enum IntegerField {
+        VERSION,
+        CREATED_AT_MS,
+        UPDATED_AT_MS,
+        EXPIRES_AT_MS
+    }
+
+    private static final int FIRST_TAG_COLUMN = 2 * Field.values().length;
+    private static final int TAG_COUNT_COLUMN = FIRST_TAG_COLUMN + 1;
+    private static final int ROW_WIDTH = TAG_COUNT_COLUMN + 1;
+    private static final int INTEGER_ROW_WIDTH = IntegerField.values().length;
+    private static final int INITIAL_CAPACITY = 16;
+
+    private final OutputBuffer copiedBytes = new OutputBuffer();
+    private byte[] bytes = copiedBytes.getArray();
+    private int[] rows = new int[INITIAL_CAPACITY * ROW_WIDTH];
+    private long[] integerRows = new long[INITIAL_CAPACITY * INTEGER_ROW_WIDTH];
+    private double[] scores = new double[INITIAL_CAPACITY];
+    private int[] tagRanges = new int[INITIAL_CAPACITY];
+    private int tagRangeEnd;
+    private int memoryCount;
+    private long index;
+    private @Nullable String cursor;
+
+    /** Starts an answer with no memories at the log index {@code index}. */
+    public void reset(long index) {
+        this.index = index;
+        cursor = null;
+        memoryCount = 0;
+        tagRangeEnd = 0;
+        copiedBytes.truncate(0);
+    }
+
+    /** Appends a memory by copying it, for decoders that do not work on one byte array. */
+    public void addMemory(byte[] id, long version, byte[] text, List<byte[]> tags, double score) {
+        beginMemory();
+        setField(Field.ID, copyBytes(id), id.length);
+        setField(Field.TEXT, copyBytes(text), text.length);
+        setField(Field.METADATA, 0, ABSENT);
+        setField(Field.SCORE, 0, ABSENT);
+        setInteger(IntegerField.VERSION, version);
+        for (byte[] tag : tags) {
+            addTag(copyBytes(tag), tag.length);
+        }
+        scores[memoryCount - 1] = score;
+        bytes = copiedBytes.getArray();
+    }
+
+    private int copyBytes(byte[] source) {
+        int offset = copiedBytes.getLength();
+        copiedBytes.appendBytes(source);
+        return offset;
+    }
+
+    void wrapBytes(byte[] bytes, long index, @Nullable String cursor) {
+        reset(index);
+        this.bytes = bytes;
+        this.cursor = cursor;
+    }
+
+    void beginMemory() {
+        if (memoryCount == scores.length) {
+            rows = Arrays.copyOf(rows, rows.length * 2);
+            integerRows = Arrays.copyOf(integerRows, integerRows.length * 2);
+            scores = Arrays.copyOf(scores, scores.length * 2);
+        }
+        rows[memoryCount * ROW_WIDTH + FIRST_TAG_COLUMN] = tagRangeEnd;
+        rows[memoryCount * ROW_WIDTH + TAG_COUNT_COLUMN] = 0;
+        scores[memoryCount++] = Double.NaN;
+        setField(Field.VECTOR, 0, ABSENT);
+        setInteger(IntegerField.CREATED_AT_MS, ABSENT);
+        setInteger(IntegerField.UPDATED_AT_MS, ABSENT);
+        setInteger(IntegerField.EXPIRES_AT_MS, ABSENT);
+    }
+
+    void setField(Field field, int offset, int length) {
+        int cell = (memoryCount - 1) * ROW_WIDTH + 2 * field.ordinal();
+        rows[cell] = offset;
+        rows[cell + 1] = length;
+    }
+
+    void setInteger(IntegerField field, long value) {
+        integerRows[(memoryCount - 1) * INTEGER_ROW_WIDTH + field.ordinal()] = value;
+    }
+
+    void addTag(int offset, int length) {
+        if (tagRangeEnd == tagRanges.length) {
+            tagRanges = Arrays.copyOf(tagRanges, tagRanges.length * 2);
+        }
+        tagRanges[tagRangeEnd++] = offset;
+        tagRanges[tagRangeEnd++] = length;
+        rows[(memoryCount - 1) * ROW_WIDTH + TAG_COUNT_COLUMN]++;
+    }
+
+    public long getIndex() {
+        return index;
+    }
+
+    public @Nullable String getCursor() {
+        return cursor;
+    }
+
+    public int getMemoryCount() {
+        return memoryCount;
+    }
+
+    /** Returns the array to which all offsets refer. */
+    public byte[] getBytes() {
+        return bytes;
+    }
+
+    public int getOffset(int memory, Field field) {
+        return rows[memory * ROW_WIDTH + 2 * field.ordinal()];
+    }
+
+    public int getLength(int memory, Field field) {
+        return rows[memory * ROW_WIDTH + 2 * field.ordinal() + 1];
+    }
+
+    public long getInteger(int memory, IntegerField field) {
+        return integerRows[memory * INTEGER_ROW_WIDTH + field.ordinal()];
+    }
+
+    public int getTagCount(int memory) {
+        return rows[memory * ROW_WIDTH + TAG_COUNT_COLUMN];
+    }
+
+    public int getTagOffset(int memory, int tag) {
+        return tagRanges[rows[memory * ROW_WIDTH + FIRST_TAG_COLUMN] + 2 * tag];
+    }
+
+    public int getTagLength(int memory, int tag) {
+        return tagRanges[rows[memory * ROW_WIDTH + FIRST_TAG_COLUMN] + 2 * tag + 1];
+    }
+
+    /** Returns the cosine similarity, or NaN if the recall was not a search. */
+    public double getScore(int memory) {
+        int length = getLength(memory, Field.SCORE);
+        return length == ABSENT
+                ? scores[memory]
+                : Double.parseDouble(new String(bytes, getOffset(memory, Field.SCORE), length, US_ASCII));
+    }
+}

@@ -1,0 +1,179 @@
+package io.relaymem.client.core;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.relaymem.api.Limits;
+import io.relaymem.api.Operation;
+import io.relaymem.api.RecallRequest;
+import io.relaymem.api.Request;
+import io.relaymem.api.WriteRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes requests as RESP commands. The arguments are collected first, because their count precedes them. */
+final class RespEncoder {
+    private static final byte[] REMEMBER = encodeAscii("MEM.REMEMBER");
+    private static final byte[] UPDATE = encodeAscii("MEM.UPDATE");
+    private static final byte[] FORGET = encodeAscii("MEM.FORGET");
+    private static final byte[] FORGET_ALL = encodeAscii("MEM.FORGETALL");
+    private static final byte[] BATCH = encodeAscii("MEM.BATCH");
+    private static final byte[] GET = encodeAscii("MEM.GET");
+    private static final byte[] LIST = encodeAscii("MEM.LIST");
+    private static final byte[] SEARCH = encodeAscii("MEM.SEARCH");
+    private static final byte[] REQUEST_ID = encodeAscii("REQID");
+    private static final byte[] TEXT = encodeAscii("TEXT");
+    private static final byte[] TAG = encodeAscii("TAG");
+    private static final byte[] VECTOR = encodeAscii("VECTOR");
+    private static final byte[] METADATA = encodeAscii("META");
+    private static final byte[] TTL = encodeAscii("TTL");
+    private static final byte[] IF_VERSION = encodeAscii("IFVERSION");
+    private static final byte[] LIMIT = encodeAscii("LIMIT");
+    private static final byte[] CURSOR = encodeAscii("CURSOR");
+    private static final byte[] K = encodeAscii("K");
+    private static final byte[] MIN_SCORE = encodeAscii("MINSCORE");
+    private static final byte[] FULL = encodeAscii("FULL");
+    private static final byte[] MIN_INDEX = encodeAscii("MININDEX");
+
+    private final List<byte[]> arguments = new ArrayList<>(16);
+    private float @Nullable [] vector;
+
+    private RespEncoder() {}
+
+    static void encodeRequest(Request request, OutputBuffer output) {
+        RespEncoder command = new RespEncoder();
+        switch (request) {
+            case WriteRequest write -> command.addWrite(write);
+            case RecallRequest recall -> command.addRecall(recall);
+        }
+        command.appendTo(output);
+    }
+
+    static void encodeCommand(OutputBuffer output, String... arguments) {
+        RespEncoder command = new RespEncoder();
+        for (String argument : arguments) {
+            command.arguments.add(argument.getBytes(UTF_8));
+        }
+        command.appendTo(output);
+    }
+
+    private void addWrite(WriteRequest write) {
+        if (isBatch(write.operations())) {
+            addPair(BATCH, write.namespace());
+            addPair(REQUEST_ID, write.requestId());
+            arguments.add(OperationJson.encodeBatch(write.operations()));
+            return;
+        }
+        Operation operation = write.operations().getFirst();
+        OperationFields fields = OperationFields.of(operation);
+        addPair(getCommandName(operation), write.namespace());
+        if (fields.id() != null) {
+            arguments.add(fields.id());
+        }
+        addPair(REQUEST_ID, write.requestId());
+        addPair(TEXT, fields.text());
+        addTags(Objects.requireNonNullElse(fields.tags(), List.of()));
+        addPair(METADATA, fields.metadata());
+        addInteger(TTL, fields.ttlMs(), Operation.NO_TTL);
+        addInteger(IF_VERSION, fields.ifVersion(), Operation.ANY_VERSION);
+        vector = fields.vector();
+    }
+
+    /** An update to an empty tag set is sent as a batch, because MEM.UPDATE without TAG keeps the tags. */
+    private static boolean isBatch(List<Operation> operations) {
+        return operations.size() != 1
+                || (operations.getFirst() instanceof Operation.Update update
+                        && update.tags() != null
+                        && update.tags().isEmpty());
+    }
+
+    private static byte[] getCommandName(Operation operation) {
+        return switch (operation) {
+            case Operation.Remember _ -> REMEMBER;
+            case Operation.Update _ -> UPDATE;
+            case Operation.Forget _ -> FORGET;
+            case Operation.ForgetAll _ -> FORGET_ALL;
+        };
+    }
+
+    private void addRecall(RecallRequest recall) {
+        switch (recall) {
+            case RecallRequest.Get get -> {
+                addPair(GET, get.namespace());
+                arguments.add(get.id());
+            }
+            case RecallRequest.ListByTags list -> {
+                addPair(LIST, list.namespace());
+                addTags(list.tags());
+                addInteger(LIMIT, list.limit(), Limits.DEFAULT_RESULT_COUNT);
+                addPair(CURSOR, list.cursor());
+            }
+            case RecallRequest.Search search -> {
+                addPair(SEARCH, search.namespace());
+                addTags(search.tags());
+                addInteger(K, search.k(), Limits.DEFAULT_RESULT_COUNT);
+                if (search.minScore() != Double.NEGATIVE_INFINITY) {
+                    addPair(MIN_SCORE, encodeAscii(Double.toString(search.minScore())));
+                }
+                vector = search.vector();
+            }
+        }
+        if (recall.withVector()) {
+            arguments.add(FULL);
+        }
+        addInteger(MIN_INDEX, recall.minIndex(), RecallRequest.LINEARIZABLE);
+    }
+
+    private void addTags(List<byte[]> tags) {
+        for (byte[] tag : tags) {
+            addPair(TAG, tag);
+        }
+    }
+
+    private void addInteger(byte[] name, long value, long defaultValue) {
+        if (value != defaultValue) {
+            addPair(name, encodeAscii(Long.toString(value)));
+        }
+    }
+
+    private void addPair(byte[] name, byte @Nullable [] value) {
+        if (value != null) {
+            arguments.add(name);
+            arguments.add(value);
+        }
+    }
+
+    private void appendTo(OutputBuffer output) {
+        if (vector != null) {
+            arguments.add(VECTOR);
+        }
+        appendHeader(output, '*', arguments.size() + (vector == null ? 0 : 1));
+        for (byte[] argument : arguments) {
+            appendHeader(output, '$', argument.length);
+            output.appendBytes(argument);
+            appendLineEnd(output);
+        }
+        if (vector != null) {
+            appendHeader(output, '$', vector.length * Float.BYTES);
+            output.appendFloats(vector);
+            appendLineEnd(output);
+        }
+    }
+
+    private static void appendHeader(OutputBuffer output, char type, int count) {
+        output.appendByte(type);
+        output.appendDecimal(count);
+        appendLineEnd(output);
+    }
+
+    private static void appendLineEnd(OutputBuffer output) {
+        output.appendByte('\r');
+        output.appendByte('\n');
+    }
+
+    private static byte[] encodeAscii(String text) {
+        return text.getBytes(US_ASCII);
+    }
+}

@@ -1,0 +1,137 @@
+package io.relaymem.client.core;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
+import io.relaymem.api.Request;
+import io.relaymem.client.ClientOptions;
+import io.relaymem.client.core.RespReader.IncompleteInputException;
+import java.net.InetSocketAddress;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** RESP2. Pipelined connections use CLIENT UNORDERED, so that a write's fsync does not delay the recalls behind it. */
+public final class RespProtocol implements Protocol {
+    /** Exceeds the largest valid reply: 1,000 memories with every field at its limit. */
+    private static final int MAX_REPLY_BYTES = 128 << 20;
+
+    private static final int SHARED_INPUT_BYTES = 256 << 10;
+    private static final byte[] EMPTY = {};
+
+    private final boolean unordered;
+    private final @Nullable String token;
+    private final RecallReply reply = new RecallReply();
+
+    /** All connections decode from this array, so that it stays in the CPU cache. */
+    private final byte[] sharedInput = new byte[SHARED_INPUT_BYTES];
+
+    public RespProtocol(ClientOptions options) {
+        unordered = options.pipelineDepth() > 1;
+        token = options.token();
+    }
+
+    @Override
+    public void initializePipeline(ChannelPipeline pipeline, ReplyListener listener) {
+        pipeline.addLast(new Decoder(listener));
+    }
+
+    @Override
+    public void encodeRequest(Request request, InetSocketAddress node, OutputBuffer output) {
+        RespEncoder.encodeRequest(request, output);
+    }
+
+    @Override
+    public boolean isWriteForwarded() {
+        return false;
+    }
+
+    /** Performs the handshake of one connection and splits its input into replies. */
+    private final class Decoder extends SimpleChannelInboundHandler<ByteBuf> {
+        private final ReplyListener listener;
+        private int pendingHandshakeCount;
+        private long nextOrderedSequence;
+        private byte[] partialReply = EMPTY;
+        private int partialLength;
+
+        Decoder(ReplyListener listener) {
+            this.listener = listener;
+        }
+
+        @Override
+        public void channelActive(ChannelHandlerContext context) {
+            OutputBuffer handshake = new OutputBuffer();
+            if (token != null) {
+                RespEncoder.encodeCommand(handshake, "AUTH", token);
+                pendingHandshakeCount++;
+            }
+            RespEncoder.encodeCommand(
+                    handshake, unordered ? new String[] {"CLIENT", "UNORDERED", "ON"} : new String[] {"PING"});
+            pendingHandshakeCount++;
+            var _ = context.writeAndFlush(
+                    Unpooled.wrappedBuffer(handshake.getArray(), 0, handshake.getLength()), context.voidPromise());
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf received) {
+            int length = partialLength + received.readableBytes();
+            byte[] input = prepareInput(length);
+            received.readBytes(input, partialLength, received.readableBytes());
+            int consumed = decodeReplies(new RespReader(input, length), length);
+            partialLength = length - consumed;
+            if (partialLength == 0) {
+                partialReply = EMPTY;
+            } else if (consumed > 0 || length <= SHARED_INPUT_BYTES) {
+                partialReply = Arrays.copyOfRange(input, consumed, length);
+            }
+        }
+
+        /** Returns an array of at least {@code length} bytes that starts with the partial reply. */
+        private byte[] prepareInput(int length) {
+            if (length <= SHARED_INPUT_BYTES) {
+                System.arraycopy(partialReply, 0, sharedInput, 0, partialLength);
+                return sharedInput;
+            }
+            if (length > MAX_REPLY_BYTES) {
+                throw new DecoderException("a reply exceeds " + MAX_REPLY_BYTES + " bytes");
+            }
+            if (length > partialReply.length) {
+                partialReply = Arrays.copyOf(partialReply, 2 * length);
+            }
+            return partialReply;
+        }
+
+        /** Returns the number of bytes in complete replies. */
+        private int decodeReplies(RespReader reader, int length) {
+            int consumed = 0;
+            try {
+                while (consumed < length) {
+                    decodeReply(reader);
+                    consumed = reader.getPosition();
+                }
+                return length;
+            } catch (IncompleteInputException _) {
+                return consumed;
+            }
+        }
+
+        private void decodeReply(RespReader reader) throws IncompleteInputException {
+            if (reader.peekType() == '-' && (unordered || pendingHandshakeCount > 0)) {
+                throw new DecoderException("the node refused the connection: " + reader.readLine());
+            } else if (pendingHandshakeCount > 0) {
+                reader.readLine();
+                if (--pendingHandshakeCount == 0) {
+                    listener.onReady();
+                }
+            } else if (unordered) {
+                reader.readArrayLength();
+                RespReplies.decodeReply(reader, reader.readInteger(), reply, listener);
+            } else {
+                RespReplies.decodeReply(reader, nextOrderedSequence, reply, listener);
+                nextOrderedSequence++;
+            }
+        }
+    }
+}
