@@ -1,0 +1,187 @@
+package io.relaymem.storage;
+
+import io.relaymem.consensus.port.HardState;
+import io.relaymem.consensus.port.SnapshotStore;
+import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.storage.file.Disk;
+import io.relaymem.storage.file.DiskFile;
+import io.relaymem.storage.file.OpenMode;
+import io.relaymem.storage.snapshot.FileSnapshotStore;
+import io.relaymem.storage.snapshot.SnapshotContent;
+import io.relaymem.storage.wal.GroupCommitWal;
+import io.relaymem.storage.wal.WalWriter;
+import io.relaymem.storage.wal.Witness;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's open storage: the locked data directory, its WAL, its snapshots and its witness. */
+public final class NodeStorage implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeStorage.class);
+
+    /** Formatting writes no client data, so its writer id need not be unpredictable. */
+    private static final long FORMAT_WRITER_ID = 1;
+
+    private final StorageContext context;
+    private final Deque<Closeable> resources;
+    private final Quarantine quarantine;
+    private final FileSnapshotStore snapshots;
+    private final GroupCommitWal wal;
+    private volatile RecoveryDiagnosis diagnosis;
+    private volatile boolean deleteQuarantineWhenCurrent;
+
+    private NodeStorage(
+            StorageContext context,
+            RecoveryTarget target,
+            SnapshotContent content,
+            long writerId,
+            Deque<Closeable> resources)
+            throws IOException {
+        this.context = context;
+        this.resources = resources;
+        DataDirectory directory = context.getDirectory();
+        Witness witness = acquireLocks(directory, resources);
+        quarantine = new Quarantine(directory);
+        snapshots = new FileSnapshotStore(context, content);
+        resources.push(snapshots);
+        Recovery.Result result = new Recovery(context, witness, snapshots, target).recoverState(quarantine);
+        // Before the first write, because the parts of an interrupted snapshot may have filled the disk.
+        snapshots.deleteUnreferencedParts();
+
+        HardState hardState = target.lowerStatus(result.status());
+        WalWriter writer = new WalWriter(directory, witness, writerId);
+        resources.push(writer);
+        writer.startWriting(result.tail(), hardState);
+        String detail = getLowestStatus(hardState) == result.status()
+                ? result.detail()
+                : result.detail() + ", but the node had not rejoined its cluster when it last stopped";
+        diagnosis = new RecoveryDiagnosis(result.status(), detail, quarantine.findNewestDirectory());
+        deleteQuarantineWhenCurrent =
+                diagnosis.quarantineDirectory() != null && getLowestStatus(hardState) != DiskStatus.CURRENT;
+        wal = new GroupCommitWal(context, writer, this::onHardStateDurable);
+    }
+
+    /**
+     * Creates the files and the first witness of a node of a new cluster. Nothing else makes an empty disk current.
+     *
+     * @throws StorageException if the node has data or a witness already, or on an I/O error
+     */
+    public static void format(Disk disk, StorageConfig config) {
+        DataDirectory directory = new DataDirectory(disk, config);
+        Deque<Closeable> resources = new ArrayDeque<>();
+        try {
+            Witness witness = acquireLocks(directory, resources);
+            if (!directory.listDataFiles().isEmpty()) {
+                throw new StorageException(
+                        "cannot format " + config.dataDirectory() + ": it already holds a node's data");
+            }
+            if (witness.readBatchId() != null) {
+                throw new StorageException(
+                        "cannot format %s: the witness %s shows that this node exists; start it, and it recovers from its peers"
+                                .formatted(config.dataDirectory(), config.getWitnessFile()));
+            }
+            try (WalWriter writer = new WalWriter(directory, witness, FORMAT_WRITER_ID)) {
+                writer.startWriting(null, HardState.INITIAL);
+            }
+        } catch (IOException error) {
+            throw new StorageException("cannot format " + config.dataDirectory(), error);
+        } finally {
+            closeAll(resources);
+        }
+    }
+
+    /**
+     * Recovers {@code target} and {@code content} on the calling thread, and makes the resulting status durable.
+     *
+     * @param writerId a random number that distinguishes this process's WAL batches from all others
+     * @throws StorageException if the directory is locked, belongs to another node or release, or on an I/O error
+     */
+    public static NodeStorage open(
+            StorageContext context, RecoveryTarget target, SnapshotContent content, long writerId) {
+        Deque<Closeable> resources = new ArrayDeque<>();
+        NodeStorage storage = null;
+        try {
+            storage = new NodeStorage(context, target, content, writerId, resources);
+            return storage;
+        } catch (IOException error) {
+            throw new StorageException(
+                    "cannot open " + context.getDirectory().config().dataDirectory(), error);
+        } finally {
+            if (storage == null) {
+                closeAll(resources);
+            }
+        }
+    }
+
+    public GroupCommitWal getWal() {
+        return wal;
+    }
+
+    public SnapshotStore getSnapshots() {
+        return snapshots;
+    }
+
+    public RecoveryDiagnosis getDiagnosis() {
+        return diagnosis;
+    }
+
+    /** Keeps the quarantined files although the node becomes current: after an override, no peer has replaced them. */
+    public void retainQuarantine() {
+        deleteQuarantineWhenCurrent = false;
+    }
+
+    /** Closes all files without writing. No storage task may be running. */
+    @Override
+    public void close() {
+        context.stopTasks();
+        closeAll(resources);
+    }
+
+    private void onHardStateDurable(HardState hardState) {
+        if (deleteQuarantineWhenCurrent && getLowestStatus(hardState) == DiskStatus.CURRENT) {
+            deleteQuarantineWhenCurrent = false;
+            context.submitHousekeepingTask(() -> {
+                quarantine.deleteAll();
+                diagnosis = new RecoveryDiagnosis(
+                        diagnosis.detectedStatus(), diagnosis.detail(), quarantine.findNewestDirectory());
+            });
+        }
+    }
+
+    private static DiskStatus getLowestStatus(HardState hardState) {
+        return DiskStatus.min(hardState.legacyStatus(), hardState.raftStatus());
+    }
+
+    /** The witness is locked too, which refuses a second process of this node on a copy of its directory. */
+    private static Witness acquireLocks(DataDirectory directory, Deque<Closeable> resources) throws IOException {
+        Disk disk = directory.disk();
+        StorageConfig config = directory.config();
+        disk.createDirectory(config.dataDirectory());
+        openLockedFile(disk, directory.resolve(DataDirectory.LOCK), resources);
+        disk.createDirectory(config.witnessDirectory());
+        return new Witness(openLockedFile(disk, config.getWitnessFile(), resources), config);
+    }
+
+    private static DiskFile openLockedFile(Disk disk, Path path, Deque<Closeable> resources) throws IOException {
+        DiskFile file = disk.openFile(path, OpenMode.READ_WRITE);
+        resources.push(file);
+        if (!file.tryLock()) {
+            throw new StorageException(path + " is locked by another process; this node is already running");
+        }
+        return file;
+    }
+
+    private static void closeAll(Deque<Closeable> resources) {
+        while (!resources.isEmpty()) {
+            try {
+                resources.pop().close();
+            } catch (IOException error) {
+                LOG.warn("Cannot close a storage file: {}", error.toString());
+            }
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package io.relaymem.storage;
+
+import io.relaymem.storage.file.Disk;
+import io.relaymem.storage.file.DiskFile;
+import io.relaymem.storage.file.OpenMode;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps damaged files until the node has recovered from its peers. It holds at most two sets: the first, which has the
+ * data from before the damage, and the latest.
+ */
+final class Quarantine {
+    private static final Logger LOG = LoggerFactory.getLogger(Quarantine.class);
+
+    /** Written last, so it also marks a set as complete. An interrupted move continues into the same directory. */
+    private static final String REASON_FILE = "reason.txt";
+
+    private final DataDirectory directory;
+    private final Disk disk;
+    private final Path first;
+    private final Path latest;
+
+    Quarantine(DataDirectory directory) {
+        this.directory = directory;
+        this.disk = directory.disk();
+        this.first = directory.resolve("quarantine-1");
+        this.latest = directory.resolve("quarantine-2");
+    }
+
+    /** Moves all WAL and snapshot files out of the data directory. */
+    void moveDataFiles(String reason) throws IOException {
+        Path target = isComplete(first) ? latest : first;
+        if (isComplete(target)) {
+            deleteDirectory(target);
+        }
+        disk.createDirectory(target);
+        // A directory without a WAL manifest is stale. Moving it first keeps a crash from leaving a valid subset.
+        if (directory.listDataFiles().contains(DataDirectory.WAL_MANIFEST)) {
+            moveFiles(List.of(DataDirectory.WAL_MANIFEST), target);
+        }
+        moveFiles(directory.listDataFiles(), target);
+        try (DiskFile file = disk.openFile(target.resolve(REASON_FILE), OpenMode.READ_WRITE)) {
+            file.write(StandardCharsets.UTF_8.encode(reason + "\n"), 0);
+            file.sync();
+        }
+        disk.syncDirectory(target);
+    }
+
+    /** Returns the directory of the newest set, or null if there is none. */
+    @Nullable
+    Path findNewestDirectory() throws IOException {
+        if (isComplete(latest)) {
+            return latest;
+        }
+        return isComplete(first) ? first : null;
+    }
+
+    void deleteAll() {
+        try {
+            deleteDirectory(latest);
+            deleteDirectory(first);
+        } catch (IOException error) {
+            LOG.warn("Cannot delete the quarantined files: {}", error.toString());
+        }
+    }
+
+    private boolean isComplete(Path set) throws IOException {
+        return disk.listFiles(set).contains(REASON_FILE);
+    }
+
+    private void moveFiles(List<String> names, Path target) throws IOException {
+        for (String name : names) {
+            disk.renameFile(directory.resolve(name), target.resolve(name));
+        }
+        disk.syncDirectory(target);
+        directory.sync();
+    }
+
+    private void deleteDirectory(Path set) throws IOException {
+        for (String name : disk.listFiles(set)) {
+            disk.deleteIfExists(set.resolve(name));
+        }
+        disk.deleteIfExists(set);
+    }
+}

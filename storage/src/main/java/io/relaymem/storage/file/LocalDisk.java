@@ -1,0 +1,84 @@
+package io.relaymem.storage.file;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** The file system of the operating system. Files and directories are created accessible only to their owner. */
+public final class LocalDisk implements Disk {
+    /** The alignment of buffers, offsets and lengths in the aligned modes of {@link OpenMode}. */
+    public static final int PAGE_BYTES = 4096;
+
+    private static final FileAttribute<?> FILE_PERMISSIONS =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+    private static final FileAttribute<?> DIRECTORY_PERMISSIONS =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+    private static final Set<OpenOption> WRITE_OPTIONS = Set.of(
+            StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.CREATE, LinkOption.NOFOLLOW_LINKS);
+
+    @Override
+    public DiskFile openFile(Path file, OpenMode mode) throws IOException {
+        return new LocalFile(
+                mode == OpenMode.READ
+                        ? FileChannel.open(file)
+                        : FileChannel.open(file, WRITE_OPTIONS, FILE_PERMISSIONS));
+    }
+
+    @Override
+    public List<String> listFiles(Path directory) throws IOException {
+        if (Files.notExists(directory)) {
+            return List.of();
+        }
+        try (Stream<Path> paths = Files.list(directory)) {
+            return paths.filter(Files::isRegularFile)
+                    .map(path -> path.getFileName().toString())
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    @Override
+    public void createDirectory(Path directory) throws IOException {
+        Path parent = directory.toAbsolutePath().getParent();
+        if (parent != null && !Files.isDirectory(directory)) {
+            createDirectory(parent);
+            Files.createDirectories(directory, DIRECTORY_PERMISSIONS);
+            syncDirectory(parent);
+        }
+    }
+
+    @Override
+    public void renameFile(Path source, Path target) throws IOException {
+        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    @Override
+    public void deleteIfExists(Path path) throws IOException {
+        Files.deleteIfExists(path);
+    }
+
+    @Override
+    public void syncDirectory(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory)) {
+            channel.force(true);
+        }
+    }
+
+    @Override
+    public ByteBuffer allocateBuffer(int byteCount) {
+        return ByteBuffer.allocateDirect(byteCount + 2 * PAGE_BYTES)
+                .alignedSlice(PAGE_BYTES)
+                .slice(0, byteCount);
+    }
+}

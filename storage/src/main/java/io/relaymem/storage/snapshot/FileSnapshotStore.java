@@ -1,0 +1,229 @@
+package io.relaymem.storage.snapshot;
+
+import io.relaymem.consensus.port.SnapshotDescriptor;
+import io.relaymem.consensus.port.SnapshotMetadata;
+import io.relaymem.consensus.port.SnapshotStore;
+import io.relaymem.storage.DataDirectory;
+import io.relaymem.storage.StorageContext;
+import io.relaymem.storage.file.CorruptionException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the latest snapshot as a manifest and immutable part files. All state is confined to the snapshot executor,
+ * where each task handles one block, so that reads for peers interleave with a running snapshot.
+ *
+ * <p>A failure before the manifest is replaced changes nothing and is reported to the caller. A failure to replace the
+ * manifest or to read the latest snapshot stops the node, because the WAL no longer covers that state.
+ */
+public final class FileSnapshotStore implements SnapshotStore, Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(FileSnapshotStore.class);
+
+    private final StorageContext context;
+    private final DataDirectory directory;
+    private final SnapshotContent content;
+    private final BlockReader reader;
+    private @Nullable PartWriter writer;
+    private @Nullable SnapshotManifest latest;
+    private @Nullable SnapshotDownload download;
+
+    /** The parts that the state machine knows. Empty from a download until its load: part ids differ between nodes. */
+    private List<PartFile> retainableParts = List.of();
+
+    public FileSnapshotStore(StorageContext context, SnapshotContent content) {
+        this.context = context;
+        this.directory = context.getDirectory();
+        this.content = content;
+        this.reader = new BlockReader(directory);
+    }
+
+    /** Loads the snapshot found at start, on the calling thread, and adopts it as the latest if it is intact. */
+    public void loadAtStart(SnapshotManifest manifest) throws IOException {
+        SnapshotLoad load = new SnapshotLoad(manifest, content, reader, context.getListener());
+        boolean complete = false;
+        while (!complete) {
+            complete = load.loadNextBlock();
+        }
+        latest = manifest;
+        retainableParts = manifest.getParts();
+    }
+
+    /** Abandons any unfinished snapshot or download, and deletes the part files that the latest snapshot lacks. */
+    public void deleteUnreferencedParts() {
+        download = null;
+        try {
+            close();
+            Set<Long> referenced = new HashSet<>(getLatestFileNumbers());
+            for (long number : directory.listNumbers(DataDirectory.Series.SNAPSHOT_PART)) {
+                if (!referenced.contains(number)) {
+                    directory.deleteFile(PartFile.getFileName(number));
+                }
+            }
+        } catch (IOException error) {
+            LOG.warn("Cannot delete unreferenced snapshot parts: {}", error.toString());
+        }
+    }
+
+    @Override
+    public void createSnapshot(SnapshotMetadata metadata, Consumer<@Nullable SnapshotDescriptor> callback) {
+        SnapshotContent.Capture capture = content.beginCapture();
+        context.submitSnapshotTask(() -> {
+            discardDownload();
+            continueCreation(new SnapshotCreation(capture, retainableParts, getWriter()), metadata, snapshot -> {
+                if (snapshot.isPresent()) {
+                    capture.commit();
+                } else {
+                    capture.abort();
+                }
+                context.submitCallback(() -> callback.accept(snapshot.orElse(null)));
+            });
+        });
+    }
+
+    @Override
+    public void readChunk(long snapshotId, long offset, int maxBytes, Consumer<byte @Nullable []> callback) {
+        context.submitSnapshotTask(() -> {
+            byte[] chunk = latest != null && latest.getDescriptor().id() == snapshotId
+                    ? latest.readChunk(reader, offset, maxBytes)
+                    : null;
+            context.submitCallback(() -> callback.accept(chunk));
+        });
+    }
+
+    @Override
+    public void writeChunk(SnapshotDescriptor snapshot, long offset, byte[] chunk, Consumer<Boolean> callback) {
+        context.submitSnapshotTask(() -> {
+            if (offset == 0) {
+                discardDownload();
+                download = new SnapshotDownload(snapshot, getWriter());
+            }
+            boolean stored = tryWrite(() -> getDownloadAt(snapshot, offset).writeChunk(chunk));
+            context.submitCallback(() -> callback.accept(stored));
+        });
+    }
+
+    @Override
+    public void commitDownload(SnapshotDescriptor snapshot, Consumer<Boolean> callback) {
+        context.submitSnapshotTask(() -> {
+            boolean committed = tryCommit(
+                    () -> getDownloadAt(snapshot, snapshot.byteCount()).createManifest());
+            context.submitCallback(() -> callback.accept(committed));
+        });
+    }
+
+    @Override
+    public void loadSnapshot(Runnable callback) {
+        context.submitSnapshotTask(() -> {
+            SnapshotManifest manifest = Objects.requireNonNull(latest, "there is no snapshot to load");
+            retainableParts = manifest.getParts();
+            continueLoad(new SnapshotLoad(manifest, content, reader, context.getListener()), callback);
+        });
+    }
+
+    /** Closes the part file that is being written, if any. */
+    @Override
+    public void close() throws IOException {
+        if (writer != null) {
+            writer.close();
+        }
+    }
+
+    private void continueCreation(
+            SnapshotCreation creation, SnapshotMetadata metadata, Consumer<Optional<SnapshotDescriptor>> completion)
+            throws IOException {
+        if (creation.isComplete()) {
+            SnapshotManifest manifest = new SnapshotManifest(metadata, creation.getParts());
+            if (tryCommit(() -> manifest)) {
+                retainableParts = manifest.getParts();
+                completion.accept(Optional.of(manifest.getDescriptor()));
+                return;
+            }
+        } else if (tryWrite(creation::writeNextBlock)) {
+            context.submitSnapshotTask(() -> continueCreation(creation, metadata, completion));
+            return;
+        }
+        completion.accept(Optional.empty());
+    }
+
+    private void continueLoad(SnapshotLoad load, Runnable callback) throws IOException {
+        if (load.loadNextBlock()) {
+            context.submitCallback(callback);
+        } else {
+            context.submitSnapshotTask(() -> continueLoad(load, callback));
+        }
+    }
+
+    /** Runs a step whose failure leaves the latest snapshot intact. Returns whether it succeeded. */
+    private boolean tryWrite(StorageContext.IoTask step) {
+        try {
+            step.run();
+            return true;
+        } catch (IOException error) {
+            abandonSnapshot(error);
+            return false;
+        }
+    }
+
+    /** Returns whether the manifest became the latest. Throws if that is unknown. */
+    private boolean tryCommit(ManifestSupplier supplier) throws IOException {
+        SnapshotManifest manifest;
+        try {
+            manifest = supplier.get();
+            directory.stageManifest(DataDirectory.SNAPSHOT_MANIFEST, manifest.encode());
+        } catch (IOException error) {
+            abandonSnapshot(error);
+            return false;
+        }
+        directory.commitManifest(DataDirectory.SNAPSHOT_MANIFEST);
+        latest = manifest;
+        retainableParts = List.of();
+        deleteUnreferencedParts();
+        return true;
+    }
+
+    private void abandonSnapshot(IOException error) {
+        LOG.warn("Cannot store a snapshot: {}", error.toString());
+        deleteUnreferencedParts();
+    }
+
+    private void discardDownload() {
+        if (download != null) {
+            deleteUnreferencedParts();
+        }
+    }
+
+    private SnapshotDownload getDownloadAt(SnapshotDescriptor snapshot, long offset) throws CorruptionException {
+        if (download == null || !download.isAt(snapshot, offset)) {
+            throw new CorruptionException("no download of snapshot " + snapshot.id() + " is at offset " + offset);
+        }
+        return download;
+    }
+
+    private List<Long> getLatestFileNumbers() {
+        return latest == null
+                ? List.of()
+                : latest.getParts().stream().map(PartFile::fileNumber).toList();
+    }
+
+    private PartWriter getWriter() throws IOException {
+        if (writer == null) {
+            List<Long> numbers = directory.listNumbers(DataDirectory.Series.SNAPSHOT_PART);
+            writer = new PartWriter(directory, numbers.isEmpty() ? 0 : numbers.getLast());
+        }
+        return writer;
+    }
+
+    /** Yields a manifest whose part files are complete and fsynced. */
+    private interface ManifestSupplier {
+        SnapshotManifest get() throws IOException;
+    }
+}

@@ -1,0 +1,38 @@
+package io.relaymem.storage.snapshot;
+
+import io.relaymem.consensus.port.SnapshotMetadata;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** The state machine as the snapshot store sees it: an ordered list of parts, each an opaque stream of bytes. */
+public interface SnapshotContent {
+    /** Captures the current state, on the replica's thread. */
+    Capture beginCapture();
+
+    /** Starts to replace the state with that of the snapshot described by {@code metadata}. */
+    Restore beginRestore(SnapshotMetadata metadata);
+
+    /** A part. If {@code retained}, it equals the part {@code id} of the last committed or restored snapshot. */
+    record Part(long id, boolean retained) {}
+
+    /** A captured state. It ends with one call of {@link #commit} or {@link #abort}. */
+    interface Capture {
+        List<Part> getParts();
+
+        /** Copies the next bytes of the parts that are not retained. Returns -1 once at the end of each. */
+        int read(ByteBuffer target);
+
+        void commit();
+
+        void abort();
+    }
+
+    /** Receives all parts in order. Its methods throw {@link IllegalArgumentException} for malformed content. */
+    interface Restore {
+        void beginPart(long id);
+
+        void write(ByteBuffer source);
+
+        void finish();
+    }
+}

@@ -1,0 +1,53 @@
+package io.relaymem.storage.snapshot;
+
+import io.relaymem.storage.StorageListener;
+import io.relaymem.storage.file.CorruptionException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** Feeds a stored snapshot to the state machine in steps of one verified block. */
+final class SnapshotLoad {
+    private final SnapshotManifest manifest;
+    private final SnapshotContent.Restore restore;
+    private final BlockReader reader;
+    private final StorageListener listener;
+    private int partIndex;
+    private int blockIndex;
+    private long doneBytes;
+
+    SnapshotLoad(SnapshotManifest manifest, SnapshotContent content, BlockReader reader, StorageListener listener) {
+        this.manifest = manifest;
+        this.restore = content.beginRestore(manifest.getDescriptor().metadata());
+        this.reader = reader;
+        this.listener = listener;
+    }
+
+    /** Returns true once the state machine holds the whole snapshot. */
+    boolean loadNextBlock() throws IOException {
+        try {
+            if (partIndex == manifest.getParts().size()) {
+                restore.finish();
+                return true;
+            }
+            loadBlock(manifest.getParts().get(partIndex));
+            return false;
+        } catch (IllegalArgumentException error) {
+            throw new CorruptionException("the snapshot's content", error);
+        }
+    }
+
+    private void loadBlock(PartFile part) throws IOException {
+        if (blockIndex == 0) {
+            restore.beginPart(part.summary().id());
+        }
+        if (blockIndex == part.blockChecksums().length) {
+            partIndex++;
+            blockIndex = 0;
+            return;
+        }
+        ByteBuffer block = reader.readBlock(part, blockIndex++);
+        doneBytes += block.remaining();
+        restore.write(block);
+        listener.onLoadProgress("snapshot", doneBytes, manifest.getDescriptor().byteCount());
+    }
+}

@@ -1,0 +1,71 @@
+package io.relaymem.storage.wal;
+
+import io.relaymem.consensus.log.EntryBatch;
+import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.port.HardState;
+import io.relaymem.consensus.port.WalRecordSink;
+import io.relaymem.consensus.view.DiskStatus;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/** The encoding of the records in a WAL batch: a type byte followed by the fields of that type. */
+final class RecordCodec {
+    static final int HARD_STATE_BYTES = 4 + 3 * Long.BYTES + Integer.BYTES;
+    static final int ENTRIES_HEADER_BYTES = 2 + 3 * Long.BYTES + 2 * Integer.BYTES;
+
+    private static final byte HARD_STATE = 1;
+    private static final byte ENTRIES = 2;
+
+    private RecordCodec() {}
+
+    static void encodeHardState(HardState state, ByteBuffer output) {
+        output.put(HARD_STATE).putLong(state.legacyEpoch()).putLong(state.raftTerm());
+        output.putInt(state.votedFor()).putLong(state.votedIncarnation());
+        output.put((byte) (state.sealed() ? 1 : 0));
+        output.put((byte) state.legacyStatus().ordinal());
+        output.put((byte) state.raftStatus().ordinal());
+    }
+
+    static void encodeEntries(Position previous, long commitIndex, EntryBatch entries, ByteBuffer output) {
+        int byteCount = entries.getByteCount();
+        output.put(ENTRIES).put((byte) previous.layer().ordinal());
+        output.putLong(previous.epoch()).putLong(previous.index()).putLong(commitIndex);
+        output.putInt(entries.entryCount()).putInt(byteCount);
+        output.put(output.position(), entries.bytes(), 0, byteCount).position(output.position() + byteCount);
+    }
+
+    /** Passes all remaining records of {@code input} to {@code sink}. */
+    static void decodeRecords(ByteBuffer input, WalRecordSink sink) {
+        while (input.hasRemaining()) {
+            byte type = input.get();
+            switch (type) {
+                case HARD_STATE -> sink.appendHardState(decodeHardState(input));
+                case ENTRIES -> decodeEntries(input, sink);
+                default -> throw new IllegalArgumentException("unknown record type " + type);
+            }
+        }
+    }
+
+    private static HardState decodeHardState(ByteBuffer input) {
+        DiskStatus[] statuses = DiskStatus.values();
+        return new HardState(
+                input.getLong(),
+                input.getLong(),
+                input.getInt(),
+                input.getLong(),
+                input.get() != 0,
+                statuses[input.get()],
+                statuses[input.get()]);
+    }
+
+    private static void decodeEntries(ByteBuffer input, WalRecordSink sink) {
+        Position previous = new Position(Layer.values()[input.get()], input.getLong(), input.getLong());
+        long commitIndex = input.getLong();
+        int entryCount = input.getInt();
+        int byteCount = input.getInt();
+        ByteBuffer bytes = input.slice(input.position(), byteCount).order(ByteOrder.LITTLE_ENDIAN);
+        input.position(input.position() + byteCount);
+        sink.appendEntries(previous, commitIndex, new EntryBatch(entryCount, bytes));
+    }
+}

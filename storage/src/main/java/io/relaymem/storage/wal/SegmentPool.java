@@ -1,0 +1,119 @@
+package io.relaymem.storage.wal;
+
+import io.relaymem.storage.DataDirectory;
+import io.relaymem.storage.StorageContext;
+import io.relaymem.storage.StorageLimits;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Prepares the next segment and disposes of released ones, on the housekeeping executor. A released segment keeps its
+ * name until it is reused; its old batches need no erasing, because they do not continue the hash chain. No commit
+ * depends on this work, so a failure is logged and a later request repeats it.
+ */
+final class SegmentPool {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentPool.class);
+
+    private final StorageContext context;
+    private final DataDirectory directory;
+    private final StorageLimits limits;
+    private volatile long preparedNumber;
+
+    // Confined to the WAL executor.
+    private long requestedNumber;
+    private long requestedAtOffset;
+
+    // Confined to the housekeeping executor.
+    private long firstRetainedNumber;
+    private @Nullable ByteBuffer zeros;
+
+    SegmentPool(StorageContext context, long firstRetainedNumber) {
+        this.context = context;
+        this.directory = context.getDirectory();
+        this.limits = context.getLimits();
+        this.firstRetainedNumber = firstRetainedNumber;
+    }
+
+    boolean isPrepared(long number) {
+        return preparedNumber >= number;
+    }
+
+    /**
+     * Requests segment {@code number} while its predecessor, of {@code currentSize} bytes, is filled to {@code offset}.
+     * An idle node prepares nothing, and a request is repeated only when the offset has doubled.
+     */
+    void requestSegment(long number, long offset, long currentSize) {
+        if (offset >= (number == requestedNumber ? 2 * requestedAtOffset : limits.minSegmentBytes() / 2)) {
+            requestedNumber = number;
+            requestedAtOffset = offset;
+            long byteCount = Math.min(2 * currentSize, limits.maxSegmentBytes());
+            submitOptionalTask(() -> prepareSegment(number, byteCount));
+        }
+    }
+
+    /** Stores {@code manifest}, which starts {@code releasedCount} segments later than its predecessor. */
+    void releaseSegments(WalManifest manifest, int releasedCount) {
+        submitOptionalTask(() -> {
+            manifest.write(directory);
+            firstRetainedNumber = manifest.firstSegment();
+            // The next interval probably needs as many segments as the last, so the pool shrinks with the load.
+            deleteSurplusSegments(Math.min(releasedCount + 1, limits.maxRecycledSegmentCount()));
+        });
+    }
+
+    private void prepareSegment(long number, long byteCount) throws IOException {
+        if (isPrepared(number)) {
+            return;
+        }
+        List<String> released = listReleasedSegments();
+        if (!released.isEmpty() && isReusable(released.getLast())) {
+            context.getDisk()
+                    .renameFile(directory.resolve(released.getLast()), directory.resolve(Segment.getFileName(number)));
+        } else {
+            if (zeros == null) {
+                zeros = context.getDisk().allocateBuffer(limits.blockBytes());
+            }
+            SegmentAppender.prewriteSegment(directory, number, byteCount, zeros);
+        }
+        directory.sync();
+        preparedNumber = number;
+    }
+
+    /** Deletes one file per task, so that the preparation of a segment never waits for many deletions. */
+    private void deleteSurplusSegments(int keptCount) throws IOException {
+        List<String> released = listReleasedSegments();
+        for (String name : released) {
+            if (released.size() > keptCount || !isReusable(name)) {
+                directory.deleteFile(name);
+                submitOptionalTask(() -> deleteSurplusSegments(keptCount));
+                return;
+            }
+        }
+    }
+
+    private List<String> listReleasedSegments() throws IOException {
+        return directory.listNumbers(DataDirectory.Series.WAL_SEGMENT).stream()
+                .filter(number -> number < firstRetainedNumber)
+                .map(Segment::getFileName)
+                .toList();
+    }
+
+    private boolean isReusable(String name) throws IOException {
+        long size = directory.getFileSize(name);
+        return size >= limits.maxSegmentBytes() && size <= 2L * limits.maxSegmentBytes();
+    }
+
+    private void submitOptionalTask(StorageContext.IoTask task) {
+        context.submitHousekeepingTask(() -> {
+            try {
+                task.run();
+            } catch (IOException error) {
+                LOG.warn("Cannot prepare or release a WAL segment: {}", error.toString());
+            }
+        });
+    }
+}
