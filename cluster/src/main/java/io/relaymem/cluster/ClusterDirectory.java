@@ -2,6 +2,8 @@ package io.relaymem.cluster;
 
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.storage.StorageConfig;
+import io.relaymem.storage.StorageLimits;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -67,8 +69,10 @@ record ClusterDirectory(Path root) {
         return getNodeDirectory(nodeId).resolve("console.log");
     }
 
-    NodeConfig readConfig(int nodeId) {
-        return NodeConfigFile.readConfig(getConfigFile(nodeId));
+    StorageConfig readStorageConfig(int nodeId) {
+        NodeConfig config = NodeConfigFile.readConfig(getConfigFile(nodeId));
+        return new StorageConfig(
+                config.dataDir(), config.witnessDir(), config.clusterId().toString(), nodeId, StorageLimits.DEFAULT);
     }
 
     /** Returns what the creation of a cluster adds to the directory, which may also hold other files. */
@@ -85,10 +89,14 @@ record ClusterDirectory(Path root) {
 
     /** Deletes the witnesses and the cluster's own files, and the directory if nothing else is in it. */
     void deleteCluster(List<Integer> nodeIds) {
-        deletePath(readConfig(nodeIds.getFirst()).witnessDir());
+        for (int nodeId : nodeIds) {
+            StorageConfig storage = readStorageConfig(nodeId);
+            deletePath(storage.getWitnessFile());
+            deleteIfEmpty(storage.witnessDirectory());
+        }
         listClusterPaths(nodeIds).forEach(ClusterDirectory::deletePath);
         deletePath(root.resolve(LOCK_FILE_NAME));
-        root.toFile().delete();
+        deleteIfEmpty(root);
     }
 
     boolean hasCluster() {
@@ -144,6 +152,10 @@ record ClusterDirectory(Path root) {
         } finally {
             THREAD_LOCK.unlock();
         }
+    }
+
+    private static void deleteIfEmpty(Path directory) {
+        directory.toFile().delete();
     }
 
     private static void deletePath(Path path) {

@@ -6,6 +6,9 @@ import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
 import io.relaymem.server.config.NodeSettings;
+import io.relaymem.storage.NodeStorage;
+import io.relaymem.storage.StorageConfig;
+import io.relaymem.storage.file.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,7 +97,7 @@ final class ClusterFormatter {
         Path nodeDirectory = Files.createDirectory(
                 directory.getNodeDirectory(node.id()),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        Path witnessDirectory = Path.of("/dev/shm/relaymem-" + clusterId);
+        Path witnessDirectory = StorageConfig.getDefaultWitnessDirectory(clusterId.toString());
         // Relative paths let a stopped cluster be moved to another directory.
         NodeConfig config = new NodeConfig(
                 NodeConfig.VERSION,
@@ -109,6 +112,7 @@ final class ClusterFormatter {
                 listDialOverrides(node.id()));
         NodeConfigFile.writeConfig(directory.getConfigFile(node.id()), config);
         JsonFiles.syncPath(directory.getConfigFile(node.id()));
+        NodeStorage.format(new LocalDisk(), directory.readStorageConfig(node.id()));
         JsonFiles.syncPath(nodeDirectory);
     }
 
@@ -120,7 +124,7 @@ final class ClusterFormatter {
 
     private List<DialOverride> listDialOverrides(int sourceId) {
         return nodes.stream()
-                .filter(target -> options.proxyPeers() && target.id() != sourceId)
+                .filter(target -> options.proxyPeers() && target.id() < sourceId)
                 .map(target ->
                         new DialOverride(target.id(), target.host(), options.getProxyPort(sourceId, target.id())))
                 .toList();

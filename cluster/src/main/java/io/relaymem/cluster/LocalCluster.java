@@ -128,7 +128,7 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
     public NodeDisk getDisk(int nodeId) {
         return new NodeDisk(
                 directory.getDataDirectory(nodeId),
-                directory.readConfig(nodeId).witnessDir().resolve("node-" + nodeId + ".witness"),
+                directory.readStorageConfig(nodeId).getWitnessFile(),
                 () -> supervisor.getState(getNode(nodeId)));
     }
 

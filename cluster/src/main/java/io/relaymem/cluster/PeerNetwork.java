@@ -13,7 +13,8 @@ public final class PeerNetwork implements AutoCloseable {
     PeerNetwork(ClusterOptions options, List<ClusterNode> nodes) {
         for (ClusterNode source : nodes) {
             for (ClusterNode target : nodes) {
-                if (source.id() != target.id()) {
+                // Of each pair, the node with the higher id dials.
+                if (source.id() > target.id()) {
                     openLink(source, target, options.getProxyPort(source.id(), target.id()));
                 }
             }

@@ -1,0 +1,38 @@
+package io.relaymem.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The failure paths of {@link LocalCluster}. The tests of the {@code cli} module cover running clusters. */
+class LocalClusterTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void nodeThatExitsAtStartIsReportedAndDestroyKeepsForeignFiles() throws IOException {
+        Path foreignFile = Files.createFile(directory.resolve("notes.txt"));
+        ClusterOptions options = ClusterOptions.builder()
+                .nodeCount(3)
+                .basePort(FreePorts.findBasePort())
+                .jvmOptions(List.of("-XX:+NoSuchOption"))
+                .build();
+
+        assertThatThrownBy(() -> LocalCluster.start(directory, options))
+                .isInstanceOf(ClusterException.class)
+                .hasMessageContainingAll("node 1 exited", "NoSuchOption");
+
+        Path witnessDirectory =
+                new ClusterDirectory(directory).readStorageConfig(1).witnessDirectory();
+        assertThat(witnessDirectory).isNotEmptyDirectory();
+        LocalCluster.open(directory).destroy();
+        assertThat(witnessDirectory).doesNotExist();
+        assertThat(directory.toFile().listFiles()).containsExactly(foreignFile.toFile());
+    }
+}
