@@ -34,7 +34,7 @@ public record DataDirectory(Disk disk, StorageConfig config) {
 
         public String getFileName(long number) {
             String digits = Long.toString(number);
-            return prefix + "0".repeat(NUMBER_DIGITS - digits.length()) + digits;
+            return prefix + "0".repeat(Math.max(0, NUMBER_DIGITS - digits.length())) + digits;
         }
     }
 

@@ -43,7 +43,9 @@ final class Inode {
         dirtySectors.set(offset / SECTOR_BYTES, endSector);
     }
 
-    void sync() {
+    void truncate(int maxSize) { size = Math.min(size, maxSize); Arrays.fill(cached, size, cached.length, (byte) 0); }
+
+void sync() {
         writeBack(() -> true);
         durableSize = size;
     }

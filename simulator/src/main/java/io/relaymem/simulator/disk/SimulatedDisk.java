@@ -250,7 +250,10 @@ public final class SimulatedDisk implements Disk {
         }
 
         @Override
-        public boolean tryLock() {
+        public void truncate(long size) { requireLiveProcess(); countOperation(); inode.truncate((int) size); }
+
+@Override
+public boolean tryLock() {
             return lockOwners.putIfAbsent(inode, this) == null;
         }
 

@@ -43,7 +43,10 @@ class LocalFile implements DiskFile {
     }
 
     @Override
-    public boolean tryLock() throws IOException {
+    public void truncate(long size) throws IOException { channel.truncate(size); }
+
+@Override
+public boolean tryLock() throws IOException {
         try {
             return channel.tryLock() != null;
         } catch (OverlappingFileLockException lockedByThisProcess) {

@@ -8,7 +8,8 @@ import io.relaymem.storage.StorageContext;
 import io.relaymem.storage.file.CorruptionException;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.HashSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -36,7 +37,10 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
     private @Nullable SnapshotManifest latest;
     private @Nullable SnapshotDownload download;
 
-    /** The parts that the state machine knows. Empty from a download until its load: part ids differ between nodes. */
+    /**
+     * The parts of the snapshot that the state machine last wrote or loaded. They outlive their manifest if the replica
+     * commits a download and then has no need to load it.
+     */
     private List<PartFile> retainableParts = List.of();
 
     public FileSnapshotStore(StorageContext context, SnapshotContent content) {
@@ -57,12 +61,12 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
         retainableParts = manifest.getParts();
     }
 
-    /** Abandons any unfinished snapshot or download, and deletes the part files that the latest snapshot lacks. */
+    /** Abandons any unfinished snapshot or download, and deletes the part files that are no longer needed. */
     public void deleteUnreferencedParts() {
         download = null;
         try {
             close();
-            Set<Long> referenced = new HashSet<>(getLatestFileNumbers());
+            Set<Long> referenced = getReferencedFileNumbers();
             for (long number : directory.listNumbers(DataDirectory.Series.SNAPSHOT_PART)) {
                 if (!referenced.contains(number)) {
                     directory.deleteFile(PartFile.getFileName(number));
@@ -125,6 +129,7 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
         context.submitSnapshotTask(() -> {
             SnapshotManifest manifest = Objects.requireNonNull(latest, "there is no snapshot to load");
             retainableParts = manifest.getParts();
+            deleteUnreferencedParts();
             continueLoad(new SnapshotLoad(manifest, content, reader, context.getListener()), callback);
         });
     }
@@ -185,7 +190,6 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
         }
         directory.commitManifest(DataDirectory.SNAPSHOT_MANIFEST);
         latest = manifest;
-        retainableParts = List.of();
         deleteUnreferencedParts();
         return true;
     }
@@ -208,10 +212,9 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
         return download;
     }
 
-    private List<Long> getLatestFileNumbers() {
-        return latest == null
-                ? List.of()
-                : latest.getParts().stream().map(PartFile::fileNumber).toList();
+    private Set<Long> getReferencedFileNumbers() {
+        List<PartFile> latestParts = latest == null ? List.of() : latest.getParts();
+        return Stream.concat(latestParts.stream(), retainableParts.stream()).map(PartFile::fileNumber).collect(Collectors.toSet());
     }
 
     private PartWriter getWriter() throws IOException {

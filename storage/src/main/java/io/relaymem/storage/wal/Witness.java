@@ -16,6 +16,7 @@ public final class Witness {
     private final DiskFile file;
     private final Path path;
     private final MetadataCodec codec;
+private boolean truncated;
 
     public Witness(DiskFile file, StorageConfig config) {
         this.file = file;
@@ -30,9 +31,10 @@ public final class Witness {
 
     /** One write within a page, which the death of the process cannot tear. */
     void writeBatchId(BatchId batch) throws IOException {
-        file.write(
-                codec.encode(
-                        batch.encode(Buffers.allocate(BatchId.ENCODED_BYTES)).flip()),
-                0);
+        ByteBuffer content = codec.encode(batch.encode(Buffers.allocate(BatchId.ENCODED_BYTES)).flip());
+file.write(content, 0);
+if (!truncated) {
+// A damaged witness may have been longer.
+file.truncate(content.limit()); truncated = true; }
     }
 }

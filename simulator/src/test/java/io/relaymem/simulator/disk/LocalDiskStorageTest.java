@@ -1,0 +1,111 @@
+package io.relaymem.simulator.disk;
+
+import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.storage.DataDirectory;
+import io.relaymem.storage.NodeStorage;
+import io.relaymem.storage.RecoveryDiagnosis;
+import io.relaymem.storage.StorageConfig;
+import io.relaymem.storage.StorageLimits;
+import io.relaymem.storage.file.Disk;
+import io.relaymem.storage.file.LocalDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The simulated disk's workload on the real file system, and the guards that depend on that file system. */
+class LocalDiskStorageTest {
+    private static final StorageLimits LIMITS = new StorageLimits(512, LocalDisk.PAGE_BYTES, 8192, 16_384, 1 << 20, 16_384, 65_536, 2);
+
+    private final RandomGenerator random = new SplittableRandom(1);
+    private final StorageWorkload workload = new StorageWorkload(random, LIMITS);
+    private final Disk disk = new LocalDisk();
+    private StorageConfig config;
+
+    @BeforeEach
+    void formatDirectory(@TempDir Path root) {
+        config = new StorageConfig(root.resolve("node/data"), root.resolve("witness"), "first", 1, LIMITS);
+        NodeStorage.format(disk, config);
+    }
+
+    @Test
+    void dataSurvivesRestarts() {
+        for (int restart = 0; restart < 4; restart++) {
+            try (StorageProcess process = new StorageProcess(disk, config, random)) {
+                assertThat(process.getStatus()).isEqualTo(DiskStatus.CURRENT);
+                workload.verifyAndResume(process);
+                workload.runRounds(process, 3);
+                assertThat(config.dataDirectory().resolve(DataDirectory.SNAPSHOT_MANIFEST)).exists();
+            }
+        }
+    }
+
+    @Test
+    void quarantineMovesOnlyStorageFiles() throws IOException {
+        Path unrelated = Files.writeString(config.dataDirectory().resolve("wal-notes.txt"), "notes");
+        Files.writeString(config.dataDirectory().resolve(DataDirectory.WAL_MANIFEST), "garbage");
+
+        try (StorageProcess process = new StorageProcess(disk, config, random)) {
+            assertThat(process.getStatus()).isEqualTo(DiskStatus.STALE);
+            assertThat(process.storage.getDiagnosis().quarantineDirectory().resolve(DataDirectory.WAL_MANIFEST)).hasContent("garbage");
+            assertThat(unrelated).exists();
+        }
+    }
+
+    @Test
+    void damagedWitnessMakesTheNodeStaleAndIsReplaced() throws IOException {
+        Files.writeString(config.getWitnessFile(), "garbage".repeat(100));
+
+        assertThat(openAndDiagnose(config).detectedStatus()).isEqualTo(DiskStatus.STALE);
+        assertThat(openAndDiagnose(config).detail()).contains("contains the batch", "had not rejoined");
+    }
+
+    @Test
+    void secondProcessIsRefused() {
+        try (StorageProcess process = new StorageProcess(disk, config, random)) {
+            assertThatThrownBy(() -> openAndDiagnose(config)).hasMessageContaining("is locked by another process");
+            workload.appendBatches(process, 1);
+        }
+        assertThat(openAndDiagnose(config).detectedStatus()).isEqualTo(DiskStatus.CURRENT);
+    }
+
+    @Test
+    void directoryOfAnotherNodeOrClusterIsRefusedAndUnchanged() {
+        for (StorageConfig other : List.of(
+                new StorageConfig(config.dataDirectory(), config.witnessDirectory(), "first", 2, LIMITS),
+                new StorageConfig(config.dataDirectory(), config.witnessDirectory().resolve("other"), "second", 1, LIMITS))) {
+            assertThatThrownBy(() -> openAndDiagnose(other)).hasMessageContaining("belongs to node 1 of cluster first");
+        }
+        assertThat(openAndDiagnose(config).detectedStatus()).isEqualTo(DiskStatus.CURRENT);
+    }
+
+    @Test
+    void formatRefusesAnExistingNodeEvenAfterAWipe() throws IOException {
+        assertThatThrownBy(() -> NodeStorage.format(disk, config)).hasMessageContaining("already holds");
+        Files.move(config.dataDirectory(), config.dataDirectory().resolveSibling("moved"));
+        assertThatThrownBy(() -> NodeStorage.format(disk, config)).hasMessageContaining("this node exists");
+    }
+
+    @Test
+    void filesAreAccessibleOnlyToTheirOwner() throws IOException {
+        Path manifest = config.dataDirectory().resolve(DataDirectory.WAL_MANIFEST);
+        for (Path path : List.of(config.dataDirectory(), manifest, config.witnessDirectory(), config.getWitnessFile())) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path))).endsWith("------");
+        }
+    }
+
+    private RecoveryDiagnosis openAndDiagnose(StorageConfig opened) {
+        try (StorageProcess process = new StorageProcess(disk, opened, random)) {
+            return process.storage.getDiagnosis();
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package io.relaymem.simulator.disk;
+
+import java.nio.charset.StandardCharsets;
+import io.relaymem.consensus.port.SnapshotMetadata;
+import io.relaymem.storage.Buffers;
+import io.relaymem.storage.StorageLimits;
+import io.relaymem.storage.snapshot.SnapshotContent;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/** A state machine whose state is a list of byte strings, one per snapshot part. */
+final class PartListContent implements SnapshotContent {
+    /** Part id to content; each char is one byte. */
+    final Map<Long, String> parts = new LinkedHashMap<>();
+
+    private Set<Long> storedIds = Set.of();
+
+    /** Drops some parts and adds others, of sizes around the multiples of the block size. */
+    void mutate(RandomGenerator random) {
+        parts.keySet().removeIf(id -> random.nextBoolean());
+        for (int count = random.nextInt(1, 3); count > 0; count--) {
+            int byteCount = random.nextBoolean() ? random.nextInt(1, 1200) : random.nextInt(3) * StorageLimits.TINY.blockBytes();
+            parts.put(random.nextLong(), new String(random.ints(byteCount, 0, 256).toArray(), 0, byteCount));
+        }
+    }
+
+    void clear() {
+        parts.clear();
+        storedIds = Set.of();
+    }
+
+    @Override
+    public Capture beginCapture() {
+        return new PartCapture();
+    }
+
+    @Override
+    public Restore beginRestore(SnapshotMetadata metadata) {
+        clear();
+        return new Restore() {
+            private long partId;
+
+            @Override
+            public void beginPart(long id) {
+                partId = id;
+                parts.put(id, "");
+            }
+
+            @Override
+            public void write(ByteBuffer source) {
+                parts.merge(partId, StandardCharsets.ISO_8859_1.decode(source).toString(), String::concat);
+            }
+
+            @Override
+            public void finish() {
+                storedIds = Set.copyOf(parts.keySet());
+            }
+        };
+    }
+
+    private final class PartCapture implements Capture {
+        private final Set<Long> ids = Set.copyOf(parts.keySet());
+        private final List<Part> captured = new ArrayList<>();
+        private final Deque<ByteBuffer> unread = new ArrayDeque<>();
+
+        PartCapture() {
+            parts.forEach((id, bytes) -> {
+                captured.add(new Part(id, storedIds.contains(id)));
+                if (!storedIds.contains(id)) {
+                    unread.add(StandardCharsets.ISO_8859_1.encode(bytes));
+                }
+            });
+        }
+
+        @Override
+        public List<Part> getParts() {
+            return captured;
+        }
+
+        @Override
+        public int read(ByteBuffer target) {
+            if (!unread.getFirst().hasRemaining()) {
+                unread.removeFirst();
+                return -1;
+            }
+            int start = target.position();
+            Buffers.transferBytes(unread.getFirst(), target, Long.MAX_VALUE);
+            return target.position() - start;
+        }
+
+        @Override
+        public void commit() {
+            storedIds = ids;
+        }
+
+        @Override
+        public void abort() {}
+    }
+}

@@ -1,0 +1,128 @@
+package io.relaymem.simulator.disk;
+
+import io.relaymem.consensus.port.SnapshotDescriptor;
+import io.relaymem.consensus.port.SnapshotStore;
+import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.storage.DataDirectory;
+import io.relaymem.storage.StorageException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+/** Retained parts, and the transfer of a snapshot between two stores. */
+class SnapshotTransferTest {
+    private static final long SNAPSHOT_INDEX = 1000;
+
+    private final StorageFixture sourceNode = StorageFixture.createPopulated(1);
+    private final StorageProcess source = sourceNode.process;
+    private final SnapshotDescriptor snapshot = createSourceSnapshot();
+    private final byte[] stream = readStream(source, snapshot);
+    private final StorageFixture targetNode = StorageFixture.createPopulated(2);
+    private final StorageProcess target = targetNode.process;
+
+    @Test
+    void downloadInAnyChunkSizeYieldsTheSameStateAndStream() {
+        for (int chunkBytes : new int[] {1, 7, 512, stream.length}) {
+            StorageProcess receiver = StorageFixture.createPopulated(chunkBytes + 1L).process;
+
+            assertThat(downloadStream(receiver, stream, chunkBytes)).isTrue();
+            receiver.<Boolean>awaitResult(callback -> receiver.storage.getSnapshots().loadSnapshot(() -> callback.accept(true)));
+
+            assertThat(receiver.content.parts).containsExactlyEntriesOf(source.content.parts);
+            assertThat(readStream(receiver, snapshot)).isEqualTo(stream);
+        }
+    }
+
+    @Test
+    void damagedStreamIsRefusedAndChangesNothing() throws IOException {
+        List<String> expectedFiles = targetNode.directory.listDataFiles();
+        for (int offset = 0; offset < stream.length; offset++) {
+            byte[] damaged = stream.clone();
+            damaged[offset] = (byte) (damaged[offset] ^ (1 << targetNode.random.nextInt(Byte.SIZE)));
+
+            assertThat(downloadStream(target, damaged, 300)).isFalse();
+            assertThat(downloadStream(target, Arrays.copyOf(stream, offset), 300)).isFalse();
+        }
+        assertThat(downloadStream(target, Arrays.copyOf(stream, stream.length + 1), 300)).isFalse();
+        assertThat(targetNode.directory.listDataFiles()).isEqualTo(expectedFiles);
+        targetNode.workload.verifyAndResume(targetNode.restartProcess());
+    }
+
+    @Test
+    void crashAtEveryOperationOfADownloadLeavesTheOldOrTheNewSnapshot() {
+        boolean crashed = true;
+        for (int operationCount = 0; crashed; operationCount++) {
+            StorageFixture node = StorageFixture.createPopulated(2);
+            crashed = node.runUntilCrash(operationCount, receiver -> downloadStream(receiver, stream, 300));
+            node.disk.losePowerKeepingWitness();
+
+            StorageProcess recovered = node.restartProcess();
+
+            assertThat(recovered.getStatus()).isEqualTo(DiskStatus.CURRENT);
+            boolean isOld = crashed && recovered.getSnapshotIndex() != SNAPSHOT_INDEX;
+            assertThat(recovered.content.parts).isEqualTo((isOld ? target : source).content.parts);
+        }
+    }
+
+    @Test
+    void retainedPartsAreNotRewrittenEvenAfterADownloadThatIsNotLoaded() throws IOException {
+        List<String> expectedFiles = targetNode.directory.listDataFiles();
+        assertThat(downloadStream(target, stream, 300)).isTrue();
+
+        assertThat(target.createSnapshot(SNAPSHOT_INDEX + 1)).isNotNull();
+
+        assertThat(targetNode.directory.listDataFiles()).isEqualTo(expectedFiles);
+        assertThat(targetNode.restartProcess().content.parts).isNotEmpty().isEqualTo(target.content.parts);
+    }
+
+    @Test
+    void chunkOutsideTheLatestSnapshotIsNull() {
+        assertThat(readChunk(source, snapshot, -1)).isNull();
+        assertThat(readChunk(source, snapshot, snapshot.byteCount())).isNull();
+        source.createSnapshot(SNAPSHOT_INDEX + 1);
+        assertThat(readChunk(source, snapshot, 0)).isNull();
+    }
+
+    @Test
+    void sourceStopsWhenItReadsDamage() throws IOException {
+        DataDirectory.Series parts = DataDirectory.Series.SNAPSHOT_PART;
+        sourceNode.flipBit(parts.getFileName(sourceNode.directory.listNumbers(parts).getLast()), 600);
+
+        assertThatThrownBy(() -> readStream(source, snapshot)).isInstanceOf(StorageException.class)
+                .hasMessageContaining("wrong checksum in the block at offset 512");
+    }
+
+    private SnapshotDescriptor createSourceSnapshot() {
+        source.content.parts.put(1L, "");
+        source.content.parts.put(2L, "relay".repeat(250));
+        return source.createSnapshot(SNAPSHOT_INDEX);
+    }
+
+    private boolean downloadStream(StorageProcess receiver, byte[] bytes, int chunkBytes) {
+        SnapshotStore store = receiver.storage.getSnapshots();
+        for (int start = 0; start < bytes.length; start += chunkBytes) {
+            int offset = start;
+            byte[] chunk = Arrays.copyOfRange(bytes, offset, Math.min(bytes.length, offset + chunkBytes));
+            if (!receiver.<Boolean>awaitResult(callback -> store.writeChunk(snapshot, offset, chunk, callback))) {
+                return false;
+            }
+        }
+        return receiver.<Boolean>awaitResult(callback -> store.commitDownload(snapshot, callback));
+    }
+
+    private static byte[] readStream(StorageProcess process, SnapshotDescriptor snapshot) {
+        byte[] bytes = new byte[(int) snapshot.byteCount()];
+        for (ByteBuffer output = ByteBuffer.wrap(bytes); output.hasRemaining(); ) {
+            output.put(readChunk(process, snapshot, output.position()));
+        }
+        return bytes;
+    }
+
+    private static byte[] readChunk(StorageProcess process, SnapshotDescriptor snapshot, long offset) {
+        return process.awaitResult(callback -> process.storage.getSnapshots().readChunk(snapshot.id(), offset, 200, callback));
+    }
+}

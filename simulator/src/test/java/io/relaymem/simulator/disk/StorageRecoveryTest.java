@@ -1,0 +1,199 @@
+package io.relaymem.simulator.disk;
+
+import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.port.HardState;
+import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.storage.Buffers;
+import io.relaymem.storage.DataDirectory;
+import io.relaymem.storage.RecoveryDiagnosis;
+import io.relaymem.storage.StorageException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The classification of empty, old, damaged and foreign data directories. */
+class StorageRecoveryTest {
+    private final StorageFixture fixture = StorageFixture.createPopulated(1);
+
+    @Test
+    void restartsNeverRaiseTheStatus() {
+        assertThat(fixture.restartProcess().getStatus()).isEqualTo(DiskStatus.CURRENT);
+        fixture.disk.losePower();
+        assertThat(fixture.restartProcess().getStatus()).isEqualTo(DiskStatus.UNVERIFIED);
+        assertThat(fixture.restartProcess().getStatus()).isEqualTo(DiskStatus.UNVERIFIED);
+        fixture.disk.wipe();
+        assertThat(fixture.restartProcess().storage.getDiagnosis())
+                .isEqualTo(new RecoveryDiagnosis(DiskStatus.STALE, "the data directory is empty", null));
+        fixture.disk.losePower();
+        assertThat(fixture.restartProcess().getStatus()).isEqualTo(DiskStatus.STALE);
+    }
+
+    @Test
+    void oldCopyIsStaleAndKeepsItsData() {
+        DiskImage oldCopy = fixture.disk.copyImage();
+        fixture.workload.runRounds(fixture.restartProcess(), 2);
+        fixture.disk.restoreImage(oldCopy);
+
+        StorageProcess recovered = fixture.restartProcess();
+
+        assertThat(recovered.getStatus()).isEqualTo(DiskStatus.STALE);
+        assertThat(recovered.storage.getDiagnosis().detail()).contains("old copy");
+        assertThat(recovered.entries).isNotEmpty();
+        fixture.workload.assertValidPrefix(recovered);
+    }
+
+    @Test
+    void copyFromBeforeAWipeIsStaleForEveryWitnessedSequence() {
+        for (int syncCount = 0; syncCount < 35; syncCount++) {
+            StorageFixture node = StorageFixture.createPopulated(1);
+            DiskImage oldCopy = node.disk.copyImage();
+            node.disk.wipe();
+            node.workload.appendBatches(node.restartProcess(), syncCount);
+            node.disk.restoreImage(oldCopy);
+
+            assertThat(node.restartProcess().getStatus()).isEqualTo(DiskStatus.STALE);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void bitFlipAtEveryOffsetIsDetectedOrHarmless(boolean hasWitness) throws IOException {
+        int staleCount = 0;
+        for (String name : fixture.directory.listDataFiles()) {
+            for (int offset = 0; offset < fixture.directory.getFileSize(name); offset++) {
+                StorageFixture node = createWithEmptyLastBatch();
+                node.flipBit(name, offset);
+                staleCount += assertStaleOrComplete(node, hasWitness, name + " offset=" + offset) ? 1 : 0;
+            }
+        }
+        assertThat(staleCount).isGreaterThan(3000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void missingOrTruncatedFileIsDetectedOrHarmless(boolean hasWitness) throws IOException {
+        List<String> names = new ArrayList<>(fixture.directory.listDataFiles());
+        if (!hasWitness) {
+            // Without its last used segment and the spare one, the directory equals an undetectable old copy.
+            names.removeAll(fixture.listSegments().reversed().subList(0, 2));
+        }
+        int staleCount = 0;
+        for (String name : names) {
+            StorageFixture missing = createWithEmptyLastBatch();
+            missing.directory.deleteFile(name);
+            staleCount += assertStaleOrComplete(missing, hasWitness, "missing " + name) ? 1 : 0;
+            StorageFixture truncated = createWithEmptyLastBatch();
+            byte[] content = truncated.readFile(name);
+            truncated.replaceFile(name, Arrays.copyOf(content, content.length / 3));
+            staleCount += assertStaleOrComplete(truncated, hasWitness, "truncated " + name) ? 1 : 0;
+        }
+        assertThat(staleCount).isGreaterThanOrEqualTo(10);
+    }
+
+    @Test
+    void quarantineIsBoundedAndDeletedOnceTheNodeIsCurrent() throws IOException {
+        byte[] originalManifest = fixture.readFile(DataDirectory.SNAPSHOT_MANIFEST);
+        restartWithDamage();
+        restartWithDamage();
+        long usedBytes = fixture.disk.getUsedBytes();
+        StorageProcess process = restartWithDamage();
+        assertThat(fixture.disk.getUsedBytes()).isEqualTo(usedBytes);
+        assertThat(fixture.readFile("quarantine-1/" + DataDirectory.SNAPSHOT_MANIFEST)).isEqualTo(originalManifest);
+
+        becomeCurrent(process);
+
+        assertThat(process.storage.getDiagnosis().quarantineDirectory()).isNull();
+        assertThat(fixture.disk.listFiles(fixture.directory.resolve("quarantine-1"))).isEmpty();
+    }
+
+    @Test
+    void quarantineSurvivesAnOperatorsOverride() throws IOException {
+        StorageProcess process = restartWithDamage();
+        process.storage.retainQuarantine();
+        becomeCurrent(process);
+        becomeCurrent(fixture.restartProcess());
+
+        assertThat(fixture.disk.listFiles(fixture.directory.resolve("quarantine-1"))).contains(DataDirectory.SNAPSHOT_MANIFEST);
+    }
+
+    @Test
+    void newerFormatVersionStopsTheNode() throws IOException {
+        byte[] manifest = fixture.readFile(DataDirectory.WAL_MANIFEST);
+        manifest[Integer.BYTES] = 2;
+        fixture.replaceFile(DataDirectory.WAL_MANIFEST, updateChecksum(manifest));
+
+        assertThatThrownBy(fixture::restartProcess).hasMessageContaining("has format version 2");
+        assertThat(fixture.readFile(DataDirectory.WAL_MANIFEST)).isEqualTo(manifest);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {DataDirectory.WAL_MANIFEST, DataDirectory.SNAPSHOT_MANIFEST})
+    void fuzzedManifestWithValidChecksumCausesNoUncheckedFailure(String name) throws IOException {
+        DiskImage image = fixture.disk.copyImage();
+        int staleCount = 0;
+        for (int attempt = 0; attempt < 3000; attempt++) {
+            fixture.disk.restoreImage(image);
+            fixture.disk.removeWitness();
+            byte[] manifest = fixture.readFile(name);
+            manifest[fixture.random.nextInt(manifest.length)] = (byte) fixture.random.nextInt();
+            int length = attempt % 4 == 0 ? fixture.random.nextInt(Integer.BYTES, 2 * manifest.length) : manifest.length;
+            fixture.replaceFile(name, updateChecksum(Arrays.copyOf(manifest, length)));
+            try {
+                staleCount += fixture.restartProcess().getStatus() == DiskStatus.STALE ? 1 : 0;
+            } catch (StorageException error) {
+                assertThat(error.getMessage()).containsAnyOf("format version", "belongs to node");
+            }
+        }
+        assertThat(staleCount).isGreaterThan(500);
+    }
+
+    /** Without a witness, damage in the last batch is a torn tail. This disk's last batch holds nothing new. */
+    private static StorageFixture createWithEmptyLastBatch() {
+        StorageFixture node = StorageFixture.createPopulated(1);
+        node.process.storage.getWal().appendHardState(HardState.INITIAL.withEpoch(Layer.LEGACY, 3));
+        node.process.syncWal();
+        return node;
+    }
+
+    /** Returns whether the node is stale. */
+private static boolean assertStaleOrComplete(StorageFixture node, boolean hasWitness, String fault) {
+        if (!hasWitness) {
+            node.disk.removeWitness();
+        }
+        StorageProcess recovered = node.restartProcess();
+        node.workload.assertValidPrefix(recovered);
+        if (recovered.getStatus() == DiskStatus.STALE) {
+            return true;
+        }
+        assertThat(node.workload.isComplete(recovered)).as(fault).isTrue();
+        assertThat(recovered.getStatus()).isEqualTo(hasWitness ? DiskStatus.CURRENT : DiskStatus.UNVERIFIED);
+        return false;
+    }
+
+    private static byte[] updateChecksum(byte[] file) {
+        ByteBuffer buffer = ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN);
+        int checksumOffset = file.length - Integer.BYTES;
+        buffer.putInt(checksumOffset, Buffers.computeChecksum(buffer, checksumOffset));
+        return file;
+    }
+
+    private static void becomeCurrent(StorageProcess process) {
+        process.storage.getWal().appendHardState(HardState.INITIAL);
+        process.syncWal();
+        process.runUntilIdle();
+    }
+
+    private StorageProcess restartWithDamage() throws IOException {
+        fixture.flipBit(DataDirectory.WAL_MANIFEST, 0);
+        return fixture.restartProcess();
+    }
+}

@@ -1,0 +1,86 @@
+package io.relaymem.simulator.disk;
+
+import io.relaymem.consensus.log.EntryBatch;
+import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.port.HardState;
+import io.relaymem.consensus.port.WriteAheadLog;
+import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.storage.StorageLimits;
+import java.nio.ByteBuffer;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Group commit, the conditions for releasing segments, and the bounds on disk and memory. */
+class WalLimitsTest {
+    private final StorageFixture fixture = new StorageFixture(1);
+    private final StorageProcess process = fixture.restartProcess();
+
+    @Test
+    void oneFsyncServesAllWaitingRequests() {
+        long operationCount = fixture.disk.getOperationCount();
+        for (int syncId = 1; syncId <= 2; syncId++) {
+            process.storage.getWal().appendHardState(HardState.INITIAL);
+            process.storage.getWal().requestSync(syncId);
+        }
+        process.runTask();
+
+        assertThat(fixture.disk.getOperationCount() - operationCount).as("write, fsync and witness").isEqualTo(3);
+        process.runUntilIdle();
+        assertThat(process.durableSyncId).isEqualTo(2);
+    }
+
+    @Test
+    void allHardStateFieldsSurviveARestart() {
+        HardState expected = new HardState(7, 9, 3, -5, true, DiskStatus.UNVERIFIED, DiskStatus.STALE);
+        process.storage.getWal().appendHardState(expected);
+        process.syncWal();
+
+        assertThat(fixture.restartProcess().hardState).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LEGACY, 30, 60, 0", "LEGACY, 60, 30, 60", "RAFT, 60, 60, 30"})
+    void releaseStopsAtTheMarkAndAtEachLayersIndex(Layer layer, int markIndex, long legacyIndex, long raftIndex) {
+        WriteAheadLog wal = process.storage.getWal();
+        long mark = 0;
+        for (int index = 1; index <= 60; index++) {
+            wal.appendEntries(new Position(layer, 1, index - 1), 0, new EntryBatch(1, ByteBuffer.allocate(300)));
+            mark = index == markIndex ? wal.createMark() : mark;
+            process.syncWal();
+            process.runUntilIdle();
+        }
+        process.createSnapshot(60);
+
+        wal.releasePrefix(mark, legacyIndex, raftIndex);
+        process.runUntilIdle();
+
+        // A full segment holds five of these records.
+        assertThat(fixture.restartProcess().entries.firstKey()).isBetween(27L, 31L);
+    }
+
+    @Test
+    void diskUseStaysBoundedAcrossCompactionsAndRestarts() {
+        for (int restart = 0; restart < 50; restart++) {
+            StorageProcess current = fixture.restartProcess();
+            fixture.workload.runRounds(current, 5);
+            current.runUntilIdle();
+
+            assertThat(fixture.disk.getUsedBytes()).isLessThan(12L * StorageLimits.TINY.maxSegmentBytes());
+        }
+    }
+
+    @Test
+    void stalledDiskStopsTheNodeAtTheBufferLimit() {
+        EntryBatch entries = new EntryBatch(1, ByteBuffer.allocate((int) StorageLimits.TINY.maxPendingBytes() / 4));
+        for (int count = 0; count < 4; count++) {
+            assertThat(process.fatalErrors).isEmpty();
+            process.storage.getWal().appendEntries(Position.ORIGIN, 0, entries);
+        }
+
+        assertThat(process.fatalErrors.getFirst()).hasMessageContaining("the disk is stalled");
+    }
+}
