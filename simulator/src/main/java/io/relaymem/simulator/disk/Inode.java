@@ -43,9 +43,12 @@ final class Inode {
         dirtySectors.set(offset / SECTOR_BYTES, endSector);
     }
 
-    void truncate(int maxSize) { size = Math.min(size, maxSize); Arrays.fill(cached, size, cached.length, (byte) 0); }
+    void truncate(int maxSize) {
+        size = Math.min(size, maxSize);
+        Arrays.fill(cached, size, cached.length, (byte) 0);
+    }
 
-void sync() {
+    void sync() {
         writeBack(() -> true);
         durableSize = size;
     }

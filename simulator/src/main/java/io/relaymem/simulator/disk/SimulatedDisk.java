@@ -250,10 +250,14 @@ public final class SimulatedDisk implements Disk {
         }
 
         @Override
-        public void truncate(long size) { requireLiveProcess(); countOperation(); inode.truncate((int) size); }
+        public void truncate(long size) {
+            requireLiveProcess();
+            countOperation();
+            inode.truncate((int) size);
+        }
 
-@Override
-public boolean tryLock() {
+        @Override
+        public boolean tryLock() {
             return lockOwners.putIfAbsent(inode, this) == null;
         }
 

@@ -1,5 +1,8 @@
 package io.relaymem.simulator.disk;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.storage.DataDirectory;
 import io.relaymem.storage.NodeStorage;
@@ -11,20 +14,18 @@ import io.relaymem.storage.file.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The simulated disk's workload on the real file system, and the guards that depend on that file system. */
 class LocalDiskStorageTest {
-    private static final StorageLimits LIMITS = new StorageLimits(512, LocalDisk.PAGE_BYTES, 8192, 16_384, 1 << 20, 16_384, 65_536, 2);
+    private static final StorageLimits LIMITS =
+            new StorageLimits(512, LocalDisk.PAGE_BYTES, 8192, 16_384, 1 << 20, 16_384, 65_536, 2);
 
     private final RandomGenerator random = new SplittableRandom(1);
     private final StorageWorkload workload = new StorageWorkload(random, LIMITS);
@@ -44,7 +45,8 @@ class LocalDiskStorageTest {
                 assertThat(process.getStatus()).isEqualTo(DiskStatus.CURRENT);
                 workload.verifyAndResume(process);
                 workload.runRounds(process, 3);
-                assertThat(config.dataDirectory().resolve(DataDirectory.SNAPSHOT_MANIFEST)).exists();
+                assertThat(config.dataDirectory().resolve(DataDirectory.SNAPSHOT_MANIFEST))
+                        .exists();
             }
         }
     }
@@ -56,7 +58,8 @@ class LocalDiskStorageTest {
 
         try (StorageProcess process = new StorageProcess(disk, config, random)) {
             assertThat(process.getStatus()).isEqualTo(DiskStatus.STALE);
-            assertThat(process.storage.getDiagnosis().quarantineDirectory().resolve(DataDirectory.WAL_MANIFEST)).hasContent("garbage");
+            assertThat(process.storage.getDiagnosis().quarantineDirectory().resolve(DataDirectory.WAL_MANIFEST))
+                    .hasContent("garbage");
             assertThat(unrelated).exists();
         }
     }
@@ -82,7 +85,8 @@ class LocalDiskStorageTest {
     void directoryOfAnotherNodeOrClusterIsRefusedAndUnchanged() {
         for (StorageConfig other : List.of(
                 new StorageConfig(config.dataDirectory(), config.witnessDirectory(), "first", 2, LIMITS),
-                new StorageConfig(config.dataDirectory(), config.witnessDirectory().resolve("other"), "second", 1, LIMITS))) {
+                new StorageConfig(
+                        config.dataDirectory(), config.witnessDirectory().resolve("other"), "second", 1, LIMITS))) {
             assertThatThrownBy(() -> openAndDiagnose(other)).hasMessageContaining("belongs to node 1 of cluster first");
         }
         assertThat(openAndDiagnose(config).detectedStatus()).isEqualTo(DiskStatus.CURRENT);
@@ -98,8 +102,10 @@ class LocalDiskStorageTest {
     @Test
     void filesAreAccessibleOnlyToTheirOwner() throws IOException {
         Path manifest = config.dataDirectory().resolve(DataDirectory.WAL_MANIFEST);
-        for (Path path : List.of(config.dataDirectory(), manifest, config.witnessDirectory(), config.getWitnessFile())) {
-            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path))).endsWith("------");
+        for (Path path :
+                List.of(config.dataDirectory(), manifest, config.witnessDirectory(), config.getWitnessFile())) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                    .endsWith("------");
         }
     }
 

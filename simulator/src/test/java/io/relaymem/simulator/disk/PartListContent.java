@@ -1,11 +1,11 @@
 package io.relaymem.simulator.disk;
 
-import java.nio.charset.StandardCharsets;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.storage.Buffers;
 import io.relaymem.storage.StorageLimits;
 import io.relaymem.storage.snapshot.SnapshotContent;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -26,8 +26,11 @@ final class PartListContent implements SnapshotContent {
     void mutate(RandomGenerator random) {
         parts.keySet().removeIf(id -> random.nextBoolean());
         for (int count = random.nextInt(1, 3); count > 0; count--) {
-            int byteCount = random.nextBoolean() ? random.nextInt(1, 1200) : random.nextInt(3) * StorageLimits.TINY.blockBytes();
-            parts.put(random.nextLong(), new String(random.ints(byteCount, 0, 256).toArray(), 0, byteCount));
+            int byteCount = random.nextBoolean()
+                    ? random.nextInt(1, 1200)
+                    : random.nextInt(3) * StorageLimits.TINY.blockBytes();
+            parts.put(
+                    random.nextLong(), new String(random.ints(byteCount, 0, 256).toArray(), 0, byteCount));
         }
     }
 

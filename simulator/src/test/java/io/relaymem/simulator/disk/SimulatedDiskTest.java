@@ -1,5 +1,8 @@
 package io.relaymem.simulator.disk;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.relaymem.storage.file.DiskFile;
 import io.relaymem.storage.file.OpenMode;
 import java.io.IOException;
@@ -9,8 +12,6 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** The simulated disk produces the outcomes that the storage tests rely on. */
 class SimulatedDiskTest {

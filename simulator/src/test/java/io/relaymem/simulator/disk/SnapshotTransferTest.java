@@ -1,5 +1,8 @@
 package io.relaymem.simulator.disk;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.port.SnapshotStore;
 import io.relaymem.consensus.view.DiskStatus;
@@ -10,8 +13,6 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** Retained parts, and the transfer of a snapshot between two stores. */
 class SnapshotTransferTest {
@@ -30,7 +31,8 @@ class SnapshotTransferTest {
             StorageProcess receiver = StorageFixture.createPopulated(chunkBytes + 1L).process;
 
             assertThat(downloadStream(receiver, stream, chunkBytes)).isTrue();
-            receiver.<Boolean>awaitResult(callback -> receiver.storage.getSnapshots().loadSnapshot(() -> callback.accept(true)));
+            receiver.<Boolean>awaitResult(
+                    callback -> receiver.storage.getSnapshots().loadSnapshot(() -> callback.accept(true)));
 
             assertThat(receiver.content.parts).containsExactlyEntriesOf(source.content.parts);
             assertThat(readStream(receiver, snapshot)).isEqualTo(stream);
@@ -45,9 +47,11 @@ class SnapshotTransferTest {
             damaged[offset] = (byte) (damaged[offset] ^ (1 << targetNode.random.nextInt(Byte.SIZE)));
 
             assertThat(downloadStream(target, damaged, 300)).isFalse();
-            assertThat(downloadStream(target, Arrays.copyOf(stream, offset), 300)).isFalse();
+            assertThat(downloadStream(target, Arrays.copyOf(stream, offset), 300))
+                    .isFalse();
         }
-        assertThat(downloadStream(target, Arrays.copyOf(stream, stream.length + 1), 300)).isFalse();
+        assertThat(downloadStream(target, Arrays.copyOf(stream, stream.length + 1), 300))
+                .isFalse();
         assertThat(targetNode.directory.listDataFiles()).isEqualTo(expectedFiles);
         targetNode.workload.verifyAndResume(targetNode.restartProcess());
     }
@@ -90,9 +94,11 @@ class SnapshotTransferTest {
     @Test
     void sourceStopsWhenItReadsDamage() throws IOException {
         DataDirectory.Series parts = DataDirectory.Series.SNAPSHOT_PART;
-        sourceNode.flipBit(parts.getFileName(sourceNode.directory.listNumbers(parts).getLast()), 600);
+        sourceNode.flipBit(
+                parts.getFileName(sourceNode.directory.listNumbers(parts).getLast()), 600);
 
-        assertThatThrownBy(() -> readStream(source, snapshot)).isInstanceOf(StorageException.class)
+        assertThatThrownBy(() -> readStream(source, snapshot))
+                .isInstanceOf(StorageException.class)
                 .hasMessageContaining("wrong checksum in the block at offset 512");
     }
 
@@ -123,6 +129,7 @@ class SnapshotTransferTest {
     }
 
     private static byte[] readChunk(StorageProcess process, SnapshotDescriptor snapshot, long offset) {
-        return process.awaitResult(callback -> process.storage.getSnapshots().readChunk(snapshot.id(), offset, 200, callback));
+        return process.awaitResult(
+                callback -> process.storage.getSnapshots().readChunk(snapshot.id(), offset, 200, callback));
     }
 }

@@ -1,13 +1,13 @@
 package io.relaymem.simulator.disk;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.storage.DataDirectory;
 import io.relaymem.storage.StorageException;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -123,7 +123,9 @@ class StorageCrashTest {
     private static void runWithFaults(StorageFixture fixture, long seed) {
         injectIoError(fixture);
         fixture.runUntilCrash(fixture.random.nextInt(150), process -> {
-            assertThat(process.getStatus()).as("seed=%d %s", seed, process.storage.getDiagnosis()).isEqualTo(DiskStatus.CURRENT);
+            assertThat(process.getStatus())
+                    .as("seed=%d %s", seed, process.storage.getDiagnosis())
+                    .isEqualTo(DiskStatus.CURRENT);
             fixture.workload.verifyAndResume(process);
             process.beforeTask = () -> injectIoError(fixture);
             fixture.workload.runRounds(process, 3);

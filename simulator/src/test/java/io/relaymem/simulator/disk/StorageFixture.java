@@ -19,8 +19,8 @@ final class StorageFixture {
     final DataDirectory directory;
     final StorageWorkload workload;
 
-/** The process that {@link #restartProcess} last started. */
-StorageProcess process;
+    /** The process that {@link #restartProcess} last started. */
+    StorageProcess process;
 
     StorageFixture(long seed) {
         random = new SplittableRandom(seed);
@@ -42,7 +42,8 @@ StorageProcess process;
 
     StorageProcess restartProcess() {
         disk.crashProcess();
-        process = new StorageProcess(disk, random); return process;
+        process = new StorageProcess(disk, random);
+        return process;
     }
 
     /** Starts a process and runs {@code action}. Returns whether it crashed, after {@code operationCount} operations. */
@@ -58,7 +59,9 @@ StorageProcess process;
     }
 
     List<String> listSegments() throws IOException {
-        return directory.listDataFiles().stream().filter(name -> name.startsWith("wal-")).toList();
+        return directory.listDataFiles().stream()
+                .filter(name -> name.startsWith("wal-"))
+                .toList();
     }
 
     byte[] readFile(String name) throws IOException {

@@ -41,7 +41,7 @@ final class StorageProcess implements RecoveryTarget, AutoCloseable {
     HardState hardState = HardState.INITIAL;
     SnapshotDescriptor snapshot;
     long durableSyncId;
-Runnable beforeTask = () -> {};
+    Runnable beforeTask = () -> {};
 
     private final List<Deque<Runnable>> queues = new ArrayList<>();
     private final RandomGenerator random;
@@ -54,7 +54,8 @@ Runnable beforeTask = () -> {};
     StorageProcess(Disk disk, StorageConfig config, RandomGenerator random) {
         this.random = random;
         StorageExecutors executors = new StorageExecutors(addExecutor(), addExecutor(), addExecutor(), addExecutor());
-        storage = NodeStorage.open(new StorageContext(config, disk, executors, fatalErrors::add), this, content, random.nextLong());
+        storage = NodeStorage.open(
+                new StorageContext(config, disk, executors, fatalErrors::add), this, content, random.nextLong());
         storage.getWal().startFlushing(syncId -> durableSyncId = syncId);
     }
 
@@ -72,8 +73,10 @@ Runnable beforeTask = () -> {};
 
     /** Runs one task of a random executor. Returns false if all are idle. */
     boolean runTask() {
-        List<Deque<Runnable>> busy = queues.stream().filter(queue -> !queue.isEmpty()).toList();
-        if (!busy.isEmpty()) { beforeTask.run();
+        List<Deque<Runnable>> busy =
+                queues.stream().filter(queue -> !queue.isEmpty()).toList();
+        if (!busy.isEmpty()) {
+            beforeTask.run();
             busy.get(random.nextInt(busy.size())).removeFirst().run();
         }
         return !busy.isEmpty();
@@ -97,7 +100,8 @@ Runnable beforeTask = () -> {};
     }
 
     SnapshotDescriptor createSnapshot(long index) {
-        SnapshotMetadata metadata = new SnapshotMetadata(new Position(Layer.LEGACY, 1, index), index, true, null, false);
+        SnapshotMetadata metadata =
+                new SnapshotMetadata(new Position(Layer.LEGACY, 1, index), index, true, null, false);
         return awaitResult(callback -> storage.getSnapshots().createSnapshot(metadata, callback));
     }
 
@@ -111,7 +115,11 @@ Runnable beforeTask = () -> {};
 
             @Override
             public void appendEntries(Position previous, long commitIndex, EntryBatch batch) {
-                entries.put(previous.index() + 1, ByteBuffer.allocate(batch.getByteCount()).put(batch.bytes()).flip());
+                entries.put(
+                        previous.index() + 1,
+                        ByteBuffer.allocate(batch.getByteCount())
+                                .put(batch.bytes())
+                                .flip());
             }
         };
     }
@@ -131,7 +139,9 @@ Runnable beforeTask = () -> {};
 
     @Override
     public HardState lowerStatus(DiskStatus detected) {
-        hardState = hardState.withStatus(Layer.LEGACY, DiskStatus.min(getStatus(), detected)).withStatus(Layer.RAFT, DiskStatus.min(hardState.raftStatus(), detected));
+        hardState = hardState
+                .withStatus(Layer.LEGACY, DiskStatus.min(getStatus(), detected))
+                .withStatus(Layer.RAFT, DiskStatus.min(hardState.raftStatus(), detected));
         return hardState;
     }
 
@@ -144,7 +154,9 @@ Runnable beforeTask = () -> {};
     private void runUntil(BooleanSupplier condition) {
         while (!condition.getAsBoolean()) {
             if (!runTask()) {
-                throw fatalErrors.isEmpty() ? new IllegalStateException("storage is idle before completion") : fatalErrors.getFirst();
+                throw fatalErrors.isEmpty()
+                        ? new IllegalStateException("storage is idle before completion")
+                        : fatalErrors.getFirst();
             }
         }
     }

@@ -1,5 +1,8 @@
 package io.relaymem.simulator.disk;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.view.DiskStatus;
@@ -14,9 +17,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -107,12 +107,14 @@ class StorageRecoveryTest {
         long usedBytes = fixture.disk.getUsedBytes();
         StorageProcess process = restartWithDamage();
         assertThat(fixture.disk.getUsedBytes()).isEqualTo(usedBytes);
-        assertThat(fixture.readFile("quarantine-1/" + DataDirectory.SNAPSHOT_MANIFEST)).isEqualTo(originalManifest);
+        assertThat(fixture.readFile("quarantine-1/" + DataDirectory.SNAPSHOT_MANIFEST))
+                .isEqualTo(originalManifest);
 
         becomeCurrent(process);
 
         assertThat(process.storage.getDiagnosis().quarantineDirectory()).isNull();
-        assertThat(fixture.disk.listFiles(fixture.directory.resolve("quarantine-1"))).isEmpty();
+        assertThat(fixture.disk.listFiles(fixture.directory.resolve("quarantine-1")))
+                .isEmpty();
     }
 
     @Test
@@ -122,7 +124,8 @@ class StorageRecoveryTest {
         becomeCurrent(process);
         becomeCurrent(fixture.restartProcess());
 
-        assertThat(fixture.disk.listFiles(fixture.directory.resolve("quarantine-1"))).contains(DataDirectory.SNAPSHOT_MANIFEST);
+        assertThat(fixture.disk.listFiles(fixture.directory.resolve("quarantine-1")))
+                .contains(DataDirectory.SNAPSHOT_MANIFEST);
     }
 
     @Test
@@ -145,7 +148,8 @@ class StorageRecoveryTest {
             fixture.disk.removeWitness();
             byte[] manifest = fixture.readFile(name);
             manifest[fixture.random.nextInt(manifest.length)] = (byte) fixture.random.nextInt();
-            int length = attempt % 4 == 0 ? fixture.random.nextInt(Integer.BYTES, 2 * manifest.length) : manifest.length;
+            int length =
+                    attempt % 4 == 0 ? fixture.random.nextInt(Integer.BYTES, 2 * manifest.length) : manifest.length;
             fixture.replaceFile(name, updateChecksum(Arrays.copyOf(manifest, length)));
             try {
                 staleCount += fixture.restartProcess().getStatus() == DiskStatus.STALE ? 1 : 0;
@@ -165,7 +169,7 @@ class StorageRecoveryTest {
     }
 
     /** Returns whether the node is stale. */
-private static boolean assertStaleOrComplete(StorageFixture node, boolean hasWitness, String fault) {
+    private static boolean assertStaleOrComplete(StorageFixture node, boolean hasWitness, String fault) {
         if (!hasWitness) {
             node.disk.removeWitness();
         }

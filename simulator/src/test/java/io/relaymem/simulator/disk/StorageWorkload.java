@@ -1,5 +1,7 @@
 package io.relaymem.simulator.disk;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
@@ -12,7 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Appends, snapshots and compacts as a replica does, and records what storage has reported as durable. */
 final class StorageWorkload {
@@ -74,7 +75,8 @@ final class StorageWorkload {
         assertThat(process.entries.tailMap(process.getSnapshotIndex(), false))
                 .hasSize((int) (process.getLastIndex() - process.getSnapshotIndex()));
         assertThat(List.copyOf(process.content.parts.entrySet()))
-                .isEqualTo(List.copyOf(snapshotsByIndex.get(process.getSnapshotIndex()).entrySet()));
+                .isEqualTo(List.copyOf(
+                        snapshotsByIndex.get(process.getSnapshotIndex()).entrySet()));
     }
 
     /** Asserts that nothing durable was lost. All that was recovered is durable from now on, as a replica assumes. */

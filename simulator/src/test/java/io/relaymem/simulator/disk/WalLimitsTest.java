@@ -1,5 +1,7 @@
 package io.relaymem.simulator.disk;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
@@ -9,8 +11,6 @@ import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.storage.StorageLimits;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -28,7 +28,9 @@ class WalLimitsTest {
         }
         process.runTask();
 
-        assertThat(fixture.disk.getOperationCount() - operationCount).as("write, fsync and witness").isEqualTo(3);
+        assertThat(fixture.disk.getOperationCount() - operationCount)
+                .as("write, fsync and witness")
+                .isEqualTo(3);
         process.runUntilIdle();
         assertThat(process.durableSyncId).isEqualTo(2);
     }

@@ -17,8 +17,8 @@ public interface DiskFile extends Closeable {
 
     long getSize() throws IOException;
 
-/** Shortens the file to {@code size} bytes if it is longer. */
-void truncate(long size) throws IOException;
+    /** Shortens the file to {@code size} bytes if it is longer. */
+    void truncate(long size) throws IOException;
 
     /** Takes an exclusive lock until the file is closed. Returns false if the file is already locked. */
     boolean tryLock() throws IOException;

@@ -11,6 +11,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -29,10 +30,31 @@ public final class LocalDisk implements Disk {
 
     @Override
     public DiskFile openFile(Path file, OpenMode mode) throws IOException {
-        return new LocalFile(
-                mode == OpenMode.READ
-                        ? FileChannel.open(file)
-                        : FileChannel.open(file, WRITE_OPTIONS, FILE_PERMISSIONS));
+        return switch (mode) {
+            case READ -> new LocalFile(FileChannel.open(file));
+            case READ_WRITE -> new LocalFile(openChannel(file, false));
+            case COMMIT -> new LocalFile(openChannel(file, Boolean.getBoolean("relaymem.directWal")));
+            case BULK -> new ThrottledFile(openChannel(file, Boolean.getBoolean("relaymem.directBulk")));
+        };
+    }
+
+    /** Uses reflection, because a reference to this exported class causes a warning that cannot be suppressed. */
+    private static OpenOption getDirectOption() {
+        try {
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
+        } catch (ReflectiveOperationException error) {
+            throw new LinkageError("the module jdk.unsupported is missing", error);
+        }
+    }
+
+    private static FileChannel openChannel(Path file, boolean direct) throws IOException {
+        Set<OpenOption> options = new HashSet<>(WRITE_OPTIONS);
+        if (direct) {
+            options.add(getDirectOption());
+        }
+        return FileChannel.open(file, options, FILE_PERMISSIONS);
     }
 
     @Override

@@ -43,10 +43,12 @@ class LocalFile implements DiskFile {
     }
 
     @Override
-    public void truncate(long size) throws IOException { channel.truncate(size); }
+    public void truncate(long size) throws IOException {
+        channel.truncate(size);
+    }
 
-@Override
-public boolean tryLock() throws IOException {
+    @Override
+    public boolean tryLock() throws IOException {
         try {
             return channel.tryLock() != null;
         } catch (OverlappingFileLockException lockedByThisProcess) {

@@ -8,13 +8,13 @@ import io.relaymem.storage.StorageContext;
 import io.relaymem.storage.file.CorruptionException;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -119,7 +119,7 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
     public void commitDownload(SnapshotDescriptor snapshot, Consumer<Boolean> callback) {
         context.submitSnapshotTask(() -> {
             boolean committed = tryCommit(
-                    () -> getDownloadAt(snapshot, snapshot.byteCount()).createManifest());
+                    () -> getDownloadAt(snapshot, snapshot.byteCount()).createManifest(), /* isLocal= */ false);
             context.submitCallback(() -> callback.accept(committed));
         });
     }
@@ -147,8 +147,7 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
             throws IOException {
         if (creation.isComplete()) {
             SnapshotManifest manifest = new SnapshotManifest(metadata, creation.getParts());
-            if (tryCommit(() -> manifest)) {
-                retainableParts = manifest.getParts();
+            if (tryCommit(() -> manifest, /* isLocal= */ true)) {
                 completion.accept(Optional.of(manifest.getDescriptor()));
                 return;
             }
@@ -179,7 +178,7 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
     }
 
     /** Returns whether the manifest became the latest. Throws if that is unknown. */
-    private boolean tryCommit(ManifestSupplier supplier) throws IOException {
+    private boolean tryCommit(ManifestSupplier supplier, boolean isLocal) throws IOException {
         SnapshotManifest manifest;
         try {
             manifest = supplier.get();
@@ -190,6 +189,9 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
         }
         directory.commitManifest(DataDirectory.SNAPSHOT_MANIFEST);
         latest = manifest;
+        if (isLocal) {
+            retainableParts = manifest.getParts();
+        }
         deleteUnreferencedParts();
         return true;
     }
@@ -214,7 +216,9 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
 
     private Set<Long> getReferencedFileNumbers() {
         List<PartFile> latestParts = latest == null ? List.of() : latest.getParts();
-        return Stream.concat(latestParts.stream(), retainableParts.stream()).map(PartFile::fileNumber).collect(Collectors.toSet());
+        return Stream.concat(latestParts.stream(), retainableParts.stream())
+                .map(PartFile::fileNumber)
+                .collect(Collectors.toSet());
     }
 
     private PartWriter getWriter() throws IOException {

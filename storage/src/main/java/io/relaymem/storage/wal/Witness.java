@@ -5,6 +5,7 @@ import io.relaymem.storage.MetadataCodec;
 import io.relaymem.storage.StorageConfig;
 import io.relaymem.storage.file.DiskFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,7 @@ public final class Witness {
     private final DiskFile file;
     private final Path path;
     private final MetadataCodec codec;
-private boolean truncated;
+    private boolean truncated;
 
     public Witness(DiskFile file, StorageConfig config) {
         this.file = file;
@@ -31,10 +32,13 @@ private boolean truncated;
 
     /** One write within a page, which the death of the process cannot tear. */
     void writeBatchId(BatchId batch) throws IOException {
-        ByteBuffer content = codec.encode(batch.encode(Buffers.allocate(BatchId.ENCODED_BYTES)).flip());
-file.write(content, 0);
-if (!truncated) {
-// A damaged witness may have been longer.
-file.truncate(content.limit()); truncated = true; }
+        ByteBuffer content = codec.encode(
+                batch.encode(Buffers.allocate(BatchId.ENCODED_BYTES)).flip());
+        file.write(content, 0);
+        if (!truncated) {
+            // A damaged witness may have been longer.
+            file.truncate(content.limit());
+            truncated = true;
+        }
     }
 }
