@@ -10,8 +10,12 @@
 
   <dependencies>
     <dependency>
-      <groupId>io.relaymem</groupId>
-      <artifactId>relaymem-client</artifactId>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
     </dependency>
     <dependency>
       <groupId>io.relaymem</groupId>

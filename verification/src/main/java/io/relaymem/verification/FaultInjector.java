@@ -1,0 +1,67 @@
+package io.relaymem.verification;
+
+import io.relaymem.cluster.LocalCluster;
+import io.relaymem.verification.history.EventKind;
+import io.relaymem.verification.history.HistoryClock;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Injects faults and records them in the order that the checker needs. Each method returns the fault's repair. */
+public final class FaultInjector {
+    private static final int PROBE_COUNT = 30;
+
+    private final LocalCluster cluster;
+    private final CheckedRun run;
+
+    public FaultInjector(LocalCluster cluster, CheckedRun run) {
+        this.cluster = cluster;
+        this.run = run;
+    }
+
+    public Runnable killNodes(List<Integer> nodeIds) {
+        run.recordEvent(EventKind.KILL, nodeIds, "");
+        int[] ids = nodeIds.stream().mapToInt(Integer::intValue).toArray();
+        cluster.killNodes(ids);
+        return () -> {
+            cluster.startNodes(ids);
+            run.recordEvent(EventKind.START, nodeIds, "");
+        };
+    }
+
+    public Runnable pauseNodes(List<Integer> nodeIds) {
+        run.recordEvent(EventKind.PAUSE, nodeIds, "");
+        nodeIds.forEach(cluster::pauseNode);
+        return () -> nodeIds.forEach(this::resumeNode);
+    }
+
+    /** The first probes are sent after the other nodes have moved on, and are read before the node learns of it. */
+    private void resumeNode(int nodeId) {
+        run.sendProbes(nodeId, PROBE_COUNT);
+        HistoryClock.sleepMillis(20);
+        cluster.resumeNode(nodeId);
+        run.recordEvent(EventKind.RESUME, nodeId);
+        run.sendProbes(nodeId, PROBE_COUNT);
+    }
+
+    public Runnable isolateMinority(List<Integer> nodeIds) {
+        cluster.getNetwork().partition(nodeIds);
+        run.recordIsolation(nodeIds);
+        nodeIds.forEach(nodeId -> run.sendProbes(nodeId, PROBE_COUNT));
+        return this::healNetwork;
+    }
+
+    /** Cuts every link between a node of {@code left} and a node of {@code right}. */
+    public Runnable cutLinks(List<Integer> left, List<Integer> right) {
+        left.forEach(from -> right.forEach(to -> cluster.getNetwork().blockLink(from, to)));
+        run.recordEvent(
+                EventKind.CUT_LINKS,
+                Stream.concat(left.stream(), right.stream()).toList(),
+                "between " + left + " and " + right);
+        return this::healNetwork;
+    }
+
+    private void healNetwork() {
+        run.recordEvent(EventKind.HEAL, List.of(), "");
+        cluster.getNetwork().heal();
+    }
+}

@@ -1,0 +1,117 @@
+package io.relaymem.verification.chaos;
+
+import io.relaymem.cluster.ClusterOptions;
+import io.relaymem.cluster.FreePorts;
+import io.relaymem.cluster.LocalCluster;
+import io.relaymem.verification.CheckedRun;
+import io.relaymem.verification.OutputOptions;
+import io.relaymem.verification.ProgressPrinter;
+import io.relaymem.verification.RunResult;
+import io.relaymem.verification.ScenarioRunner;
+import io.relaymem.verification.workload.WorkloadOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code chaos} command. */
+@Command(
+        name = "chaos",
+        description =
+                "Migrates five nodes under load and seeded faults, checks the history, and writes an HTML report.")
+public final class ChaosCommand implements Callable<Integer> {
+    /** Far above the workload's data, because MEMORY_FULL would keep an unknown outcome from being resolved. */
+    private static final long MAX_MEMORY_BYTES = 1L << 30;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Selects the faults and the data (default: random).")
+    private long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+
+    @Option(
+            names = "--duration",
+            paramLabel = "S",
+            description = "Planned seconds of faults (default: ${DEFAULT-VALUE}).")
+    private int durationSeconds = 60;
+
+    @Option(
+            names = "--rate",
+            paramLabel = "N",
+            description = "Requests per second; 0 is unthrottled (default: ${DEFAULT-VALUE}).")
+    private int rate = 3000;
+
+    @Option(
+            names = "--dir",
+            paramLabel = "D",
+            description =
+                    "An empty directory that keeps the history and logs (default: temporary, kept after a failure).")
+    private @Nullable Path directory;
+
+    @Option(
+            names = "--report",
+            paramLabel = "FILE",
+            description = "The HTML report (default: report.html in the directory).")
+    private @Nullable Path reportFile;
+
+    @Mixin
+    private final OutputOptions output = new OutputOptions();
+
+    @Override
+    public Integer call() throws IOException {
+        output.requireAtLeast("--duration", durationSeconds, 1);
+        output.requireAtLeast("--rate", rate, 0);
+        ProgressPrinter progress = output.createProgressPrinter();
+        Path runDirectory = directory == null ? Files.createTempDirectory("relaymem-chaos-") : directory;
+        ScenarioRunner runner = new ScenarioRunner(runDirectory, progress::printStep);
+        Path report = Objects.requireNonNullElse(reportFile, runDirectory.resolve("report.html"))
+                .toAbsolutePath();
+        Files.createDirectories(Objects.requireNonNull(report.getParent()));
+
+        Timeline timeline = new Timeline(durationSeconds);
+        RunResult result = runPlan(ChaosPlan.create(seed, durationSeconds), runner, progress, timeline);
+        HtmlReport.writeReport(
+                report,
+                "chaos --seed " + seed + " --duration " + durationSeconds + " --rate " + rate,
+                result,
+                timeline);
+
+        Map<String, Object> details = new HashMap<>(Map.of("seed", seed, "report", report.toString()));
+        if (result.passed() && directory == null) {
+            runner.deleteEvidence();
+        } else {
+            details.put("history", runner.getHistoryFile().toString());
+        }
+        return output.printResult(result, details);
+    }
+
+    private RunResult runPlan(ChaosPlan plan, ScenarioRunner runner, ProgressPrinter progress, Timeline timeline)
+            throws IOException {
+        progress.printStep("Seed %d: %d faults, lease %d ms, snapshot trigger %d KiB, I/O threads %d"
+                .formatted(
+                        seed,
+                        plan.episodes().size(),
+                        plan.leaseMs(),
+                        plan.snapshotTriggerBytes() >> 10,
+                        plan.ioThreadCount()));
+        ClusterOptions options = ClusterOptions.builder()
+                .basePort(FreePorts.findBasePort())
+                .maxMemoryBytes(MAX_MEMORY_BYTES)
+                .leaseMs(plan.leaseMs())
+                .snapshotTriggerBytes(plan.snapshotTriggerBytes())
+                .ioThreadCount(plan.ioThreadCount())
+                .proxyPeers(true)
+                .build();
+        BiConsumer<LocalCluster, CheckedRun> scenario = (cluster, run) -> {
+            run.setEventListener(event -> progress.printStep(event.describe()));
+            new ChaosScenario(cluster, run).runEpisodes(plan.episodes());
+        };
+        return runner.runScenario(options, WorkloadOptions.atRate(rate).withSeed(seed), scenario, timeline::addRecord);
+    }
+}

@@ -1,0 +1,124 @@
+package io.relaymem.verification.chaos;
+
+import io.relaymem.cluster.LocalCluster;
+import io.relaymem.verification.BackgroundMigration;
+import io.relaymem.verification.CheckedRun;
+import io.relaymem.verification.FaultInjector;
+import io.relaymem.verification.HandoffTiming;
+import io.relaymem.verification.history.HistoryClock;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Executes a {@link ChaosPlan}: faults on the calling thread, and migration steps concurrently on another. */
+final class ChaosScenario {
+    private final LocalCluster cluster;
+    private final CheckedRun run;
+    private final FaultInjector faults;
+    private final DiskFaults disks;
+
+    ChaosScenario(LocalCluster cluster, CheckedRun run) {
+        this.cluster = cluster;
+        this.run = run;
+        faults = new FaultInjector(cluster, run);
+        disks = new DiskFaults(cluster, run);
+    }
+
+    void runEpisodes(List<Episode> episodes) {
+        run.waitForAcknowledgedWrites(200, CheckedRun.RECOVERY_TIMEOUT);
+        for (int nodeId : cluster.getNodeIds()) {
+            Runnable resume = faults.pauseNodes(List.of(nodeId));
+            disks.saveCopy(nodeId);
+            resume.run();
+        }
+        episodes.forEach(this::runEpisode);
+    }
+
+    private void runEpisode(Episode episode) {
+        RandomGenerator random = new SplittableRandom(episode.seed());
+        if (episode.fault() == FaultKind.REPLACE_DISK || episode.fault() == FaultKind.REBOOT_ALL) {
+            disks.waitUntilAllCurrent();
+        }
+        boolean aimsAtHandoff =
+                episode.migratesFirst() && episode.migrationSteps().contains("handoff");
+        int raftLeader = aimsAtHandoff ? HandoffTiming.waitForRaftLeader(cluster) : 0;
+        Deque<Integer> targets = drawTargets(
+                aimsAtHandoff && random.nextInt(3) != 0
+                        ? raftLeader
+                        : run.getWorkload().getLeaderId(),
+                random);
+        try (BackgroundMigration migration = new BackgroundMigration(run, episode.migrationSteps())) {
+            if (episode.migratesFirst()) {
+                migration.start();
+            }
+            if (aimsAtHandoff) {
+                HandoffTiming.waitForRandomStep(cluster, raftLeader, random);
+            }
+            Runnable repair = injectFault(episode.fault(), targets, random.nextInt(1, 3), random);
+            if (!episode.migratesFirst()) {
+                migration.start();
+            }
+            holdAndRepair(episode, repair, targets, random);
+            migration.waitUntilDone();
+        }
+        HistoryClock.sleepMillis(episode.gapMs());
+    }
+
+    private void holdAndRepair(Episode episode, Runnable repair, Deque<Integer> targets, RandomGenerator random) {
+        List<Runnable> repairs = new ArrayList<>(List.of(repair));
+        int overlapDelayMs = random.nextInt(episode.holdMs() + 1);
+        HistoryClock.sleepMillis(overlapDelayMs);
+        if (episode.overlappingFault() != null) {
+            repairs.add(injectFault(episode.overlappingFault(), targets, 1, random));
+        }
+        HistoryClock.sleepMillis(episode.holdMs() - overlapDelayMs);
+        Collections.shuffle(repairs, random);
+        repairs.removeFirst().run();
+        for (Runnable secondRepair : repairs) {
+            HistoryClock.sleepMillis(random.nextInt(1500));
+            secondRepair.run();
+        }
+    }
+
+    /** Returns all node ids in random order, usually with {@code leaderId} first. */
+    private Deque<Integer> drawTargets(int leaderId, RandomGenerator random) {
+        List<Integer> nodeIds = new ArrayList<>(cluster.getNodeIds());
+        Collections.shuffle(nodeIds, random);
+        if (random.nextInt(4) != 0) {
+            Collections.swap(nodeIds, 0, nodeIds.indexOf(leaderId));
+        }
+        return new ArrayDeque<>(nodeIds);
+    }
+
+    /** Injects a fault into the first nodes of {@code targets}, removes those, and returns the repair. */
+    private Runnable injectFault(FaultKind kind, Deque<Integer> targets, int minorityCount, RandomGenerator random) {
+        return switch (kind) {
+            case KILL -> killNodes(takeNodes(targets, minorityCount), stopped -> disks.saveCopy(stopped.getFirst()));
+            case KILL_ALL -> killNodes(takeNodes(targets, targets.size()), stopped -> stopped.forEach(disks::saveCopy));
+            case REBOOT_ALL -> killNodes(takeNodes(targets, targets.size()), disks::removeWitnesses);
+            case REPLACE_DISK ->
+                killNodes(takeNodes(targets, minorityCount), stopped -> disks.replaceDisks(stopped, random));
+            case PAUSE -> faults.pauseNodes(takeNodes(targets, minorityCount));
+            case ISOLATE_MINORITY -> faults.isolateMinority(takeNodes(targets, minorityCount));
+            case PARTIAL_PARTITION ->
+                faults.cutLinks(takeNodes(targets, minorityCount), takeNodes(targets, targets.size() - 1));
+            case CUT_LINK -> faults.cutLinks(takeNodes(targets, 1), takeNodes(targets, 1));
+        };
+    }
+
+    private Runnable killNodes(List<Integer> nodeIds, Consumer<List<Integer>> diskAction) {
+        Runnable restart = faults.killNodes(nodeIds);
+        diskAction.accept(nodeIds);
+        return restart;
+    }
+
+    private static List<Integer> takeNodes(Deque<Integer> targets, int count) {
+        return Stream.generate(targets::removeFirst).limit(count).toList();
+    }
+}

@@ -1,0 +1,35 @@
+package io.relaymem.verification.check;
+
+/** What the project promises. docs/guarantees.md gives the limits of each. */
+public enum Promise {
+    P1_DURABILITY("P1 Acknowledged writes survive"),
+    P2_SINGLE_AUTHORITY("P2 One write authority, one write per index"),
+    P3_EXACTLY_ONCE("P3 A request id is applied exactly once"),
+    P4_FRESH_RECALLS("P4 Recalls are linearizable, or reach min_index"),
+    P5_WRITE_ACCEPTANCE("P5 A node that accepts writes commits or refuses"),
+    P6_MINORITY("P6 A minority partition refuses"),
+    P7_FENCE("P7 No legacy write after the fence"),
+    P8_ONE_VIEW("P8 Every endpoint reads one view"),
+    EXACT_RECALLS("Get, list and search are exact at their index"),
+    WRITE_RESULTS("Counts and accepted conditions are right"),
+    FAILED_CONDITIONS("Failed conditions are justified"),
+    REAL_TIME_ORDER("Indexes follow real time"),
+    READ_AFTER_READ("A later recall never sees an older state"),
+    REFUSED_WRITES("A refused attempt is never applied"),
+    UNKNOWN_OUTCOMES("Every write ends with a known outcome"),
+    PIPELINE_ORDER("Pipelined commands take effect in order"),
+    ANSWER_BOUND("Every request gets a valid answer within 2 s"),
+    EXPIRY("Memories expire on time and stay expired"),
+    TIMESTAMPS("Timestamps are equal on all nodes"),
+    EQUAL_DIGESTS("All nodes have equal state digests");
+
+    private final String title;
+
+    Promise(String title) {
+        this.title = title;
+    }
+
+    public String getTitle() {
+        return title;
+    }
+}

@@ -1,0 +1,15 @@
+package io.relaymem.verification.history;
+
+/**
+ * One request sent to one node, and what came back. {@code start} is read before the first byte is sent and {@code
+ * end} after the last is received. {@code sequence} is the request's position on the RESP {@code connection}.
+ */
+public record Attempt(
+        int node, Protocol protocol, long connection, long sequence, long start, long end, Call call, Reply reply)
+        implements HistoryRecord {
+
+    /** Returns whether this is a successful linearizable recall. */
+    public boolean isLinearizableResult() {
+        return reply instanceof Reply.Recalled && call instanceof RecallCall recall && recall.isLinearizable();
+    }
+}

@@ -1,0 +1,28 @@
+package io.relaymem.verification.history;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+
+/** Unix time that is monotonic within one process, so that it orders attempts and compares with expiry times. */
+public final class HistoryClock {
+    @SuppressWarnings("TimeInStaticInitializer") // Any instant serves as the origin.
+    private static final long ORIGIN_MICROS = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+
+    private static final long ORIGIN_NANOS = System.nanoTime();
+
+    private HistoryClock() {}
+
+    public static long getMicros() {
+        return ORIGIN_MICROS + (System.nanoTime() - ORIGIN_NANOS) / 1000;
+    }
+
+    /** Sleeps, and turns an interrupt into an unchecked exception. */
+    public static void sleepMillis(long durationMs) {
+        try {
+            Thread.sleep(Math.max(0, durationMs));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("interrupted during a sleep of " + durationMs + " ms", e);
+        }
+    }
+}

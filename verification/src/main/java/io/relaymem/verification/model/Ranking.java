@@ -1,0 +1,82 @@
+package io.relaymem.verification.model;
+
+import io.relaymem.verification.history.Contents;
+import io.relaymem.verification.history.Query;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Which memories a query selects, and in which order. Search scores have a tolerance, so "may" and "must" differ. */
+final class Ranking {
+    static final double SCORE_TOLERANCE = 1e-5;
+
+    private final Query query;
+    private final float[] queryVector;
+    private final Map<Integer, Double> scoreByVectorSeed = new HashMap<>();
+
+    Ranking(Query query) {
+        this.query = query;
+        queryVector =
+                query instanceof Query.ByVector search ? Contents.createVector(search.vectorSeed()) : new float[0];
+    }
+
+    boolean mayMatch(StoredMemory memory) {
+        return matches(memory, SCORE_TOLERANCE);
+    }
+
+    boolean mustMatch(StoredMemory memory) {
+        return matches(memory, -SCORE_TOLERANCE);
+    }
+
+    private boolean matches(StoredMemory memory, double scoreError) {
+        return switch (query) {
+            case Query.ById get -> memory.id().equals(get.id());
+            case Query.ByTags list ->
+                memory.hasTags(list.tagMask())
+                        && (list.after() == null
+                                || precedesInList(
+                                        list.after().version(), list.after().id(), memory));
+            case Query.ByVector search ->
+                memory.hasTags(search.tagMask())
+                        && memory.vectorSeed() != 0
+                        && (search.minScore() == null || getScore(memory) + scoreError >= search.minScore());
+        };
+    }
+
+    boolean mustPrecede(StoredMemory first, StoredMemory second) {
+        if (!(query instanceof Query.ByVector)) {
+            return precedesInList(first.version(), first.id(), second);
+        }
+        if (first.vectorSeed() == second.vectorSeed()) {
+            return precedesById(first.id(), second.id());
+        }
+        return getScore(first) > getScore(second) + 2 * SCORE_TOLERANCE;
+    }
+
+    /** Returns the cosine similarity to the query's vector, in double precision. */
+    double getScore(StoredMemory memory) {
+        return scoreByVectorSeed.computeIfAbsent(memory.vectorSeed(), seed -> {
+            float[] vector = Contents.createVector(seed);
+            return computeDotProduct(vector, queryVector)
+                    / Math.sqrt(computeDotProduct(vector, vector) * computeDotProduct(queryVector, queryVector));
+        });
+    }
+
+    private static double computeDotProduct(float[] left, float[] right) {
+        double sum = 0;
+        for (int i = 0; i < left.length; i++) {
+            sum += (double) left[i] * right[i];
+        }
+        return sum;
+    }
+
+    private static boolean precedesInList(long version, String id, StoredMemory other) {
+        return version > other.version() || (version == other.version() && precedesById(id, other.id()));
+    }
+
+    private static boolean precedesById(String first, String second) {
+        return Arrays.compareUnsigned(first.getBytes(StandardCharsets.UTF_8), second.getBytes(StandardCharsets.UTF_8))
+                < 0;
+    }
+}

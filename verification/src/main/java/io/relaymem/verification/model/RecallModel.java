@@ -1,0 +1,93 @@
+package io.relaymem.verification.model;
+
+import io.relaymem.verification.history.ObservedMemory;
+import io.relaymem.verification.history.Query;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Compares one recall's result with the namespace's state at the index that the result names. */
+final class RecallModel {
+    private final Recall recall;
+    private final Map<String, StoredMemory> state;
+    private final Query query;
+    private final Ranking ranking;
+    private final Comparison comparison = new Comparison();
+    private final List<StoredMemory> returned = new ArrayList<>();
+
+    private RecallModel(Recall recall, Map<String, StoredMemory> state) {
+        this.recall = recall;
+        this.state = state;
+        query = recall.call().query();
+        ranking = new Ranking(query);
+    }
+
+    static Comparison compareRecall(Recall recall, Map<String, StoredMemory> state) {
+        RecallModel model = new RecallModel(recall, state);
+        recall.result().memories().forEach(model::checkReturnedMemory);
+        model.checkPageSize();
+        if (model.comparison.errors().isEmpty()) {
+            model.checkOmittedMemories();
+        }
+        return model.comparison;
+    }
+
+    private void checkReturnedMemory(ObservedMemory observed) {
+        StoredMemory stored = state.get(observed.id());
+        if (stored == null || stored.version() != observed.version()) {
+            addError(observed, "has version " + observed.version() + ", but the state has " + stored);
+        } else if (!ranking.mayMatch(stored)) {
+            addError(observed, "does not match the query");
+        } else if (returned.stream()
+                .anyMatch(earlier -> earlier.equals(stored) || ranking.mustPrecede(stored, earlier))) {
+            addError(observed, "is duplicated or out of order");
+        } else {
+            checkFields(observed, stored);
+            comparison.addPresent(stored);
+            returned.add(stored);
+        }
+    }
+
+    private void checkFields(ObservedMemory observed, StoredMemory stored) {
+        if (observed.contentHash() != stored.getContentHash()) {
+            addError(observed, "differs in text, tags or metadata from " + stored);
+        }
+        if (observed.vectorHash() != (recall.call().withVector() ? stored.getVectorHash() : 0)) {
+            addError(observed, "differs in its vector from " + stored);
+        }
+        if (query instanceof Query.ByVector) {
+            double expectedScore = ranking.getScore(stored);
+            boolean accurate =
+                    observed.score() != null && Math.abs(observed.score() - expectedScore) <= Ranking.SCORE_TOLERANCE;
+            if (!accurate) {
+                addError(observed, "has score " + observed.score() + ", expected " + expectedScore);
+            }
+        }
+    }
+
+    private void checkPageSize() {
+        int size = recall.result().memories().size();
+        if (size > query.limit() || (recall.result().cursor() != null && size < query.limit())) {
+            comparison
+                    .errors()
+                    .add(size + " memories with limit " + query.limit() + " and cursor "
+                            + recall.result().cursor());
+        }
+    }
+
+    private void checkOmittedMemories() {
+        boolean claimsAllMatches = returned.size() < query.limit()
+                || (query instanceof Query.ByTags && recall.result().cursor() == null);
+        for (StoredMemory stored : state.values()) {
+            if (ranking.mustMatch(stored)
+                    && !returned.contains(stored)
+                    && (claimsAllMatches || ranking.mustPrecede(stored, returned.getLast()))) {
+                comparison.addAbsent(stored);
+            }
+        }
+    }
+
+    private void addError(ObservedMemory observed, String description) {
+        comparison.errors().add("memory " + observed.id() + " " + description);
+    }
+}

@@ -1,0 +1,62 @@
+package io.relaymem.verification.model;
+
+import io.relaymem.verification.history.Contents;
+import io.relaymem.verification.history.Mutation;
+import java.util.Arrays;
+
+/**
+ * A memory in the reference model. {@code createdIndex} is the index of the remember that it stems from, and {@code
+ * ttlIndex} that of the write that set {@code ttlMs}, or 0 if it does not expire.
+ */
+public record StoredMemory(
+        String id,
+        long version,
+        int textSeed,
+        int tagMask,
+        int vectorSeed,
+        int metadataSeed,
+        long createdIndex,
+        long ttlIndex,
+        int ttlMs) {
+
+    static StoredMemory create(Mutation remember, long index) {
+        return new StoredMemory(remember.id(), index, 0, 0, 0, 0, index, 0, 0).applyFields(remember, index);
+    }
+
+    /** Returns this memory with the fields that {@code mutation} gives. */
+    StoredMemory applyFields(Mutation mutation, long index) {
+        return new StoredMemory(
+                id,
+                index,
+                selectField(mutation.textSeed(), textSeed),
+                selectField(mutation.tagMask(), tagMask),
+                selectField(mutation.vectorSeed(), vectorSeed),
+                selectField(mutation.metadataSeed(), metadataSeed),
+                createdIndex,
+                mutation.ttlMs() == 0 ? ttlIndex : index,
+                selectField(mutation.ttlMs(), ttlMs));
+    }
+
+    private static int selectField(int given, int stored) {
+        return given == 0 ? stored : given;
+    }
+
+    public boolean canExpire() {
+        return ttlIndex != 0;
+    }
+
+    boolean hasTags(int requiredMask) {
+        return (tagMask & requiredMask) == requiredMask;
+    }
+
+    int getContentHash() {
+        return Contents.hashContent(
+                Contents.createText(textSeed),
+                Contents.createTags(tagMask),
+                metadataSeed == 0 ? null : Contents.createMetadata(metadataSeed));
+    }
+
+    int getVectorHash() {
+        return vectorSeed == 0 ? 0 : Arrays.hashCode(Contents.createVector(vectorSeed));
+    }
+}

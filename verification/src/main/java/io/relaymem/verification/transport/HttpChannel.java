@@ -1,0 +1,146 @@
+package io.relaymem.verification.transport;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.relaymem.cluster.ClusterNode;
+import io.relaymem.verification.history.Attempt;
+import io.relaymem.verification.history.Call;
+import io.relaymem.verification.history.HistoryClock;
+import io.relaymem.verification.history.HistoryWriter;
+import io.relaymem.verification.history.Protocol;
+import io.relaymem.verification.history.Reply;
+import io.relaymem.verification.history.ViewSample;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/** Sends each call as one HTTP request on its own virtual thread, and samples status and health. */
+public final class HttpChannel implements NodeChannel {
+    private static final int WINDOW_SIZE = 32;
+
+    private final ClusterNode node;
+    private final HistoryWriter history;
+    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final HttpClient client = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .executor(Runnable::run)
+            .build();
+    private final AtomicInteger inFlightCount = new AtomicInteger();
+    private volatile long reconnectTime;
+
+    HttpChannel(ClusterNode node, HistoryWriter history) {
+        this.node = node;
+        this.history = history;
+    }
+
+    @Override
+    public boolean hasCapacity() {
+        return inFlightCount.get() < WINDOW_SIZE && HistoryClock.getMicros() >= reconnectTime;
+    }
+
+    @Override
+    public int getInFlightCount() {
+        return inFlightCount.get();
+    }
+
+    @Override
+    public void send(Call call, Consumer<Reply> callback) {
+        inFlightCount.incrementAndGet();
+        executor.execute(() -> {
+            callback.accept(executeCall(call));
+            inFlightCount.decrementAndGet();
+        });
+    }
+
+    private Reply executeCall(Call call) {
+        JsonCodec.JsonRequest json = JsonCodec.encodeCall(call);
+        HttpRequest request = createRequest("/v1/" + json.operation())
+                .header("Content-Type", "application/json")
+                .POST(HttpRequest.BodyPublishers.ofString(json.body().toString()))
+                .build();
+        long start = history.beginAttempt(node.id(), Protocol.HTTP, call);
+        Reply reply;
+        try {
+            HttpResponse<String> response = executeRequest(request);
+            reply = JsonCodec.decodeReply(call, response.statusCode(), response.body());
+        } catch (ConnectException e) {
+            reconnectTime = HistoryClock.getMicros() + RECONNECT_DELAY_MICROS;
+            return NOT_SENT;
+        } catch (IOException e) {
+            reply = new Reply.Missing(e.toString());
+        }
+        history.append(new Attempt(node.id(), Protocol.HTTP, 0, 0, start, HistoryClock.getMicros(), call, reply));
+        return reply;
+    }
+
+    /** Records and returns the node's health or status; empty if the node is unreachable. */
+    public Optional<ViewSample> sampleView(boolean health) {
+        long start = HistoryClock.getMicros();
+        try {
+            HttpResponse<String> response = executeRequest(
+                    createRequest(health ? "/health" : "/v1/status").build());
+            ViewSample sample = decodeSample(health, start, response);
+            history.append(sample);
+            return Optional.of(sample);
+        } catch (JsonProcessingException e) {
+            throw new IllegalStateException("node " + node.id() + " returned a status or health that is not JSON", e);
+        } catch (IOException e) {
+            return Optional.empty();
+        }
+    }
+
+    private ViewSample decodeSample(boolean health, long start, HttpResponse<String> response)
+            throws JsonProcessingException {
+        JsonNode json = JsonCodec.MAPPER.readTree(response.body());
+        ViewSample.View view = new ViewSample.View(
+                json.required("phase").asText(),
+                json.required("owner").asText(),
+                json.required("epoch").asLong(),
+                json.required("leader").asInt(),
+                json.required("accepts_writes").asBoolean(),
+                health
+                        ? response.statusCode() == 200
+                        : json.required("serves_recalls").asBoolean());
+        JsonNode fence = json.path("fence");
+        return new ViewSample(
+                node.id(),
+                health,
+                start,
+                HistoryClock.getMicros(),
+                JsonCodec.getLong(json, "view_version"),
+                view,
+                fence.isObject()
+                        ? new ViewSample.Fence(JsonCodec.getLong(fence, "epoch"), JsonCodec.getLong(fence, "index"))
+                        : null);
+    }
+
+    private HttpRequest.Builder createRequest(String path) {
+        return HttpRequest.newBuilder(URI.create("http://" + node.host() + ":" + node.httpPort() + path))
+                .timeout(REPLY_TIMEOUT);
+    }
+
+    private HttpResponse<String> executeRequest(HttpRequest request) throws IOException {
+        try {
+            return client.send(request, HttpResponse.BodyHandlers.ofString());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException("interrupted while waiting for " + request.uri(), e);
+        }
+    }
+
+    @Override
+    public void close() {
+        client.shutdownNow();
+        executor.shutdownNow();
+        executor.close();
+    }
+}

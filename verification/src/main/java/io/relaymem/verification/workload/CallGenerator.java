@@ -1,0 +1,145 @@
+package io.relaymem.verification.workload;
+
+import io.relaymem.api.RequestIds;
+import io.relaymem.verification.history.Call;
+import io.relaymem.verification.history.Contents;
+import io.relaymem.verification.history.HistoryClock;
+import io.relaymem.verification.history.Mutation;
+import io.relaymem.verification.history.Query;
+import io.relaymem.verification.history.RecallCall;
+import io.relaymem.verification.history.WriteCall;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Draws calls from a seed. A few namespaces and ids get most of them, so that requests conflict. Single-threaded. */
+final class CallGenerator {
+    /** Ties are ordered by UTF-8 bytes; the non-ASCII ids sort differently as signed bytes or as UTF-16. */
+    private static final List<String> IDS = Stream.concat(
+                    Stream.of("m", "é", "～", "😀"), IntStream.range(0, 20).mapToObj(number -> "m" + number))
+            .toList();
+
+    /** A share of the vectors comes from this many seeds, so that searches have exact ties. */
+    private static final int SHARED_VECTOR_COUNT = 3;
+
+    private final SplittableRandom random;
+    private final double writeFraction;
+    private final String namespacePrefix = "n" + Long.toString(HistoryClock.getMicros(), Character.MAX_RADIX) + "-";
+    private final ActiveNamespace[] namespaces;
+    private int namespaceCount;
+
+    CallGenerator(WorkloadOptions options) {
+        random = new SplittableRandom(options.seed());
+        writeFraction = options.writeFraction();
+        namespaces = new ActiveNamespace[options.getActiveNamespaceCount()];
+        Arrays.setAll(namespaces, _ -> createNamespace());
+    }
+
+    /** Returns the name of every namespace used so far. */
+    List<String> getNamespaceNames() {
+        return IntStream.range(0, namespaceCount)
+                .mapToObj(number -> namespacePrefix + number)
+                .toList();
+    }
+
+    ActiveNamespace drawNamespace() {
+        int index = drawSkewedIndex(namespaces.length);
+        if (!namespaces[index].tryAddBurst()) {
+            namespaces[index] = createNamespace();
+        }
+        return namespaces[index];
+    }
+
+    /** Draws a call; {@code highestIndex} is the highest acknowledged index, which recalls use as {@code min_index}. */
+    Call drawCall(ActiveNamespace namespace, long highestIndex) {
+        if (drawBoolean(writeFraction)) {
+            return new WriteCall(namespace.getName(), RequestIds.generateId(), drawMutations(namespace));
+        }
+        // An index that is not committed yet forces even the leader to wait or refuse.
+        long minIndex = drawBoolean(0.2) ? highestIndex + (drawBoolean(0.05) ? 2 : 0) : 0;
+        return new RecallCall(namespace.getName(), drawQuery(), minIndex, drawBoolean(0.25));
+    }
+
+    /** Returns a write with the request id of {@code original} and other contents. */
+    static WriteCall createConflict(WriteCall original) {
+        Mutation mutation = new Mutation(Mutation.Kind.REMEMBER, "conflict", 1, 0, 0, 0, 0, null);
+        return new WriteCall(original.namespace(), original.requestId(), List.of(mutation));
+    }
+
+    private ActiveNamespace createNamespace() {
+        return new ActiveNamespace(namespacePrefix + namespaceCount++);
+    }
+
+    private List<Mutation> drawMutations(ActiveNamespace namespace) {
+        if (drawBoolean(0.01)) {
+            return List.of(Mutation.createForgetAll());
+        }
+        if (drawBoolean(0.85)) {
+            return List.of(drawMutation(namespace, drawId()));
+        }
+        return Stream.generate(this::drawId)
+                .distinct()
+                .limit(random.nextInt(2, 6))
+                .map(id -> drawMutation(namespace, id))
+                .toList();
+    }
+
+    private Mutation drawMutation(ActiveNamespace namespace, String id) {
+        Long ifVersion = null;
+        if (drawBoolean(0.2)) {
+            ifVersion = drawBoolean(0.8) ? namespace.getLastVersion(id) : 0;
+        }
+        if (drawBoolean(0.15)) {
+            return Mutation.createForget(id, ifVersion);
+        }
+        boolean update = drawBoolean(0.25);
+        double fieldProbability = update ? 0.4 : 0.8;
+        int tagMask = drawBoolean(fieldProbability) ? drawTagMask() : 0;
+        int vectorSeed = drawBoolean(fieldProbability) ? drawVectorSeed() : 0;
+        int metadataSeed = drawBoolean(0.3) ? drawSeed() : 0;
+        int ttlMs = drawBoolean(0.1) ? random.nextInt(50, drawBoolean(0.5) ? 500 : 5000) : 0;
+        boolean keepsText = update && (tagMask | vectorSeed | metadataSeed | ttlMs) != 0 && random.nextBoolean();
+        Mutation.Kind kind = update ? Mutation.Kind.UPDATE : Mutation.Kind.REMEMBER;
+        return new Mutation(kind, id, keepsText ? 0 : drawSeed(), tagMask, vectorSeed, metadataSeed, ttlMs, ifVersion);
+    }
+
+    private Query drawQuery() {
+        if (drawBoolean(0.5)) {
+            return new Query.ById(drawId());
+        }
+        int tagMask = drawBoolean(0.5) ? 0 : (1 << random.nextInt(Contents.TAGS.size())) | (drawBoolean(0.3) ? 1 : 0);
+        int limit = drawBoolean(0.1) ? IDS.size() : random.nextInt(1, 6);
+        if (drawBoolean(0.5)) {
+            return new Query.ByTags(tagMask, limit, null);
+        }
+        return new Query.ByVector(
+                drawVectorSeed(), tagMask, limit, drawBoolean(0.25) ? random.nextInt(-10, 20) / 100.0 : null);
+    }
+
+    private String drawId() {
+        return IDS.get(drawSkewedIndex(IDS.size()));
+    }
+
+    private int drawTagMask() {
+        return random.nextInt(1 << Contents.TAGS.size());
+    }
+
+    private int drawVectorSeed() {
+        return drawBoolean(0.25) ? 1 + random.nextInt(SHARED_VECTOR_COUNT) : drawSeed();
+    }
+
+    private int drawSeed() {
+        return random.nextInt(1, Integer.MAX_VALUE);
+    }
+
+    private int drawSkewedIndex(int size) {
+        double uniform = random.nextDouble();
+        return (int) (uniform * uniform * uniform * size);
+    }
+
+    private boolean drawBoolean(double probability) {
+        return random.nextDouble() < probability;
+    }
+}

@@ -1,0 +1,41 @@
+package io.relaymem.verification.workload;
+
+import io.relaymem.verification.history.Call;
+import io.relaymem.verification.history.ObservedMemory;
+import io.relaymem.verification.history.Query;
+import io.relaymem.verification.history.RecallCall;
+import io.relaymem.verification.history.Reply;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Recalls that go to a random node as soon as a reply arrives. A replica lags for only about a millisecond, so
+ * independent random recalls would rarely expose a stale one.
+ */
+final class FollowUps {
+    private FollowUps() {}
+
+    /** Draws a recall of the acknowledged write, the next page of a list, a repeat of a recall, or null. */
+    static @Nullable RecallCall drawFollowUp(Call call, Reply reply, RandomGenerator random) {
+        if (reply instanceof Reply.Acknowledged acknowledged && random.nextInt(4) == 0) {
+            long minIndex = random.nextInt(3) == 0 ? acknowledged.index() : 0;
+            return new RecallCall(call.namespace(), new Query.ByTags(0, 2, null), minIndex, false);
+        }
+        if (!(call instanceof RecallCall recall && reply instanceof Reply.Recalled page)) {
+            return null;
+        }
+        if (recall.query() instanceof Query.ByTags list
+                && page.cursor() != null
+                && !page.memories().isEmpty()
+                && random.nextInt(3) == 0) {
+            ObservedMemory last = page.memories().getLast();
+            Query.PageEnd after = new Query.PageEnd(page.cursor(), last.version(), last.id());
+            return new RecallCall(
+                    call.namespace(),
+                    new Query.ByTags(list.tagMask(), list.limit(), after),
+                    recall.minIndex(),
+                    recall.withVector());
+        }
+        return random.nextInt(10) == 0 ? new RecallCall(call.namespace(), recall.query(), 0, false) : null;
+    }
+}

@@ -1,0 +1,243 @@
+package io.relaymem.verification.workload;
+
+import io.relaymem.cluster.ClusterException;
+import io.relaymem.cluster.ClusterNode;
+import io.relaymem.cluster.Polling;
+import io.relaymem.verification.history.Call;
+import io.relaymem.verification.history.HistoryClock;
+import io.relaymem.verification.history.HistoryWriter;
+import io.relaymem.verification.history.Protocol;
+import io.relaymem.verification.history.RecallCall;
+import io.relaymem.verification.history.Reply;
+import io.relaymem.verification.history.WriteCall;
+import io.relaymem.verification.transport.ChannelPool;
+import io.relaymem.verification.transport.NodeChannel;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Sends a recorded mix of all operations to all nodes, over HTTP and both kinds of RESP connection. */
+public final class Workload implements AutoCloseable {
+    private static final Duration COMPLETION_TIMEOUT = Duration.ofSeconds(60);
+    private static final long IDLE_NANOS = 1_000_000;
+    private static final long MAX_BACKLOG_NANOS = 100_000_000;
+    private static final int COMPLETION_WINDOW_SIZE = 256;
+    private static final int MAX_BURST_LENGTH = 6;
+
+    /** HTTP costs the recorder far more CPU than RESP, so its share falls as the rate grows. */
+    private static final double HTTP_REQUESTS_PER_SECOND = 200;
+
+    private final int rate;
+    private final double httpFraction;
+    private final ChannelPool channels;
+    private final ClusterMonitor monitor;
+    private final CallGenerator generator;
+    private final RetryPool retries = new RetryPool();
+    private final WorkloadCounters counters = new WorkloadCounters();
+    private final BackgroundLoops load = new BackgroundLoops();
+    private final AtomicLong nextSendNanos = new AtomicLong(System.nanoTime());
+
+    /** Starts sampling the nodes; {@link #startLoad} starts the requests. */
+    public Workload(List<ClusterNode> nodes, WorkloadOptions options, HistoryWriter history) {
+        rate = options.rate();
+        httpFraction = rate == 0 ? 0.005 : Math.min(0.2, HTTP_REQUESTS_PER_SECOND / rate);
+        channels = new ChannelPool(nodes, history);
+        monitor = new ClusterMonitor(channels, history);
+        generator = new CallGenerator(options);
+    }
+
+    public WorkloadCounters getCounters() {
+        return counters;
+    }
+
+    public int getLeaderId() {
+        return monitor.getLeaderId();
+    }
+
+    public String describeLeader() {
+        return monitor.describeLeader();
+    }
+
+    public synchronized List<String> getNamespaceNames() {
+        return generator.getNamespaceNames();
+    }
+
+    public void startLoad() {
+        nextSendNanos.set(System.nanoTime());
+        load.startLoop(() -> {
+            long now = System.nanoTime();
+            if (nextSendNanos.accumulateAndGet(now - MAX_BACKLOG_NANOS, Math::max) > now || !sendNextCalls()) {
+                LockSupport.parkNanos(IDLE_NANOS);
+            }
+        });
+    }
+
+    /** Stops the load, waits for all replies, and retries each write of unknown outcome until it has a result. */
+    public void stopLoad() {
+        load.close();
+        waitUntilIdle();
+        completeWrites(retries.getUnknownWrites());
+    }
+
+    /** Sends {@code count} new calls to one node over all protocols, even if its windows are full. */
+    public synchronized void sendProbes(int nodeId, int count) {
+        for (int i = 0; i < count; i++) {
+            ActiveNamespace namespace = generator.drawNamespace();
+            NodeChannel channel = channels.getChannel(nodeId, Protocol.values()[i % Protocol.values().length]);
+            sendNewCall(channel, namespace, generator.drawCall(namespace, counters.getHighestIndex()));
+        }
+    }
+
+    /** Repeats a random sample of the writes that have a result. */
+    public void repeatEarlierWrites(int count) {
+        completeWrites(retries.sampleDecidedWrites(count));
+    }
+
+    /** Sends each write to the leader until it gets a final reply. */
+    public void completeWrites(List<WriteCall> writes) {
+        completeCalls(writes, monitor::getLeaderId);
+    }
+
+    /** Reads all memories of the namespaces from every node. */
+    public void readBack(Collection<String> namespaces) {
+        List<RecallCall> calls =
+                namespaces.stream().map(RecallCall::createReadBack).toList();
+        IntStream.rangeClosed(1, channels.getNodeCount()).forEach(nodeId -> completeCalls(calls, () -> nodeId));
+        waitUntilIdle();
+    }
+
+    private void waitUntilIdle() {
+        Polling.waitUntil("the replies to all requests", COMPLETION_TIMEOUT, channels::isIdle);
+    }
+
+    private void completeCalls(List<? extends Call> calls, IntSupplier target) {
+        Queue<Call> remaining = new ConcurrentLinkedQueue<>(calls);
+        long progressNanos = System.nanoTime();
+        while (!remaining.isEmpty()) {
+            List<Reply> replies = sendWindow(remaining, target.getAsInt());
+            if (replies.stream().anyMatch(Reply::isFinal)) {
+                progressNanos = System.nanoTime();
+            } else if (System.nanoTime() - progressNanos > COMPLETION_TIMEOUT.toNanos()) {
+                throw new ClusterException("node %d gave no final reply to %s within %d s; last reply: %s"
+                        .formatted(
+                                target.getAsInt(),
+                                remaining.peek(),
+                                COMPLETION_TIMEOUT.toSeconds(),
+                                replies.getLast()));
+            } else {
+                HistoryClock.sleepMillis(50);
+            }
+        }
+    }
+
+    /** Sends the first calls of {@code remaining}, waits for their replies, and puts back those that need a retry. */
+    private List<Reply> sendWindow(Queue<Call> remaining, int nodeId) {
+        List<Call> window = Stream.generate(remaining::poll)
+                .limit(COMPLETION_WINDOW_SIZE)
+                .takeWhile(Objects::nonNull)
+                .toList();
+        List<CompletableFuture<Reply>> futures = new ArrayList<>();
+        for (Call call : window) {
+            CompletableFuture<Reply> future = new CompletableFuture<>();
+            futures.add(future);
+            sendCall(channels.getChannel(nodeId, drawProtocol()), call, reply -> {
+                if (!reply.isFinal()) {
+                    remaining.add(call);
+                }
+                future.complete(reply);
+            });
+        }
+        return futures.stream().map(CompletableFuture::join).toList();
+    }
+
+    /** Sends a retry, or a burst of calls on one namespace and channel. Returns false if no channel had room. */
+    private synchronized boolean sendNextCalls() {
+        RandomGenerator random = ThreadLocalRandom.current();
+        if (random.nextInt(100) < 15 || retries.isFull()) {
+            WriteCall retry = retries.drawRetry(random);
+            return retry == null || trySend(true, channel -> sendCall(channel, retry, _ -> {}));
+        }
+        ActiveNamespace namespace = generator.drawNamespace();
+        int length = random.nextInt(4) == 0 ? random.nextInt(2, MAX_BURST_LENGTH + 1) : 1;
+        List<Call> burst = Stream.generate(() -> generator.drawCall(namespace, counters.getHighestIndex()))
+                .limit(length)
+                .toList();
+        boolean hasWrite = burst.stream().anyMatch(WriteCall.class::isInstance);
+        return trySend(hasWrite, channel -> burst.forEach(call -> sendNewCall(channel, namespace, call)));
+    }
+
+    /** Draws a channel with room. Some RESP writes go to any node, to reach followers and replaced leaders. */
+    private boolean trySend(boolean hasWrite, Consumer<NodeChannel> sender) {
+        RandomGenerator random = ThreadLocalRandom.current();
+        boolean prefersLeader = hasWrite && random.nextInt(100) < 85;
+        for (int drawCount = 0; drawCount < 3; drawCount++) {
+            Protocol protocol = drawProtocol();
+            int nodeId = prefersLeader && protocol != Protocol.HTTP
+                    ? monitor.getLeaderId()
+                    : 1 + random.nextInt(channels.getNodeCount());
+            NodeChannel channel = channels.getChannel(nodeId, protocol);
+            if (channel.hasCapacity()) {
+                sender.accept(channel);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Protocol drawProtocol() {
+        RandomGenerator random = ThreadLocalRandom.current();
+        if (random.nextDouble() < httpFraction) {
+            return Protocol.HTTP;
+        }
+        return random.nextBoolean() ? Protocol.RESP_ORDERED : Protocol.RESP_UNORDERED;
+    }
+
+    private void sendNewCall(NodeChannel channel, ActiveNamespace namespace, Call call) {
+        sendCall(channel, call, reply -> {
+            if (call instanceof WriteCall write && reply instanceof Reply.Acknowledged acknowledged) {
+                namespace.recordWrite(write, acknowledged.index());
+            }
+            RecallCall followUp = FollowUps.drawFollowUp(call, reply, ThreadLocalRandom.current());
+            if (followUp != null && load.isRunning()) {
+                trySend(false, next -> sendNewCall(next, namespace, followUp));
+            }
+        });
+    }
+
+    private void sendCall(NodeChannel channel, Call call, Consumer<Reply> callback) {
+        if (rate > 0) {
+            nextSendNanos.addAndGet(TimeUnit.SECONDS.toNanos(1) / rate);
+        }
+        channel.send(call, reply -> {
+            if (!reply.equals(NodeChannel.NOT_SENT)) {
+                counters.recordReply(reply);
+                if (call instanceof WriteCall write) {
+                    retries.recordReply(write, reply);
+                }
+            }
+            callback.accept(reply);
+        });
+    }
+
+    @Override
+    public void close() {
+        try (channels;
+                monitor) {
+            load.close();
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package io.relaymem.verification.workload;
+
+/** The load: {@code rate} requests per second (0: as many as the cluster answers), of which a fraction are writes. */
+public record WorkloadOptions(int rate, long seed, double writeFraction) {
+    private static final int REQUESTS_PER_SECOND_PER_NAMESPACE = 50;
+    private static final int MAX_ACTIVE_NAMESPACES = 2048;
+
+    public WorkloadOptions {
+        if (rate < 0) {
+            throw new IllegalArgumentException("rate must be 0 (unthrottled) or positive, but is " + rate);
+        }
+    }
+
+    public static WorkloadOptions atRate(int rate) {
+        return new WorkloadOptions(rate, 1, 0.35);
+    }
+
+    public static WorkloadOptions unthrottled() {
+        return atRate(0);
+    }
+
+    public WorkloadOptions withSeed(long newSeed) {
+        return new WorkloadOptions(rate, newSeed, writeFraction);
+    }
+
+    public WorkloadOptions withWriteFraction(double fraction) {
+        return new WorkloadOptions(rate, seed, fraction);
+    }
+
+    /** Grows with the rate, so that memories in rarely used namespaces expire before they are overwritten. */
+    int getActiveNamespaceCount() {
+        return rate == 0
+                ? MAX_ACTIVE_NAMESPACES
+                : Math.clamp(rate / REQUESTS_PER_SECOND_PER_NAMESPACE, 4, MAX_ACTIVE_NAMESPACES);
+    }
+}

@@ -1,0 +1,134 @@
+package io.relaymem.verification.check;
+
+import static io.relaymem.verification.check.HistoryBuilder.FOLLOWER_VIEW;
+import static io.relaymem.verification.check.HistoryBuilder.LEADER_VIEW;
+import static io.relaymem.verification.check.HistoryBuilder.createRemember;
+import static io.relaymem.verification.check.HistoryBuilder.createWrite;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.relaymem.verification.history.EventKind;
+import io.relaymem.verification.history.FailureCode;
+import io.relaymem.verification.history.Protocol;
+import io.relaymem.verification.history.Reply;
+import io.relaymem.verification.history.ViewSample;
+import io.relaymem.verification.history.WriteCall;
+import java.util.EnumSet;
+import org.junit.jupiter.api.Test;
+
+/** Histories that violate the promises about status, partitions, the fence and response times. */
+class ClusterPromisesTest extends CheckerTestBase {
+    private static final WriteCall WRITE = createWrite("first", createRemember("a", 1));
+    private static final Reply NO_QUORUM = new Reply.Failed(FailureCode.NO_QUORUM);
+
+    @Test
+    void emptyHistoryPassesNoPromise() {
+        CheckReport report = checkHistory();
+        assertThat(report.promises())
+                .extracting(PromiseResult::verdict)
+                .hasSize(Promise.values().length)
+                .containsOnly(Verdict.NO_EVIDENCE);
+        assertThatThrownBy(report::requirePassed)
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("NO EVIDENCE");
+    }
+
+    @Test
+    void detectsLeaderThatDropsAWrite() {
+        history.addStatus(2, LEADER_VIEW);
+        history.addAttempt(WRITE, NO_QUORUM);
+        assertViolationCount(Promise.P5_WRITE_ACCEPTANCE, 0);
+        history.addAttempt(WRITE, new Reply.Missing("connection reset"));
+        assertViolationCount(Promise.P5_WRITE_ACCEPTANCE, 1);
+    }
+
+    @Test
+    void detectsReplacedLeaderThatStillAcceptsWrites() {
+        history.addAttempt(WRITE, new Reply.Acknowledged(2, 10, 1));
+        history.advanceMs(1900);
+        history.addStatus(2, LEADER_VIEW);
+        assertViolationCount(Promise.P5_WRITE_ACCEPTANCE, 0);
+        history.advanceMs(200);
+        history.addStatus(2, LEADER_VIEW);
+        assertViolationCount(Promise.P5_WRITE_ACCEPTANCE, 1);
+    }
+
+    @Test
+    void detectsAnswersOfAnIsolatedNode() {
+        history.addEvent(EventKind.ISOLATE);
+        history.addAttempt(WRITE, NO_QUORUM);
+        history.addEvent(EventKind.HEAL);
+        history.addWrite(10, createRemember("a", 1));
+        assertViolationCount(Promise.P6_MINORITY, 0);
+        history.addEvent(EventKind.ISOLATE);
+        history.addWrite(11, createRemember("a", 2));
+        history.addGet("b", 11);
+        history.advanceMs(2000);
+        history.addStatus(2, LEADER_VIEW);
+        assertViolationCount(Promise.P6_MINORITY, 3);
+    }
+
+    @Test
+    void detectsWritesOnTheWrongSideOfTheFenceAndASecondFence() {
+        ViewSample.View raftView = new ViewSample.View("raft", "raft", 2, 1, true, true);
+        history.addSample(false, 4, raftView, new ViewSample.Fence(2, 10));
+        history.addWrite(10, createRemember("a", 1));
+        history.addAttempt(WRITE, new Reply.Acknowledged(2, 12, 1));
+        assertViolationCount(Promise.P7_FENCE, 0);
+        history.addWrite(11, createRemember("a", 2));
+        history.addAttempt(createWrite("second", createRemember("a", 3)), new Reply.Acknowledged(2, 9, 1));
+        history.addSample(false, 6, raftView, new ViewSample.Fence(2, 11));
+        assertViolationCount(Promise.P7_FENCE, 3);
+    }
+
+    @Test
+    void detectsHealthThatDiffersFromStatusWithinOneProcess() {
+        history.addStatus(2, LEADER_VIEW);
+        history.addEvent(EventKind.KILL);
+        history.addEvent(EventKind.START);
+        history.addSample(true, 2, FOLLOWER_VIEW, null);
+        assertViolationCount(Promise.P8_ONE_VIEW, 0);
+        history.addStatus(2, LEADER_VIEW);
+        assertViolationCount(Promise.P8_ONE_VIEW, 1);
+    }
+
+    @Test
+    void detectsWritePathThatFollowsAnotherLeaderThanStatus() {
+        history.useProtocol(Protocol.RESP_ORDERED);
+        history.addStatus(2, FOLLOWER_VIEW);
+        history.addAttempt(WRITE, new Reply.Redirected(2));
+        history.addStatus(2, FOLLOWER_VIEW);
+        assertViolationCount(Promise.P8_ONE_VIEW, 0);
+        history.addAttempt(WRITE, new Reply.Redirected(3));
+        history.addWrite(10, createRemember("a", 1));
+        history.addStatus(2, FOLLOWER_VIEW);
+        assertViolationCount(Promise.P8_ONE_VIEW, 2);
+    }
+
+    @Test
+    void detectsLateAndMalformedRepliesButExemptsPausesAndRecorderStalls() {
+        history.useLatencyMs(2100);
+        history.addEvent(EventKind.PAUSE);
+        history.addAttempt(WRITE, NO_QUORUM);
+        history.addEvent(EventKind.RESUME);
+        history.addStall(200);
+        history.addAttempt(WRITE, NO_QUORUM);
+        assertViolationCount(Promise.ANSWER_BOUND, 0);
+        history.addStall(50);
+        history.addAttempt(WRITE, NO_QUORUM);
+        history.useLatencyMs(1);
+        history.addAttempt(WRITE, new Reply.Malformed("HTTP 500"));
+        assertViolationCount(Promise.ANSWER_BOUND, 2);
+    }
+
+    @Test
+    void requiresEqualDigestsFromEveryNode() {
+        history.addDigests(4, false);
+        assertThat(checkHistory().getResult(Promise.EQUAL_DIGESTS).verdict()).isEqualTo(Verdict.NO_EVIDENCE);
+        history.addDigests(5, false);
+        assertThat(checkHistory().getResult(Promise.EQUAL_DIGESTS).verdict()).isEqualTo(Verdict.PASSED);
+        history.addDigests(4, true);
+        assertViolationCount(Promise.EQUAL_DIGESTS, 1);
+        assertThat(checkHistory().hasPassed(EnumSet.allOf(Promise.class))).isFalse();
+    }
+}

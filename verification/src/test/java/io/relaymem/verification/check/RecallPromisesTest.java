@@ -1,0 +1,162 @@
+package io.relaymem.verification.check;
+
+import static io.relaymem.verification.check.HistoryBuilder.NAMESPACE;
+import static io.relaymem.verification.check.HistoryBuilder.createMemory;
+import static io.relaymem.verification.check.HistoryBuilder.createRemember;
+import static io.relaymem.verification.check.HistoryBuilder.createWrite;
+
+import io.relaymem.verification.history.FailureCode;
+import io.relaymem.verification.history.Mutation;
+import io.relaymem.verification.history.ObservedMemory;
+import io.relaymem.verification.history.Query;
+import io.relaymem.verification.history.RecallCall;
+import io.relaymem.verification.history.Reply;
+import io.relaymem.verification.history.WriteCall;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Histories that violate the promises about recalls. */
+class RecallPromisesTest extends CheckerTestBase {
+    private static final ObservedMemory A = createMemory("a", 10, 1);
+    private static final ObservedMemory B = createMemory("b", 10, 1);
+    private static final ObservedMemory C = createMemory("c", 11, 2);
+    private static final Mutation REMEMBER_WITH_TTL = new Mutation(Mutation.Kind.REMEMBER, "a", 1, 1, 1, 0, 2000, null);
+
+    @Test
+    void detectsStaleRecallAndIgnoredMinIndex() {
+        history.addWrite(10, createRemember("a", 1));
+        history.overlapPrevious();
+        history.addGet("a", 9);
+        history.addAttempt(
+                new RecallCall(NAMESPACE, new Query.ById("a"), 9, false), new Reply.Recalled(9, null, List.of()));
+        assertViolationCount(Promise.P4_FRESH_RECALLS, 0);
+        history.addGet("a", 9);
+        history.addAttempt(
+                new RecallCall(NAMESPACE, new Query.ById("a"), 10, false), new Reply.Recalled(9, null, List.of()));
+        assertViolationCount(Promise.P4_FRESH_RECALLS, 2);
+    }
+
+    @Test
+    void detectsRecallThatLosesAnUnacknowledgedWrite() {
+        WriteCall write = createWrite("first", createRemember("a", 1));
+        history.addAttempt(write, new Reply.Failed(FailureCode.OUTCOME_UNKNOWN));
+        history.addGet("a", 15, A);
+        history.addGet("a", 10, A);
+        history.addGet("a", 9);
+        history.addAttempt(write, new Reply.Acknowledged(1, 10, 1));
+        assertViolationCount(Promise.P4_FRESH_RECALLS, 0);
+        assertViolationCount(Promise.READ_AFTER_READ, 1);
+    }
+
+    @Test
+    void detectsWrongContentsMissingVectorAndResurrectedMemory() {
+        addThreeMemories();
+        history.addWrite(12, Mutation.createForget("a", null));
+        history.addGet("a", 11, A);
+        history.addGet("a", 12);
+        assertViolationCount(Promise.EXACT_RECALLS, 0);
+        history.addGet("a", 12, A);
+        history.addGet("b", 12, createMemory("b", 10, 7));
+        history.addGet("b", 12, C);
+        history.addAttempt(
+                new RecallCall(NAMESPACE, new Query.ById("b"), 0, true), new Reply.Recalled(12, null, List.of(B)));
+        assertViolationCount(Promise.EXACT_RECALLS, 4);
+    }
+
+    @Test
+    void detectsWrongListOrderFilterAndPaging() {
+        addThreeMemories();
+        RecallCall firstPage = new RecallCall(NAMESPACE, new Query.ByTags(1, 2, null), 0, false);
+        Query secondPage = new Query.ByTags(1, 2, new Query.PageEnd("cursor", 10, "a"));
+        history.addAttempt(firstPage, new Reply.Recalled(11, "cursor", List.of(C, A)));
+        history.addRecall(secondPage, 11, B);
+        assertViolationCount(Promise.EXACT_RECALLS, 0);
+        history.addRecall(new Query.ByTags(1, 3, null), 11, C, B, A);
+        history.addRecall(new Query.ByTags(3, 3, null), 11, C);
+        history.addRecall(secondPage, 11, A, B);
+        history.addAttempt(firstPage, new Reply.Recalled(11, "cursor", List.of(C, B)));
+        history.addAttempt(firstPage, new Reply.Recalled(11, "cursor", List.of(C)));
+        history.addAttempt(firstPage, new Reply.Recalled(11, null, List.of(C, A)));
+        assertViolationCount(Promise.EXACT_RECALLS, 6);
+    }
+
+    @Test
+    void detectsInexactSearch() {
+        addThreeMemories();
+        Query best = new Query.ByVector(1, 0, 1, null);
+        Query similar = new Query.ByVector(1, 0, 3, 0.9);
+        history.addRecall(best, 11, addScore(A, 0.999995));
+        history.addRecall(similar, 11, addScore(A, 1), addScore(B, 1));
+        assertViolationCount(Promise.EXACT_RECALLS, 0);
+        history.addRecall(best, 11, addScore(B, 1));
+        history.addRecall(best, 11, addScore(A, 0.9999));
+        history.addRecall(similar, 11, addScore(A, 1));
+        history.addRecall(similar, 11, addScore(A, 1), addScore(B, 1), addScore(C, 0.95));
+        assertViolationCount(Promise.EXACT_RECALLS, 4);
+    }
+
+    @Test
+    void detectsEarlyExpiry() {
+        history.addWrite(10, REMEMBER_WITH_TTL);
+        history.addGet("a", 11);
+        assertViolationCount(Promise.EXPIRY, 1);
+    }
+
+    @Test
+    void detectsMemoryThatReturnsAfterItsExpiry() {
+        history.addWrite(10, REMEMBER_WITH_TTL);
+        history.advanceMs(2000);
+        history.addGet("a", 11, A);
+        history.addGet("a", 12);
+        assertViolationCount(Promise.EXPIRY, 0);
+        assertViolationCount(Promise.EXACT_RECALLS, 0);
+        history.addGet("a", 12, A);
+        assertViolationCount(Promise.EXPIRY, 1);
+    }
+
+    @Test
+    void detectsLateExpiryOnlyWhileThereIsALeader() {
+        history.addWrite(10, REMEMBER_WITH_TTL);
+        history.advanceMs(5000);
+        history.addGet("a", 10, A);
+        assertViolationCount(Promise.EXPIRY, 0);
+        for (long index = 11; index <= 25; index++) {
+            history.advanceMs(100);
+            history.addWrite(index, createRemember("b", 2));
+        }
+        history.addGet("a", 25, A);
+        assertViolationCount(Promise.EXPIRY, 1);
+    }
+
+    @Test
+    void detectsDifferingTimestamps() {
+        history.addWrite(10, REMEMBER_WITH_TTL);
+        history.addGet("a", 10, addTimes(A, 500, 500, 2500));
+        assertViolationCount(Promise.TIMESTAMPS, 0);
+        history.addGet("a", 10, addTimes(A, 499, 500, 2500));
+        history.addGet("a", 10, addTimes(A, 500, 501, 2500));
+        history.addGet("a", 10, addTimes(A, 500, 500, 2501));
+        history.addGet("a", 10, addTimes(A, 500, 500, 0));
+        assertViolationCount(Promise.TIMESTAMPS, 4);
+    }
+
+    private void addThreeMemories() {
+        history.addWrite(10, createRemember("a", 1), createRemember("b", 1));
+        history.addWrite(11, createRemember("c", 2));
+    }
+
+    private static ObservedMemory addScore(ObservedMemory memory, double score) {
+        return new ObservedMemory(memory.id(), memory.version(), memory.contentHash(), 0, score, null);
+    }
+
+    private static ObservedMemory addTimes(
+            ObservedMemory memory, long createdAtMs, long updatedAtMs, long expiresAtMs) {
+        return new ObservedMemory(
+                memory.id(),
+                memory.version(),
+                memory.contentHash(),
+                0,
+                null,
+                new ObservedMemory.Times(createdAtMs, updatedAtMs, expiresAtMs));
+    }
+}
