@@ -34,3 +34,7 @@ Each of these had a failing schedule, and each is now a scenario test.
 "The leader appends `Rejoin` unless its log has it" can wait for ever: the node may receive that entry inside a snapshot,
 and so never apply it, while the leader still retains it. The request now carries the node's applied index, and only an
 entry above it counts as a duplicate. Migration commands use the same path.
+
+Installing a snapshot first restarted the log without a WAL record. A node that acknowledged the snapshot's position and
+then lost the snapshot would have replayed its short old WAL and stayed current. A review of the storage code found this.
+The restart is now recorded, so recovery sees the gap.

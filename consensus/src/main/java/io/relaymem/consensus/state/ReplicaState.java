@@ -206,15 +206,20 @@ public final class ReplicaState {
             fence = snapshot.fence();
             seal();
         }
+        applied.adoptSnapshot(snapshot);
         for (Layer layer : Layer.values()) {
             Position last = snapshot.getLastPosition(layer);
             observeEpoch(layer, last.epoch());
-            if (isLeader(layer) && !getLog(layer).contains(last)) {
-                clearLeader(layer, "its log lacks committed entries");
-            }
+            boolean restartsLog = !getLog(layer).contains(last);
             getLayer(layer).adoptSnapshotPosition(last);
+            if (restartsLog) {
+                // With this record, recovery notices if the snapshot is later lost.
+                recordLogChange(layer, last.index());
+                if (isLeader(layer)) {
+                    clearLeader(layer, "its log lacks committed entries");
+                }
+            }
         }
-        applied.adoptSnapshot(snapshot);
     }
 
     /** Requests one fsync for everything recorded since the last request. */
