@@ -1,0 +1,76 @@
+package io.relaymem.engine;
+
+import io.relaymem.api.Limits;
+import io.relaymem.engine.format.Settings;
+import java.security.SecureRandom;
+import java.time.Duration;
+
+/**
+ * A node's configuration of its engine. All values but {@code dimension} and {@code hashSeed} are only proposals: the
+ * engine uses them until the log supplies a leader's settings.
+ *
+ * @param maxRequestIdCount the number of request ids at which writes get {@code OVERLOADED} until one can be evicted
+ * @param hashSeed the secret of the hash tables; it affects the order of a snapshot's namespaces, but no result or digest
+ */
+public record EngineOptions(
+        int dimension,
+        long maxMemoryBytes,
+        long requestIdRetentionMs,
+        int maxRequestIdCount,
+        int maxExpiriesPerEntry,
+        long hashSeed) {
+    private static final long DEFAULT_RETENTION_MS = Duration.ofMinutes(10).toMillis();
+
+    /** The retention at 166,000 writes per second. */
+    private static final int DEFAULT_MAX_REQUEST_ID_COUNT = 100_000_000;
+
+    private static final int DEFAULT_MAX_EXPIRIES_PER_ENTRY = 1_000;
+
+    private static final long PROCESS_HASH_SEED = new SecureRandom().nextLong();
+
+    public EngineOptions {
+        requireRange("dimension", dimension, 1, Limits.MAX_DIMENSION);
+        requireRange("maxMemoryBytes", maxMemoryBytes, 0, Long.MAX_VALUE);
+        requireRange("requestIdRetentionMs", requestIdRetentionMs, 0, Long.MAX_VALUE);
+        requireRange("maxRequestIdCount", maxRequestIdCount, 1, Integer.MAX_VALUE);
+        requireRange("maxExpiriesPerEntry", maxExpiriesPerEntry, 1, Integer.MAX_VALUE);
+    }
+
+    /** Returns the production defaults, with a hash seed that is random for each process. */
+    public static EngineOptions of(int dimension, long maxMemoryBytes) {
+        return new EngineOptions(
+                dimension,
+                maxMemoryBytes,
+                DEFAULT_RETENTION_MS,
+                DEFAULT_MAX_REQUEST_ID_COUNT,
+                DEFAULT_MAX_EXPIRIES_PER_ENTRY,
+                PROCESS_HASH_SEED);
+    }
+
+    public EngineOptions withRequestIdRetentionMs(long value) {
+        return new EngineOptions(dimension, maxMemoryBytes, value, maxRequestIdCount, maxExpiriesPerEntry, hashSeed);
+    }
+
+    public EngineOptions withMaxRequestIdCount(int value) {
+        return new EngineOptions(dimension, maxMemoryBytes, requestIdRetentionMs, value, maxExpiriesPerEntry, hashSeed);
+    }
+
+    public EngineOptions withMaxExpiriesPerEntry(int value) {
+        return new EngineOptions(dimension, maxMemoryBytes, requestIdRetentionMs, maxRequestIdCount, value, hashSeed);
+    }
+
+    public EngineOptions withHashSeed(long value) {
+        return new EngineOptions(
+                dimension, maxMemoryBytes, requestIdRetentionMs, maxRequestIdCount, maxExpiriesPerEntry, value);
+    }
+
+    Settings toSettings() {
+        return new Settings(maxMemoryBytes, requestIdRetentionMs, maxRequestIdCount, maxExpiriesPerEntry);
+    }
+
+    private static void requireRange(String name, long value, long min, long max) {
+        if (value < min || value > max) {
+            throw new IllegalArgumentException(name + " is " + value + ", expected " + min + " to " + max);
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package io.relaymem.engine;
+
+import io.relaymem.engine.store.EngineState;
+import io.relaymem.engine.store.MemoryStore;
+import io.relaymem.engine.store.RequestIdTable;
+
+/**
+ * The sizes of an engine's state.
+ *
+ * @param logicalBytes what counts towards {@code maxMemoryBytes}
+ * @param offHeapBytes the native memory in use, including indexes and request ids
+ * @param requestIdAgeMs the age of the oldest request id at the last write, in whole-second precision
+ */
+public record EngineStatistics(
+        long memoryCount,
+        long namespaceCount,
+        long logicalBytes,
+        long maxMemoryBytes,
+        long offHeapBytes,
+        long requestIdCount,
+        long requestIdBytes,
+        long requestIdAgeMs) {
+    static EngineStatistics of(EngineState state) {
+        MemoryStore memories = state.getMemories();
+        RequestIdTable requestIds = state.getRequestIds();
+        return new EngineStatistics(
+                memories.getMemoryCount(),
+                memories.getNamespaceCount(),
+                memories.getLogicalBytes(),
+                state.getSettings().maxMemoryBytes(),
+                state.getAllocator().getAllocatedBytes(),
+                requestIds.getEntryCount(),
+                requestIds.getLogicalBytes(),
+                Math.max(0, state.getLastTimestampMs() - requestIds.getOldestTimestampMs()));
+    }
+}

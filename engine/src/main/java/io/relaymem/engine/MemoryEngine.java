@@ -1,0 +1,168 @@
+package io.relaymem.engine;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import io.relaymem.api.RecallRequest;
+import io.relaymem.engine.format.Settings;
+import io.relaymem.engine.snapshot.SnapshotLoader;
+import io.relaymem.engine.snapshot.SnapshotPlanner;
+import io.relaymem.engine.store.EngineState;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deterministic state machine: memories, their indexes, request ids and settings, all in native memory.
+ *
+ * <p>One writer thread calls the apply methods, {@link #getNextExpiryMs}, {@link #getDigest} and {@link
+ * #beginSnapshot}. Any thread may call the other methods, but {@link #beginRestore} and {@link #close} must not overlap
+ * with the writer's calls. The engine has no threads, clock or I/O of its own.
+ */
+public final class MemoryEngine implements AutoCloseable {
+    /** What each entry frees of forgotten namespaces, in addition to a multiple of what a write can allocate. */
+    private static final int RECLAIMED_BYTES_PER_ENTRY = 8 << 10;
+
+    private final EngineOptions options;
+
+    /** The state that is served. During a restore, it is the closed previous state. */
+    private volatile EngineState state;
+
+    /** The state that is served or being restored. */
+    private EngineState newestState;
+
+    private SnapshotPlanner snapshots;
+    private @Nullable EngineRestore restore;
+    private boolean closed;
+
+    public MemoryEngine(EngineOptions options) {
+        this.options = options;
+        resetState();
+        this.state = newestState;
+    }
+
+    /** Applies a command from {@link WriteCodec}. */
+    public ApplyResult applyWrite(long epoch, long index, long timestampMs, ByteBuffer buffer, int offset, int length) {
+        EngineState current = beginEntry(index, length);
+        current.setLastTimestampMs(timestampMs);
+        ApplyResult result = new WriteApplier(current, epoch, index, timestampMs)
+                .applyCommand(buffer.slice(offset, length).order(LITTLE_ENDIAN));
+        current.getMemories().publishIndex(index);
+        return result;
+    }
+
+    /** Removes a bounded number of the memories that expire at or before {@code timestampMs}. */
+    public void applyExpiry(long index, long timestampMs) {
+        EngineState current = beginEntry(index, 0);
+        current.setLastTimestampMs(timestampMs);
+        current.getMemories().deleteExpired(timestampMs, current.getSettings().maxExpiriesPerEntry());
+        current.getMemories().publishIndex(index);
+    }
+
+    /** Adopts the settings that a leader obtained from {@link #encodeSettings}. */
+    public void applySettings(long index, ByteBuffer buffer, int offset, int length) {
+        EngineState current = beginEntry(index, 0);
+        current.setSettings(Settings.decode(buffer.slice(offset, length).order(LITTLE_ENDIAN)));
+        current.getMemories().publishIndex(index);
+    }
+
+    /** Advances the applied index over a control entry. */
+    public void applyControl(long index) {
+        beginEntry(index, 0).getMemories().publishIndex(index);
+    }
+
+    /** Returns this node's configured settings. */
+    public byte[] encodeSettings() {
+        return options.toSettings().encode();
+    }
+
+    /** Returns the earliest expiry time of any memory, or {@link Long#MAX_VALUE}. */
+    public long getNextExpiryMs() {
+        return getOpenState().getMemories().getNextExpiryMs();
+    }
+
+    /** Returns a digest of the memories, request ids and settings. Takes constant time. */
+    public long getDigest() {
+        return getOpenState().computeDigest();
+    }
+
+    /** Returns the index of the last entry applied. During a restore, it is that of the previous state. */
+    public long getAppliedIndex() {
+        return state.getMemories().getAppliedIndex();
+    }
+
+    /** Returns the sizes of the state. On other threads than the writer, they may stem from different indexes. */
+    public EngineStatistics getStatistics() {
+        return EngineStatistics.of(state);
+    }
+
+    /**
+     * Sends the namespace's state at the applied index to {@code sink}.
+     *
+     * @throws RequestException before the first call to the sink, if the cursor is malformed, {@code minIndex} is not
+     *     applied, or a restore is in progress
+     */
+    public void recall(RecallRequest request, RecallSink sink) {
+        RecallExecutor.getForCurrentThread().executeRecall(state, request, sink);
+    }
+
+    /** Returns whether the recall may scan for so long that it should not run on a thread that serves other requests. */
+    public boolean isExpensive(RecallRequest request) {
+        return RecallExecutor.isExpensive(state.getMemories(), request);
+    }
+
+    /** Captures the state at the applied index without copying it. One snapshot can be open at a time. */
+    public EngineSnapshot beginSnapshot() {
+        getOpenState();
+        return new EngineSnapshot(snapshots.beginSnapshot());
+    }
+
+    /** Frees the state. Until the restore finishes, recalls fail with {@code RECOVERING} and nothing may be applied. */
+    public synchronized EngineRestore beginRestore() {
+        if (closed) {
+            throw new IllegalStateException("the engine is closed");
+        }
+        closeState();
+        resetState();
+        EngineState restoredState = newestState;
+        restore = new EngineRestore(new SnapshotLoader(restoredState, snapshots), () -> state = restoredState);
+        return restore;
+    }
+
+    /** Ends any snapshot or restore, waits for running recalls, and frees all native memory. */
+    @Override
+    public synchronized void close() {
+        closed = true;
+        closeState();
+    }
+
+    private void resetState() {
+        newestState = new EngineState(options.dimension(), options.toSettings(), options.hashSeed());
+        snapshots = new SnapshotPlanner(newestState);
+    }
+
+    private void closeState() {
+        if (restore != null) {
+            restore.cancel();
+        }
+        snapshots.abortSnapshot();
+        newestState.close();
+    }
+
+    private EngineState beginEntry(long index, int commandLength) {
+        EngineState current = getOpenState();
+        if (index <= current.getMemories().getAppliedIndex()) {
+            throw new IllegalArgumentException(
+                    "index " + index + " is not above the applied index " + getAppliedIndex());
+        }
+        snapshots.releaseFinishedSnapshot();
+        current.getMemories().reclaimBytes(RECLAIMED_BYTES_PER_ENTRY + 2L * commandLength);
+        return current;
+    }
+
+    private EngineState getOpenState() {
+        EngineState current = state;
+        if (current.getMemories().isClosed()) {
+            throw new IllegalStateException("the engine is closed or is loading a snapshot");
+        }
+        return current;
+    }
+}

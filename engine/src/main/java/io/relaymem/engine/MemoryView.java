@@ -1,0 +1,105 @@
+package io.relaymem.engine;
+
+import io.relaymem.engine.format.Buffers;
+import io.relaymem.engine.store.MemoryRecord;
+import io.relaymem.engine.store.Tags;
+import java.util.Objects;
+
+/**
+ * A flyweight over one stored memory, valid during {@link RecallSink#onMemory}. All getters that return a {@link
+ * ByteView} return the same object, so each must be consumed before the next is requested.
+ */
+public final class MemoryView {
+    private final ByteView bytes = new ByteView();
+    private long record;
+    private double score;
+    private long currentTag;
+    private int currentTagIndex;
+
+    MemoryView() {}
+
+    public ByteView getId() {
+        return bytes.setRange(MemoryRecord.getIdAddress(record), MemoryRecord.getIdLength(record));
+    }
+
+    public ByteView getText() {
+        return bytes.setRange(MemoryRecord.getTextAddress(record), MemoryRecord.getTextLength(record));
+    }
+
+    public int getTagCount() {
+        return MemoryRecord.getTagCount(record);
+    }
+
+    /** Returns a tag. Tags are in bytewise order, and reading them in that order takes constant time for each. */
+    public ByteView getTag(int tagIndex) {
+        Objects.checkIndex(tagIndex, getTagCount());
+        if (tagIndex < currentTagIndex) {
+            currentTag = MemoryRecord.getFirstTag(record);
+            currentTagIndex = 0;
+        }
+        for (; currentTagIndex < tagIndex; currentTagIndex++) {
+            currentTag = Tags.getNext(currentTag);
+        }
+        return bytes.setRange(Tags.getAddress(currentTag), Tags.getLength(currentTag));
+    }
+
+    public boolean hasMetadata() {
+        return MemoryRecord.getMetadataLength(record) != 0;
+    }
+
+    public ByteView getMetadata() {
+        return bytes.setRange(MemoryRecord.getMetadataAddress(record), MemoryRecord.getMetadataLength(record));
+    }
+
+    /** Returns whether a vector is stored, whether or not the recall asked for it. */
+    public boolean hasVector() {
+        return MemoryRecord.hasVector(record);
+    }
+
+    /** Returns the vector as little-endian float32 values. */
+    public ByteView getVector() {
+        return bytes.setRange(MemoryRecord.getVectorAddress(record), MemoryRecord.getVectorLength(record));
+    }
+
+    public float[] copyVector() {
+        float[] vector = new float[MemoryRecord.getVectorLength(record) / Float.BYTES];
+        Buffers.wrap(getVector().toByteArray()).asFloatBuffer().get(vector);
+        return vector;
+    }
+
+    public long getVersion() {
+        return MemoryRecord.getVersion(record);
+    }
+
+    public long getCreatedAtMs() {
+        return MemoryRecord.getCreatedAtMs(record);
+    }
+
+    public long getUpdatedAtMs() {
+        return MemoryRecord.getUpdatedAtMs(record);
+    }
+
+    public boolean hasExpiry() {
+        return MemoryRecord.hasExpiry(record);
+    }
+
+    public long getExpiresAtMs() {
+        return MemoryRecord.getExpiresAtMs(record);
+    }
+
+    public boolean hasScore() {
+        return !Double.isNaN(score);
+    }
+
+    /** Returns the cosine similarity of a search result, as a multiple of 1e-7. */
+    public double getScore() {
+        return score;
+    }
+
+    /** {@code recordScore} is NaN unless the recall is a search. */
+    void setRecord(long recordAddress, double recordScore) {
+        record = recordAddress;
+        score = recordScore;
+        currentTagIndex = Integer.MAX_VALUE;
+    }
+}

@@ -1,0 +1,161 @@
+package io.relaymem.engine;
+
+import static io.relaymem.engine.offheap.NativeMemory.NULL;
+
+import io.relaymem.engine.format.MemoryBody;
+import io.relaymem.engine.format.Mutation;
+import io.relaymem.engine.store.EngineState;
+import io.relaymem.engine.store.MemoryRecord;
+import io.relaymem.engine.store.MemoryStore;
+import io.relaymem.engine.store.Namespace;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The changes of one write. Its operations are staged in order, and nothing is stored unless all of them succeed. */
+final class Transaction {
+    /** The staged state of one id. */
+    private static final class StagedMemory {
+        final long storedRecord;
+
+        /** 0 if the memory is absent, as in {@code if_version}. */
+        long version;
+
+        long createdAtMs;
+        long expiresAtMs = MemoryRecord.NO_EXPIRY;
+
+        /** Null if the memory is absent or unchanged. */
+        byte @Nullable [] body;
+
+        StagedMemory(long storedRecord) {
+            this.storedRecord = storedRecord;
+            if (storedRecord != NULL) {
+                version = MemoryRecord.getVersion(storedRecord);
+                createdAtMs = MemoryRecord.getCreatedAtMs(storedRecord);
+                expiresAtMs = MemoryRecord.getExpiresAtMs(storedRecord);
+            }
+        }
+    }
+
+    /** Records of one version enter the version index by descending id. */
+    private static final Comparator<byte[]> INSERTION_ORDER = (first, second) -> Arrays.compareUnsigned(second, first);
+
+    private final EngineState state;
+    private final MemoryStore memories;
+    private final byte[] namespaceName;
+    private final long index;
+    private final long timestampMs;
+    private final Map<byte[], StagedMemory> staged = new TreeMap<>(INSERTION_ORDER);
+    private long namespace;
+    private int count;
+
+    Transaction(EngineState state, byte[] namespaceName, long index, long timestampMs) {
+        this.state = state;
+        this.memories = state.getMemories();
+        this.namespaceName = namespaceName;
+        this.index = index;
+        this.timestampMs = timestampMs;
+        this.namespace = memories.findNamespace(namespaceName);
+    }
+
+    WriteStatus execute(List<Mutation> mutations) {
+        for (int i = 0; i < mutations.size(); i++) {
+            if (mutations.get(i).kind() == Mutation.Kind.FORGET_ALL) {
+                forgetAll();
+                return WriteStatus.OK;
+            }
+            WriteStatus status = stageMutation(mutations.get(i));
+            if (status != WriteStatus.OK) {
+                count = i;
+                return status;
+            }
+        }
+        // A write that frees space succeeds even if the limit was lowered below the current size.
+        long addedBytes = computeAddedBytes();
+        if (addedBytes > 0 && addedBytes > state.getSettings().maxMemoryBytes() - memories.getLogicalBytes()) {
+            count = 0;
+            return WriteStatus.MEMORY_FULL;
+        }
+        storeChanges();
+        return WriteStatus.OK;
+    }
+
+    /** Returns the {@link ApplyResult#count}. */
+    int getCount() {
+        return count;
+    }
+
+    private void forgetAll() {
+        if (namespace != NULL) {
+            count = Namespace.getMemoryCount(namespace);
+            memories.deleteNamespace(namespace);
+        }
+    }
+
+    private WriteStatus stageMutation(Mutation mutation) {
+        StagedMemory memory = staged.computeIfAbsent(
+                MemoryBody.decodeId(mutation.body()), id -> new StagedMemory(memories.findRecord(namespace, id)));
+        if (mutation.kind() == Mutation.Kind.UPDATE && memory.version == 0) {
+            return WriteStatus.NOT_FOUND;
+        }
+        if (mutation.hasCondition() && mutation.ifVersion() != memory.version) {
+            return WriteStatus.VERSION_MISMATCH;
+        }
+        if (mutation.kind() != Mutation.Kind.FORGET) {
+            stageContent(memory, mutation);
+            count++;
+        } else if (memory.version != 0) {
+            memory.version = 0;
+            memory.body = null;
+            count++;
+        }
+        return WriteStatus.OK;
+    }
+
+    private void stageContent(StagedMemory memory, Mutation mutation) {
+        if (mutation.kind() == Mutation.Kind.UPDATE) {
+            memory.body =
+                    mutation.mergeInto(memory.body == null ? MemoryRecord.copyBody(memory.storedRecord) : memory.body);
+        } else {
+            memory.body = mutation.body();
+            memory.expiresAtMs = MemoryRecord.NO_EXPIRY;
+        }
+        if (mutation.hasTtl()) {
+            memory.expiresAtMs = timestampMs + Math.min(mutation.ttlMs(), MemoryRecord.NO_EXPIRY - 1 - timestampMs);
+        }
+        if (memory.version == 0) {
+            memory.createdAtMs = timestampMs;
+        }
+        memory.version = index;
+    }
+
+    private long computeAddedBytes() {
+        long addedBytes = 0;
+        for (StagedMemory memory : staged.values()) {
+            addedBytes += memory.body == null ? 0 : MemoryBody.getLogicalBytes(memory.body);
+            addedBytes -= memory.storedRecord == NULL ? 0 : MemoryRecord.getLogicalBytes(memory.storedRecord);
+        }
+        return namespace == NULL && addedBytes > 0 ? addedBytes + namespaceName.length : addedBytes;
+    }
+
+    private void storeChanges() {
+        for (StagedMemory memory : staged.values()) {
+            if (memory.body != null) {
+                long record = MemoryRecord.create(
+                        state.getAllocator(), memory.body, index, memory.createdAtMs, timestampMs, memory.expiresAtMs);
+                if (namespace == NULL) {
+                    namespace = memories.createNamespace(namespaceName);
+                }
+                memories.putRecord(namespace, record, memory.storedRecord);
+            } else if (memory.storedRecord != NULL) {
+                memories.deleteRecord(namespace, memory.storedRecord);
+            }
+        }
+        if (namespace != NULL) {
+            memories.dropIfEmpty(namespace);
+        }
+    }
+}

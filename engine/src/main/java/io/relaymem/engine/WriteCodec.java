@@ -1,0 +1,82 @@
+package io.relaymem.engine;
+
+import io.relaymem.api.Operation;
+import io.relaymem.api.WriteRequest;
+import io.relaymem.engine.format.Command;
+import io.relaymem.engine.format.MemoryBody;
+import io.relaymem.engine.format.Mutation;
+import io.relaymem.engine.format.Uuid7;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Encodes a validated write as the command that the log stores. The encoding is canonical, and includes the work that
+ * the replicas need not repeat: sorting tags, laying out the record, hashing, and parsing the request id.
+ */
+public final class WriteCodec {
+    private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(WriteCodec::createSha256);
+
+    private WriteCodec() {}
+
+    public static byte[] encode(WriteRequest request) {
+        List<Mutation> mutations = new ArrayList<>(request.operations().size());
+        for (Operation operation : request.operations()) {
+            mutations.add(toMutation(operation));
+        }
+        return Command.encode(
+                request.namespace(), computeRequestKey(request), Uuid7.parseTimeMs(request.requestId()), mutations);
+    }
+
+    private static Mutation toMutation(Operation operation) {
+        return switch (operation) {
+            case Operation.Remember(var id, var text, var tags, var vector, var metadata, long ttlMs, long ifVersion) ->
+                new Mutation(
+                        Mutation.Kind.REMEMBER,
+                        0,
+                        ttlMs,
+                        ifVersion,
+                        MemoryBody.of(id, text, tags, vector, metadata).encode());
+            case Operation.Update(var id, var text, var tags, var vector, var metadata, long ttlMs, long ifVersion) -> {
+                int fieldMask = (text == null ? 0 : Mutation.TEXT)
+                        | (tags == null ? 0 : Mutation.TAGS)
+                        | (vector == null ? 0 : Mutation.VECTOR)
+                        | (metadata == null ? 0 : Mutation.METADATA);
+                yield new Mutation(
+                        Mutation.Kind.UPDATE,
+                        fieldMask,
+                        ttlMs,
+                        ifVersion,
+                        MemoryBody.of(id, text, tags, vector, metadata).encode());
+            }
+            case Operation.Forget(var id, long ifVersion) ->
+                new Mutation(
+                        Mutation.Kind.FORGET,
+                        0,
+                        Operation.NO_TTL,
+                        ifVersion,
+                        MemoryBody.of(id, null, null, null, null).encode());
+            case Operation.ForgetAll _ ->
+                new Mutation(Mutation.Kind.FORGET_ALL, 0, Operation.NO_TTL, Operation.ANY_VERSION, new byte[0]);
+        };
+    }
+
+    /** The hash is cryptographic, so that no tenant can construct a request id that suppresses another's write. */
+    private static byte[] computeRequestKey(WriteRequest request) {
+        MessageDigest digest = SHA_256.get();
+        digest.update((byte) request.namespace().length);
+        digest.update((byte) (request.namespace().length >>> Byte.SIZE));
+        digest.update(request.namespace());
+        return Arrays.copyOf(digest.digest(request.requestId()), Command.REQUEST_KEY_BYTES);
+    }
+
+    private static MessageDigest createSha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException cause) {
+            throw new IllegalStateException("the JDK provides no SHA-256", cause);
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package io.relaymem.engine;
+
+import io.relaymem.api.ErrorCode;
+import io.relaymem.api.Operation;
+import io.relaymem.api.RequestException;
+import io.relaymem.api.WriteRequest;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/** The outcome of applying a write. The codes are stored and sent to peers. Only the first three are remembered. */
+public enum WriteStatus {
+    OK,
+    NOT_FOUND,
+    VERSION_MISMATCH,
+    REQUEST_ID_CONFLICT,
+    REQUEST_ID_EXPIRED,
+    REQUEST_ID_IN_FUTURE,
+    MEMORY_FULL,
+    OVERLOADED,
+    INVALID_COMMAND;
+
+    private static final List<WriteStatus> VALUES = List.of(values());
+
+    public static WriteStatus fromCode(int code) {
+        return VALUES.get(code);
+    }
+
+    public int getCode() {
+        return ordinal();
+    }
+
+    /** Returns the client's error for a failed {@code request}. {@code count} is that of its {@link ApplyResult}. */
+    public RequestException toException(WriteRequest request, int count) {
+        String requestId = "request_id " + quoteText(request.requestId());
+        return switch (this) {
+            case OK -> throw new IllegalStateException("status OK is not an error");
+            case NOT_FOUND -> new RequestException(ErrorCode.NOT_FOUND, describeFailedOperation(request, count));
+            case VERSION_MISMATCH ->
+                new RequestException(ErrorCode.VERSION_MISMATCH, describeFailedOperation(request, count));
+            case REQUEST_ID_CONFLICT ->
+                new RequestException(
+                        ErrorCode.REQUEST_ID_CONFLICT, requestId + " was already used for a write with other contents");
+            case REQUEST_ID_EXPIRED ->
+                new RequestException(
+                        ErrorCode.REQUEST_ID_EXPIRED,
+                        requestId + " is older than the retained results; this attempt was not applied");
+            case REQUEST_ID_IN_FUTURE ->
+                new RequestException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        requestId + " is a UUIDv7 more than 5 minutes in the future; check the client's clock");
+            case MEMORY_FULL ->
+                new RequestException(
+                        ErrorCode.MEMORY_FULL, "the write would exceed max-memory; forget memories or raise the limit");
+            case OVERLOADED ->
+                new RequestException(
+                        ErrorCode.OVERLOADED,
+                        "the request id table is full until its oldest entries pass their retention");
+            case INVALID_COMMAND ->
+                new RequestException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "the write cannot be decoded; check that all nodes have the same version and dimension");
+        };
+    }
+
+    private String describeFailedOperation(WriteRequest request, int operationIndex) {
+        String prefix = request.operations().size() > 1 ? "operations[" + operationIndex + "]: " : "";
+        return prefix
+                + switch (request.operations().get(operationIndex)) {
+                    case Operation.Remember remember -> describeCondition(remember.id(), remember.ifVersion());
+                    case Operation.Update update -> describeCondition(update.id(), update.ifVersion());
+                    case Operation.Forget forget -> describeCondition(forget.id(), forget.ifVersion());
+                    case Operation.ForgetAll _ ->
+                        throw new IllegalArgumentException("forget-all cannot fail with " + this);
+                };
+    }
+
+    private String describeCondition(byte[] id, long ifVersion) {
+        return "id " + quoteText(id)
+                + (this == NOT_FOUND ? " does not exist" : " does not match if_version " + ifVersion);
+    }
+
+    private static String quoteText(byte[] text) {
+        return "'" + new String(text, StandardCharsets.UTF_8).replaceAll("\\p{Cntrl}", "?") + "'";
+    }
+}

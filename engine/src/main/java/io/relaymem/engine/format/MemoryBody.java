@@ -1,0 +1,134 @@
+package io.relaymem.engine.format;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The caller-supplied fields of a memory, each in its stored form. The encoding is the same in commands, in RAM and in
+ * snapshots, so a replica stores a memory with one copy: a header of lengths, then id, tags, text, metadata and vector.
+ *
+ * @param tags the distinct tags in bytewise order, each after its 16-bit length
+ * @param metadata empty if there is none
+ * @param vector little-endian float32 values; empty if there is none
+ */
+public record MemoryBody(byte[] id, int tagCount, byte[] tags, byte[] text, byte[] metadata, byte[] vector) {
+    // Offsets in the header. The last word holds the text's length in 24 bits, then the tag count.
+    public static final int ID_LENGTH = 0;
+    public static final int TAGS_LENGTH = 2;
+    public static final int METADATA_LENGTH = 4;
+    public static final int DIMENSION = 6;
+    public static final int TEXT_LENGTH = 8;
+    public static final int TAG_COUNT = 11;
+    public static final int HEADER_BYTES = 12;
+    public static final int TEXT_LENGTH_MASK = 0xFFFFFF;
+
+    /** The logical size of a memory's version and three timestamps. */
+    private static final int FIXED_LOGICAL_BYTES = 4 * Long.BYTES;
+
+    private static final byte[] EMPTY = {};
+
+    /** Converts request fields to their stored form. A null field is stored as empty. */
+    public static MemoryBody of(
+            byte[] id,
+            byte @Nullable [] text,
+            @Nullable List<byte[]> tags,
+            float @Nullable [] vector,
+            byte @Nullable [] metadata) {
+        Set<byte[]> distinctTags = new TreeSet<>(Arrays::compareUnsigned);
+        if (tags != null) {
+            distinctTags.addAll(tags);
+        }
+        return new MemoryBody(
+                id,
+                distinctTags.size(),
+                encodeTags(distinctTags),
+                text == null ? EMPTY : text,
+                metadata == null ? EMPTY : metadata,
+                vector == null ? EMPTY : encodeVector(vector));
+    }
+
+    public static MemoryBody decode(byte[] body) {
+        ByteBuffer input = Buffers.wrap(body).position(HEADER_BYTES);
+        return new MemoryBody(
+                Buffers.readArray(input, input.getChar(ID_LENGTH)),
+                Byte.toUnsignedInt(body[TAG_COUNT]),
+                Buffers.readArray(input, input.getChar(TAGS_LENGTH)),
+                Buffers.readArray(input, input.getInt(TEXT_LENGTH) & TEXT_LENGTH_MASK),
+                Buffers.readArray(input, input.getChar(METADATA_LENGTH)),
+                Buffers.readArray(input, input.getChar(DIMENSION) * Float.BYTES));
+    }
+
+    public byte[] encode() {
+        return Buffers.allocate(HEADER_BYTES + id.length + tags.length + text.length + metadata.length + vector.length)
+                .putChar((char) id.length)
+                .putChar((char) tags.length)
+                .putChar((char) metadata.length)
+                .putChar((char) (vector.length / Float.BYTES))
+                .putInt(text.length | (tagCount << 24))
+                .put(id)
+                .put(tags)
+                .put(text)
+                .put(metadata)
+                .put(vector)
+                .array();
+    }
+
+    public static byte[] decodeId(byte[] body) {
+        return Arrays.copyOfRange(
+                body, HEADER_BYTES, HEADER_BYTES + Buffers.wrap(body).getChar(ID_LENGTH));
+    }
+
+    /** Returns what the memory counts towards {@code max-memory}. */
+    public static int getLogicalBytes(byte[] body) {
+        return getLogicalBytes(body.length, Byte.toUnsignedInt(body[TAG_COUNT]));
+    }
+
+    public static int getLogicalBytes(int bodyLength, int tagCount) {
+        return bodyLength - HEADER_BYTES - tagCount * Short.BYTES + FIXED_LOGICAL_BYTES;
+    }
+
+    /** Returns whether all lengths are consistent, which makes it safe to read an off-heap copy without checks. */
+    public static boolean isWellFormed(byte[] body, int dimension) {
+        if (body.length < HEADER_BYTES) {
+            return false;
+        }
+        ByteBuffer input = Buffers.wrap(body);
+        int position = HEADER_BYTES + input.getChar(ID_LENGTH);
+        int tagsEnd = position + input.getChar(TAGS_LENGTH);
+        int vectorStart = tagsEnd + (input.getInt(TEXT_LENGTH) & TEXT_LENGTH_MASK) + input.getChar(METADATA_LENGTH);
+        int storedDimension = input.getChar(DIMENSION);
+        if (position == HEADER_BYTES
+                || (storedDimension != 0 && storedDimension != dimension)
+                || vectorStart + storedDimension * Float.BYTES != body.length) {
+            return false;
+        }
+        int tagCount = 0;
+        for (; position + Short.BYTES <= tagsEnd; tagCount++) {
+            position += Short.BYTES + input.getChar(position);
+        }
+        return position == tagsEnd && tagCount == Byte.toUnsignedInt(body[TAG_COUNT]);
+    }
+
+    private static byte[] encodeTags(Set<byte[]> tags) {
+        int length = 0;
+        for (byte[] tag : tags) {
+            length += Short.BYTES + tag.length;
+        }
+        byte[] encoded = new byte[length];
+        ByteBuffer output = Buffers.wrap(encoded);
+        for (byte[] tag : tags) {
+            output.putChar((char) tag.length).put(tag);
+        }
+        return encoded;
+    }
+
+    private static byte[] encodeVector(float[] vector) {
+        byte[] encoded = new byte[vector.length * Float.BYTES];
+        Buffers.wrap(encoded).asFloatBuffer().put(vector);
+        return encoded;
+    }
+}

@@ -1,0 +1,220 @@
+package io.relaymem.engine.offheap;
+
+import static io.relaymem.engine.offheap.NativeMemory.NULL;
+import static io.relaymem.engine.offheap.NativeMemory.clearBytes;
+import static io.relaymem.engine.offheap.NativeMemory.copyBytes;
+import static io.relaymem.engine.offheap.NativeMemory.getInt;
+import static io.relaymem.engine.offheap.NativeMemory.getLong;
+import static io.relaymem.engine.offheap.NativeMemory.putInt;
+import static io.relaymem.engine.offheap.NativeMemory.putLong;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * A single-threaded segregated-fit allocator with boundary tags. Adjacent free blocks coalesce at once, so memory
+ * released by records of one size serves records of any other size.
+ *
+ * <p>A block's address is 8-byte aligned and follows a 4-byte header with its size and two flags. A free block holds
+ * its list links and ends with a copy of its size. A chunk ends with a header of size 0, followed by the chunk's size.
+ */
+public final class Allocator implements AutoCloseable {
+    /** Every address fits in this many bits, so that tables can pack other data beside it. */
+    static final int ADDRESS_BITS = 48;
+
+    private static final int HEADER_BYTES = 4;
+    private static final int FOOTER_DISTANCE = 8;
+    private static final int MIN_BLOCK_BYTES = 24;
+    private static final int FREE = 1;
+    private static final int PREVIOUS_FREE = 2;
+    private static final int SIZE_MASK = ~7;
+    private static final int NEXT_LINK = 0;
+    private static final int PREVIOUS_LINK = 8;
+    private static final int CHUNK_PREFIX_BYTES = 8;
+    private static final int CHUNK_OVERHEAD_BYTES = 16;
+    private static final int MIN_CHUNK_BYTES = 4 << 10;
+    private static final int MAX_CHUNK_BYTES = 32 << 20;
+
+    /** Each power of two is divided into 2^5 size classes. */
+    private static final int SUBCLASS_BITS = 5;
+
+    private final LongArrayList chunks = new LongArrayList();
+    private final BitSet nonEmptyClasses = new BitSet();
+    private long[] freeLists = new long[0];
+    private long reservedBytes;
+    private long allocatedBytes;
+
+    /** Returns the address of at least {@code byteCount} uninitialized bytes. */
+    public long allocate(int byteCount) {
+        int size = Math.max(MIN_BLOCK_BYTES, (byteCount + HEADER_BYTES + 7) & SIZE_MASK);
+        int sizeClass = nonEmptyClasses.nextSetBit(getSizeClass(size - 1) + 1);
+        long block = sizeClass < 0 ? addChunk(size) : freeLists[sizeClass];
+        int available = getBlockSize(block);
+        unlinkBlock(block, available);
+        if (available - size >= MIN_BLOCK_BYTES) {
+            linkBlock(block + size, available - size);
+        } else {
+            size = available;
+            putHeader(block + size, getHeader(block + size) & ~PREVIOUS_FREE);
+        }
+        putHeader(block, size);
+        allocatedBytes += size;
+        return block;
+    }
+
+    public long allocateZeroed(int byteCount) {
+        long block = allocate(byteCount);
+        clearBytes(block, byteCount);
+        return block;
+    }
+
+    /** Moves the content of {@code block}, which may be null, to a block of {@code byteCount} bytes; null for 0. */
+    public long reallocate(long block, int byteCount) {
+        long resized = byteCount == 0 ? NULL : allocate(byteCount);
+        if (block != NULL) {
+            copyBytes(block, resized, Math.min(byteCount, getCapacity(block)));
+            free(block);
+        }
+        return resized;
+    }
+
+    /** Like {@link #reallocate}, with spare capacity, so that a series of small size changes rarely copies. */
+    public long resizeAmortized(long block, int byteCount) {
+        int capacity = block == NULL ? 0 : getCapacity(block);
+        if (byteCount > capacity) {
+            return reallocate(block, Math.max(byteCount, capacity + capacity / 2));
+        }
+        return byteCount <= capacity / 4 ? reallocate(block, byteCount) : block;
+    }
+
+    public void free(long block) {
+        int header = getHeader(block);
+        if ((header & FREE) != 0) {
+            throw new IllegalStateException("block " + block + " is already free");
+        }
+        long start = block;
+        long end = block + (header & SIZE_MASK);
+        allocatedBytes -= end - start;
+        if ((getHeader(end) & FREE) != 0) {
+            int nextSize = getBlockSize(end);
+            unlinkBlock(end, nextSize);
+            end += nextSize;
+        }
+        if ((header & PREVIOUS_FREE) != 0) {
+            int previousSize = getInt(block - FOOTER_DISTANCE);
+            start -= previousSize;
+            unlinkBlock(start, previousSize);
+        }
+        if (!releaseChunkIfEmpty(start, end)) {
+            linkBlock(start, (int) (end - start));
+            putHeader(end, getHeader(end) | PREVIOUS_FREE);
+        }
+    }
+
+    /** Returns the size of all chunks. The unused end of the newest chunk is not resident. */
+    public long getReservedBytes() {
+        return reservedBytes;
+    }
+
+    /** Returns the size of all allocated blocks, including their headers. */
+    public long getAllocatedBytes() {
+        return allocatedBytes;
+    }
+
+    /** Frees every block. */
+    @Override
+    public void close() {
+        chunks.forEach(SystemMemory::freeChunk);
+        chunks.clear();
+        nonEmptyClasses.clear();
+        freeLists = new long[0];
+        reservedBytes = 0;
+        allocatedBytes = 0;
+    }
+
+    private long addChunk(int blockSize) {
+        long minBytes = Math.max(
+                (long) blockSize + CHUNK_OVERHEAD_BYTES,
+                Math.clamp(reservedBytes / 2, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES));
+        int chunkBytes = Math.toIntExact(Long.highestOneBit(minBytes - 1) << 1);
+        long chunk = SystemMemory.allocateChunk(chunkBytes);
+        chunks.add(chunk);
+        reservedBytes += chunkBytes;
+        if ((chunk + chunkBytes) >>> ADDRESS_BITS != 0) {
+            throw new IllegalStateException("native address " + chunk + " exceeds " + ADDRESS_BITS + " bits");
+        }
+        freeLists = Arrays.copyOf(freeLists, Math.max(freeLists.length, getSizeClass(chunkBytes)));
+        long block = chunk + CHUNK_PREFIX_BYTES;
+        int size = chunkBytes - CHUNK_OVERHEAD_BYTES;
+        linkBlock(block, size);
+        putHeader(block + size, PREVIOUS_FREE);
+        putInt(block + size, chunkBytes);
+        return block;
+    }
+
+    /** The newest chunk is kept, so that usage near a chunk boundary does not map and unmap repeatedly. */
+    private boolean releaseChunkIfEmpty(long freeStart, long freeEnd) {
+        long chunk = freeStart - CHUNK_PREFIX_BYTES;
+        long chunkBytes = freeEnd - freeStart + CHUNK_OVERHEAD_BYTES;
+        if (getBlockSize(freeEnd) != 0 || getInt(freeEnd) != chunkBytes || chunk == chunks.topLong()) {
+            return false;
+        }
+        chunks.rem(chunk);
+        reservedBytes -= chunkBytes;
+        SystemMemory.freeChunk(chunk);
+        return true;
+    }
+
+    private void linkBlock(long block, int size) {
+        int sizeClass = getSizeClass(size);
+        long next = freeLists[sizeClass];
+        putHeader(block, size | FREE);
+        putInt(block + size - FOOTER_DISTANCE, size);
+        putLong(block + NEXT_LINK, next);
+        if (next == NULL) {
+            nonEmptyClasses.set(sizeClass);
+        } else {
+            putLong(next + PREVIOUS_LINK, block);
+        }
+        freeLists[sizeClass] = block;
+    }
+
+    /** The previous link of a list's head is undefined, which saves a cache miss in each allocation. */
+    private void unlinkBlock(long block, int size) {
+        int sizeClass = getSizeClass(size);
+        long next = getLong(block + NEXT_LINK);
+        if (freeLists[sizeClass] == block) {
+            freeLists[sizeClass] = next;
+            nonEmptyClasses.set(sizeClass, next != NULL);
+            return;
+        }
+        long previous = getLong(block + PREVIOUS_LINK);
+        putLong(previous + NEXT_LINK, next);
+        if (next != NULL) {
+            putLong(next + PREVIOUS_LINK, previous);
+        }
+    }
+
+    private static int getSizeClass(int size) {
+        int wordCount = size >>> 3;
+        int shift = Math.max(0, Integer.SIZE - 1 - Integer.numberOfLeadingZeros(wordCount) - SUBCLASS_BITS);
+        return (shift << SUBCLASS_BITS) + (wordCount >>> shift);
+    }
+
+    private static int getCapacity(long block) {
+        return getBlockSize(block) - HEADER_BYTES;
+    }
+
+    private static int getBlockSize(long block) {
+        return getHeader(block) & SIZE_MASK;
+    }
+
+    private static int getHeader(long block) {
+        return getInt(block - HEADER_BYTES);
+    }
+
+    private static void putHeader(long block, int header) {
+        putInt(block - HEADER_BYTES, header);
+    }
+}

@@ -1,0 +1,265 @@
+package io.relaymem.engine.offheap;
+
+import static io.relaymem.engine.offheap.NativeMemory.NULL;
+import static io.relaymem.engine.offheap.NativeMemory.equalsBytes;
+import static io.relaymem.engine.offheap.NativeMemory.getInt;
+import static io.relaymem.engine.offheap.NativeMemory.getLong;
+import static io.relaymem.engine.offheap.NativeMemory.hashBytes;
+import static io.relaymem.engine.offheap.NativeMemory.putInt;
+import static io.relaymem.engine.offheap.NativeMemory.putLong;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import java.util.function.LongConsumer;
+import java.util.function.LongToIntFunction;
+
+/**
+ * Operations on off-heap hash sets of items that contain their own byte-string key. An item is an 8-byte aligned
+ * address. A table is the address of {@link #HEADER_BYTES} bytes, which are zero for an empty table.
+ *
+ * <p>This is extendible hashing: the high bits of a hash select a segment through a directory, and the low bits select
+ * a slot in it by linear probing. A full segment doubles or splits alone, so no insertion rehashes more than
+ * {@link #MAX_SEGMENT_SLOTS} items. A slot holds the item and the low hash bits, so probes rarely read other items.
+ */
+public final class HashIndex {
+    public static final int HEADER_BYTES = 12;
+
+    // Header: the directory's address, or at depth 0 its only entry; then the directory's depth.
+    private static final int DEPTH = 8;
+
+    // Segment. A segment reference holds the slot count above the address, which saves lookups a cache miss.
+    private static final int ITEM_COUNT = 0;
+    private static final int LOCAL_DEPTH = 4;
+    private static final int SLOTS = 8;
+
+    private static final int MIN_SEGMENT_SLOTS = 4;
+    private static final int MAX_SEGMENT_SLOTS = 1024;
+    private static final int ITEM_SHIFT = Long.SIZE - Allocator.ADDRESS_BITS;
+    private static final long SLOT_HASH_MASK = (1L << (ITEM_SHIFT + 3)) - 1;
+
+    private final Allocator allocator;
+    private final Hasher64 hasher;
+    private final int keyOffset;
+    private final LongToIntFunction keyLength;
+
+    public HashIndex(Allocator allocator, Hasher64 hasher, int keyOffset, LongToIntFunction keyLength) {
+        this.allocator = allocator;
+        this.hasher = hasher;
+        this.keyOffset = keyOffset;
+        this.keyLength = keyLength;
+    }
+
+    public long hashKey(byte[] key) {
+        return hasher.hashBytesToLong(key);
+    }
+
+    /** Returns the item with {@code key}, or null. */
+    public long findItem(long table, byte[] key) {
+        return findItem(table, key, hashKey(key));
+    }
+
+    /** Returns the item with {@code key}, whose {@link #hashKey} is {@code hash}, or null. */
+    public long findItem(long table, byte[] key, long hash) {
+        long segment = getSegment(table, hash);
+        if (segment == NULL) {
+            return NULL;
+        }
+        for (long position = hash; ; position++) {
+            long slot = getLong(getSlotAddress(segment, position));
+            long item = getItem(slot);
+            if (item == NULL
+                    || (((slot ^ hash) & SLOT_HASH_MASK) == 0
+                            && equalsBytes(item + keyOffset, keyLength.applyAsInt(item), key))) {
+                return item;
+            }
+        }
+    }
+
+    /** Adds an item whose key is absent. */
+    public void addItem(long table, long item) {
+        long hash = hashItem(item);
+        if (getLong(table) == NULL) {
+            putLong(table, allocateSegment(MIN_SEGMENT_SLOTS, 0));
+        }
+        long segment = getSegment(table, hash);
+        while (getItemCount(segment) >= getSlotCount(segment) * 13 / 16) {
+            if (getSlotCount(segment) < MAX_SEGMENT_SLOTS) {
+                resizeSegment(table, hash, getSlotCount(segment) * 2);
+            } else {
+                splitSegment(table, hash);
+            }
+            segment = getSegment(table, hash);
+        }
+        insertSlot(segment, (item << ITEM_SHIFT) | (hash & SLOT_HASH_MASK));
+    }
+
+    /** Removes an item that is present. */
+    public void removeItem(long table, long item) {
+        long hash = hashItem(item);
+        long segment = getSegment(table, hash);
+        long position = hash;
+        for (long found; (found = getItem(getLong(getSlotAddress(segment, position)))) != item; position++) {
+            if (found == NULL) {
+                throw new IllegalStateException("item " + item + " is not in table " + table);
+            }
+        }
+        deleteSlot(segment, position);
+        if (getItemCount(segment) < getSlotCount(segment) / 8) {
+            resizeSegment(table, hash, getSlotCount(segment) / 2);
+        }
+    }
+
+    /**
+     * Visits the items of one segment and returns the next cursor. An iteration starts and ends at cursor 0. It visits
+     * every item that is present throughout, even if the table changes between calls, because segments never merge.
+     */
+    public static long visitSegment(long table, long cursor, LongConsumer visitor) {
+        long segment = getSegment(table, cursor);
+        if (segment == NULL) {
+            return 0;
+        }
+        visitSlots(segment, slot -> visitor.accept(getItem(slot)));
+        return cursor + getHashRange(segment);
+    }
+
+    /** Frees the table's segments and directory, but not its items or its header. */
+    public void freeTable(long table) {
+        if (getLong(table) == NULL) {
+            return;
+        }
+        long cursor = 0;
+        do {
+            long segment = getSegment(table, cursor);
+            cursor += getHashRange(segment);
+            allocator.free(getAddress(segment));
+        } while (cursor != 0);
+        if (getInt(table + DEPTH) > 0) {
+            allocator.free(getLong(table));
+        }
+    }
+
+    private long hashItem(long item) {
+        return hashBytes(hasher, item + keyOffset, keyLength.applyAsInt(item));
+    }
+
+    private void resizeSegment(long table, long hash, int slotCount) {
+        long segment = getSegment(table, hash);
+        long resized = allocateSegment(slotCount, getLocalDepth(segment));
+        visitSlots(segment, slot -> insertSlot(resized, slot));
+        installSegment(table, hash, resized);
+        allocator.free(getAddress(segment));
+    }
+
+    private void splitSegment(long table, long hash) {
+        long segment = getSegment(table, hash);
+        int localDepth = getLocalDepth(segment);
+        if (localDepth == getInt(table + DEPTH)) {
+            doubleDirectory(table);
+        }
+        long splitBit = Long.MIN_VALUE >>> localDepth;
+        long low = allocateSegment(MAX_SEGMENT_SLOTS, localDepth + 1);
+        long high = allocateSegment(MAX_SEGMENT_SLOTS, localDepth + 1);
+        visitSlots(segment, slot -> insertSlot((hashItem(getItem(slot)) & splitBit) == 0 ? low : high, slot));
+        installSegment(table, hash & ~splitBit, low);
+        installSegment(table, hash | splitBit, high);
+        allocator.free(getAddress(segment));
+    }
+
+    private void doubleDirectory(long table) {
+        int depth = getInt(table + DEPTH);
+        long directory = getDirectoryEntry(table, 0);
+        long doubled = allocator.allocate(Long.BYTES << (depth + 1));
+        for (long i = 0; i < 2L << depth; i++) {
+            putLong(doubled + i * Long.BYTES, getLong(directory + i / 2 * Long.BYTES));
+        }
+        if (depth > 0) {
+            allocator.free(directory);
+        }
+        putLong(table, doubled);
+        putInt(table + DEPTH, depth + 1);
+    }
+
+    private long allocateSegment(int slotCount, int localDepth) {
+        long address = allocator.allocateZeroed(SLOTS + slotCount * Long.BYTES);
+        putInt(address + LOCAL_DEPTH, localDepth);
+        return ((long) slotCount << Allocator.ADDRESS_BITS) | address;
+    }
+
+    private static void installSegment(long table, long hash, long segment) {
+        long firstEntry = getDirectoryEntry(table, hash & -getHashRange(segment));
+        long entryCount = 1L << (getInt(table + DEPTH) - getLocalDepth(segment));
+        for (long i = 0; i < entryCount; i++) {
+            putLong(firstEntry + i * Long.BYTES, segment);
+        }
+    }
+
+    private static void insertSlot(long segment, long slot) {
+        long position = slot;
+        while (getLong(getSlotAddress(segment, position)) != 0) {
+            position++;
+        }
+        putLong(getSlotAddress(segment, position), slot);
+        putInt(getAddress(segment) + ITEM_COUNT, getItemCount(segment) + 1);
+    }
+
+    /** Deletes by backward shifting, which needs no tombstones. */
+    private static void deleteSlot(long segment, long deletedPosition) {
+        long mask = getSlotCount(segment) - 1L;
+        long gap = deletedPosition;
+        long slot;
+        for (long position = gap + 1; (slot = getLong(getSlotAddress(segment, position))) != 0; position++) {
+            if (((position - slot) & mask) >= position - gap) {
+                putLong(getSlotAddress(segment, gap), slot);
+                gap = position;
+            }
+        }
+        putLong(getSlotAddress(segment, gap), 0);
+        putInt(getAddress(segment) + ITEM_COUNT, getItemCount(segment) - 1);
+    }
+
+    private static void visitSlots(long segment, LongConsumer visitor) {
+        for (int position = 0; position < getSlotCount(segment); position++) {
+            long slot = getLong(getSlotAddress(segment, position));
+            if (slot != 0) {
+                visitor.accept(slot);
+            }
+        }
+    }
+
+    private static long getDirectoryEntry(long table, long hash) {
+        int depth = getInt(table + DEPTH);
+        return depth == 0 ? table : getLong(table) + (hash >>> (Long.SIZE - depth)) * Long.BYTES;
+    }
+
+    private static long getSegment(long table, long hash) {
+        return getLong(getDirectoryEntry(table, hash));
+    }
+
+    /** Returns the number of hashes that map to the segment, modulo 2^64. */
+    private static long getHashRange(long segment) {
+        return (-1L >>> getLocalDepth(segment)) + 1;
+    }
+
+    private static long getSlotAddress(long segment, long position) {
+        return getAddress(segment) + SLOTS + (position & (getSlotCount(segment) - 1)) * Long.BYTES;
+    }
+
+    private static long getItem(long slot) {
+        return (slot & ~SLOT_HASH_MASK) >>> ITEM_SHIFT;
+    }
+
+    private static long getAddress(long segment) {
+        return segment & ((1L << Allocator.ADDRESS_BITS) - 1);
+    }
+
+    private static int getSlotCount(long segment) {
+        return (int) (segment >>> Allocator.ADDRESS_BITS);
+    }
+
+    private static int getItemCount(long segment) {
+        return getInt(getAddress(segment) + ITEM_COUNT);
+    }
+
+    private static int getLocalDepth(long segment) {
+        return getInt(getAddress(segment) + LOCAL_DEPTH);
+    }
+}

@@ -1,0 +1,120 @@
+package io.relaymem.engine.query;
+
+import static io.relaymem.engine.offheap.NativeMemory.NULL;
+
+import io.relaymem.api.RecallRequest;
+import io.relaymem.engine.store.MemoryRecord;
+import io.relaymem.engine.store.Namespace;
+import io.relaymem.engine.store.Tags;
+import io.relaymem.engine.store.VersionIndex;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists by tags: reads the version index backwards, filters by tag signature, and verifies the tags of the records
+ * that pass. It looks for one match beyond the limit, so that the last page has no cursor. One thread reuses an instance.
+ */
+public final class ListScan implements Scan {
+    /** The pages and records that one step may read. */
+    private static final int MAX_READS_PER_STEP = 256;
+
+    private final LongArrayList candidates = new LongArrayList();
+    private final LongArrayList results = new LongArrayList();
+    private final RecordPrefetcher prefetcher = new RecordPrefetcher();
+    private List<byte[]> tags = List.of();
+    private int signature;
+    private int limit;
+    private @Nullable ListCursor cursor;
+    private long resumeRecord;
+    private boolean hasNextPage;
+
+    /** Returns a rough upper estimate of the time to list by a tag that no memory has. */
+    public static double estimateNanos(long namespace) {
+        double memoryCount = Namespace.getMemoryCount(namespace);
+        return memoryCount
+                * (0.5 + 30 * Tags.estimateFalsePositiveRate(Namespace.getTagCount(namespace) / memoryCount));
+    }
+
+    public Scan begin(RecallRequest.ListByTags request) {
+        cursor = request.cursor() == null ? null : ListCursor.decode(request.cursor());
+        tags = request.tags();
+        signature = Tags.computeSignature(tags);
+        limit = request.limit();
+        resumeRecord = NULL;
+        hasNextPage = false;
+        results.clear();
+        return this;
+    }
+
+    @Override
+    public boolean runStep(long namespace, long index) {
+        long position = findStartPosition(namespace);
+        int readCount = 0;
+        while (position != VersionIndex.NO_POSITION && results.size() <= limit) {
+            if (readCount >= MAX_READS_PER_STEP) {
+                resumeRecord = VersionIndex.getRecord(namespace, position);
+                return false;
+            }
+            int batchSize = Math.min(MAX_READS_PER_STEP, limit + 1 - results.size());
+            candidates.clear();
+            while (position != VersionIndex.NO_POSITION
+                    && candidates.size() < batchSize
+                    && readCount++ < MAX_READS_PER_STEP) {
+                position = VersionIndex.collectBackwards(
+                        namespace, position, signature, batchSize - candidates.size(), candidates);
+            }
+            readCount += candidates.size();
+            addMatches(candidates);
+        }
+        return true;
+    }
+
+    @Override
+    public void mergeRemovedRecords(LongArrayList records) {
+        addMatches(records);
+        Set<Long> distinct = new TreeSet<>((left, right) -> MemoryRecord.compareVersionOrder(right, left));
+        distinct.addAll(results);
+        results.clear();
+        results.addAll(distinct);
+    }
+
+    @Override
+    public LongArrayList getResults() {
+        if (results.size() > limit) {
+            hasNextPage = true;
+            results.size(limit);
+        }
+        return results;
+    }
+
+    @Override
+    public byte @Nullable [] getNextCursor() {
+        if (!hasNextPage) {
+            return null;
+        }
+        long last = results.topLong();
+        return new ListCursor(MemoryRecord.getVersion(last), MemoryRecord.copyId(last)).encode();
+    }
+
+    private long findStartPosition(long namespace) {
+        if (resumeRecord != NULL) {
+            return VersionIndex.findPositionAtOrBefore(namespace, resumeRecord);
+        }
+        return cursor == null
+                ? VersionIndex.getLastPosition(namespace)
+                : VersionIndex.findPrefixEnd(namespace, cursor.version(), cursor::precedesRecord);
+    }
+
+    private void addMatches(LongArrayList records) {
+        prefetcher.prefetchHeaders(records);
+        for (int i = 0; i < records.size(); i++) {
+            long record = records.getLong(i);
+            if (Tags.containsAll(record, tags) && (cursor == null || cursor.precedesRecord(record))) {
+                results.add(record);
+            }
+        }
+    }
+}

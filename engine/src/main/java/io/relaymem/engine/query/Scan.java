@@ -1,0 +1,29 @@
+package io.relaymem.engine.query;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A recall's traversal of one namespace, in bounded steps. Each step runs under the shard's read lock. If there is more
+ * than one, the namespace is pinned and the writer may change it between them.
+ */
+public interface Scan {
+    /** Continues the scan of the state at {@code index}, and returns whether it is complete. */
+    boolean runStep(long namespace, long index);
+
+    /** Considers the records that the writer removed during the scan. A step may have seen some of them already. */
+    void mergeRemovedRecords(LongArrayList records);
+
+    /** Returns the records of the result, in order. The list is reused by the next scan. */
+    LongArrayList getResults();
+
+    /** Returns the score of the result at {@code rank}, or NaN. Follows {@link #getResults}. */
+    default double getScore(int rank) {
+        return Double.NaN;
+    }
+
+    /** Returns the cursor of the next page, if there is one. Follows {@link #getResults}. */
+    default byte @Nullable [] getNextCursor() {
+        return null;
+    }
+}

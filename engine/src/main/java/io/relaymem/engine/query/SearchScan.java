@@ -1,0 +1,159 @@
+package io.relaymem.engine.query;
+
+import static io.relaymem.engine.vector.VectorBlock.LANE_COUNT;
+
+import io.relaymem.api.RecallRequest;
+import io.relaymem.engine.store.MemoryRecord;
+import io.relaymem.engine.store.Namespace;
+import io.relaymem.engine.store.Tags;
+import io.relaymem.engine.store.VectorIndex;
+import io.relaymem.engine.store.VersionIndex;
+import io.relaymem.engine.vector.QueryVector;
+import io.relaymem.engine.vector.UpperBounds;
+import io.relaymem.engine.vector.VectorBlock;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the exact best {@code k} memories by cosine similarity. Each step bounds the scores of a range of slots from
+ * their quantized vectors, scores the most promising records exactly, and then every record whose bound still reaches
+ * the k-th best exact score. Steps run from the highest slot down. One thread reuses an instance.
+ */
+public final class SearchScan implements Scan {
+    private static final int MAX_SLOTS_PER_STEP = 2048;
+    private static final int MAX_COMPONENTS_PER_STEP = MAX_SLOTS_PER_STEP * 64;
+    private static final int RESCORE_BATCH_SIZE = 32;
+
+    private final QueryVector query = new QueryVector();
+    private final TopRecords topRecords = new TopRecords();
+    private final RecordPrefetcher prefetcher = new RecordPrefetcher();
+    private final LongArrayList records = new LongArrayList();
+    private final float[] bounds = new float[MAX_SLOTS_PER_STEP];
+    private final int[] candidates = new int[MAX_SLOTS_PER_STEP];
+    private @Nullable VectorIndex vectors;
+    private List<byte[]> tags = List.of();
+    private int signature;
+    private double minScore;
+    private int slotsPerStep;
+    private int endSlot;
+    private long maxVersion;
+    private boolean isSorted;
+
+    /** Whether the writer may have moved or removed records, so that one can be seen twice. */
+    private boolean mayRepeat;
+
+    /** Returns a rough estimate of the time of a search. */
+    public static double estimateNanos(long namespace, int dimension, int k) {
+        double memoryCount = Namespace.getMemoryCount(namespace);
+        return (dimension + 16) * (0.07 * VectorIndex.getSlotCount(namespace) + 2 * Math.min(k, memoryCount));
+    }
+
+    public Scan begin(RecallRequest.Search request, VectorIndex vectorIndex) {
+        vectors = vectorIndex;
+        query.setVector(request.vector());
+        topRecords.reset(request.k());
+        tags = request.tags();
+        signature = Tags.computeSignature(tags);
+        minScore = request.minScore();
+        slotsPerStep = roundUpToBlock(Math.min(MAX_SLOTS_PER_STEP, MAX_COMPONENTS_PER_STEP / request.vector().length));
+        endSlot = Integer.MAX_VALUE;
+        mayRepeat = false;
+        isSorted = false;
+        return this;
+    }
+
+    @Override
+    public boolean runStep(long namespace, long index) {
+        maxVersion = index;
+        if (!VectorIndex.isEnabled(namespace)) {
+            records.clear();
+            VersionIndex.collectAll(namespace, records);
+            scoreRecords(records);
+            return true;
+        }
+        endSlot = Math.min(endSlot, VectorIndex.getSlotCount(namespace));
+        int startSlot = Math.max(0, roundUpToBlock(endSlot) - slotsPerStep);
+        scanSlots(namespace, startSlot, endSlot - startSlot);
+        endSlot = startSlot;
+        mayRepeat = true;
+        return startSlot == 0;
+    }
+
+    @Override
+    public void mergeRemovedRecords(LongArrayList removedRecords) {
+        mayRepeat = true;
+        scoreRecords(removedRecords);
+    }
+
+    @Override
+    public LongArrayList getResults() {
+        if (!isSorted) {
+            topRecords.sortInto(records);
+            isSorted = true;
+        }
+        return records;
+    }
+
+    @Override
+    public double getScore(int rank) {
+        return topRecords.getSortedScore(rank) / QueryVector.SCORE_SCALE;
+    }
+
+    private void scanSlots(long namespace, int startSlot, int slotCount) {
+        VectorIndex vectorIndex = Objects.requireNonNull(vectors);
+        int length = roundUpToBlock(slotCount);
+        for (int offset = 0; offset < length; offset += LANE_COUNT) {
+            VectorBlock.computeUpperBounds(
+                    vectorIndex.getBlock(namespace, startSlot + offset), query, signature, bounds, offset);
+        }
+        Arrays.fill(bounds, slotCount, length, VectorBlock.EXCLUDED);
+        // Each round raises the cutoff. The second round is normally the last; the growth bounds the number of rounds.
+        for (int targetCount = topRecords.getCapacity(); ; targetCount *= 4) {
+            float threshold = UpperBounds.findThreshold(bounds, length, getCutoff(), targetCount);
+            int candidateCount = UpperBounds.extractAtLeast(bounds, length, threshold, candidates);
+            for (int first = 0; first < candidateCount; first += RESCORE_BATCH_SIZE) {
+                records.clear();
+                for (int i = first; i < Math.min(candidateCount, first + RESCORE_BATCH_SIZE); i++) {
+                    records.add(vectorIndex.getRecord(namespace, startSlot + candidates[i]));
+                }
+                scoreRecords(records);
+            }
+            if (threshold <= getCutoff()) {
+                return;
+            }
+        }
+    }
+
+    /** Returns a value such that no record whose bound is below it can be in the result. */
+    private float getCutoff() {
+        double cutoff = Math.max(minScore, topRecords.getMinScore() / QueryVector.SCORE_SCALE);
+        return Math.nextDown(cutoff > UpperBounds.MIN_THRESHOLD ? (float) cutoff : UpperBounds.MIN_THRESHOLD);
+    }
+
+    private void scoreRecords(LongArrayList batch) {
+        prefetcher.prefetchVectors(batch);
+        for (int i = 0; i < batch.size(); i++) {
+            long record = batch.getLong(i);
+            if (MemoryRecord.getVersion(record) <= maxVersion
+                    && MemoryRecord.hasVector(record)
+                    && Tags.containsAll(record, tags)) {
+                offerRecord(record, query.computeScore(MemoryRecord.getVectorAddress(record)));
+            }
+        }
+    }
+
+    private void offerRecord(long record, int score) {
+        if (score >= topRecords.getMinScore()
+                && score / QueryVector.SCORE_SCALE >= minScore
+                && !(mayRepeat && topRecords.containsRecord(record))) {
+            topRecords.offerRecord(record, score);
+        }
+    }
+
+    private static int roundUpToBlock(int slotCount) {
+        return Math.ceilDiv(slotCount, LANE_COUNT) * LANE_COUNT;
+    }
+}

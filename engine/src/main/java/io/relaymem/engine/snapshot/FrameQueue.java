@@ -1,0 +1,88 @@
+package io.relaymem.engine.snapshot;
+
+import static io.relaymem.engine.offheap.NativeMemory.NULL;
+import static io.relaymem.engine.offheap.NativeMemory.copyToArray;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import io.relaymem.engine.format.Buffers;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A FIFO of bytes that converts between whole frames and the arbitrary chunks in which storage reads and writes. */
+final class FrameQueue {
+    /** A frame whose payload is valid until the queue next changes. */
+    record Frame(FrameType type, ByteBuffer payload) {}
+
+    private static final List<FrameType> TYPES = List.of(FrameType.values());
+
+    private byte[] bytes = new byte[256];
+    private ByteBuffer buffer = Buffers.wrap(bytes);
+    private int head;
+    private int tail;
+
+    boolean isEmpty() {
+        return head == tail;
+    }
+
+    void addFrame(FrameType type, byte[] payload) {
+        addFrame(type, payload, NULL, 0);
+    }
+
+    /** Adds a frame whose payload is {@code prefix}, followed by a range of native memory. */
+    void addFrame(FrameType type, byte[] prefix, long address, int length) {
+        int start = reserveBytes(FrameType.HEADER_BYTES + prefix.length + length);
+        buffer.position(start)
+                .putInt(prefix.length + length)
+                .put((byte) type.ordinal())
+                .put(prefix);
+        copyToArray(address, bytes, buffer.position(), length);
+    }
+
+    /** Moves as many bytes as fit into {@code target}. */
+    void drainBytes(ByteBuffer target) {
+        int length = Math.min(tail - head, target.remaining());
+        target.put(bytes, head, length);
+        head += length;
+    }
+
+    void addBytes(ByteBuffer source, int length) {
+        int start = reserveBytes(length);
+        source.get(bytes, start, length);
+    }
+
+    /** Removes and returns the first frame, or returns null if it is incomplete. */
+    @Nullable
+    Frame pollFrame() {
+        if (tail - head < FrameType.HEADER_BYTES) {
+            return null;
+        }
+        int length = buffer.getInt(head);
+        int ordinal = Byte.toUnsignedInt(bytes[head + Integer.BYTES]);
+        if (length < 0 || length > FrameType.MAX_PAYLOAD_BYTES || ordinal >= TYPES.size()) {
+            throw new IllegalArgumentException("invalid snapshot frame of type " + ordinal + " and length " + length);
+        }
+        int start = head + FrameType.HEADER_BYTES;
+        if (tail - start < length) {
+            return null;
+        }
+        head = start + length;
+        return new Frame(TYPES.get(ordinal), buffer.slice(start, length).order(LITTLE_ENDIAN));
+    }
+
+    /** Extends the queue by {@code length} bytes and returns the index of the first. */
+    private int reserveBytes(int length) {
+        if (head > 0) {
+            System.arraycopy(bytes, head, bytes, 0, tail - head);
+            tail -= head;
+            head = 0;
+        }
+        if (tail + length > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Math.max(tail + length, 2 * bytes.length));
+            buffer = Buffers.wrap(bytes);
+        }
+        tail += length;
+        return tail - length;
+    }
+}

@@ -1,0 +1,23 @@
+package io.relaymem.engine.snapshot;
+
+/**
+ * The kinds of frame in a snapshot part. A frame is its payload's 32-bit length, the ordinal of its type, and the
+ * payload. A snapshot's parts are a summary, a base of all memories, any number of deltas, and ranges of request ids.
+ */
+enum FrameType {
+    /** A {@link Summary}, which starts with the format version. It is the only frame of the first part. */
+    SUMMARY,
+    /** Starts a base or a delta. */
+    MEMORIES,
+    /** Entries of the deletion log. In a delta, they precede all records. */
+    DELETIONS,
+    /** The name of the namespace of the following records. */
+    NAMESPACE,
+    /** The image of a record, which replaces any record with its id. Records are in the version index's order. */
+    RECORD,
+    /** An offset in the request-id table's log, then the entries from that offset. */
+    REQUEST_IDS;
+
+    static final int HEADER_BYTES = Integer.BYTES + 1;
+    static final int MAX_PAYLOAD_BYTES = 4 << 20;
+}

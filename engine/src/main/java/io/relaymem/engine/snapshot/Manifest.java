@@ -1,0 +1,33 @@
+package io.relaymem.engine.snapshot;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What the parts of one snapshot cover, from which the next snapshot decides what to retain.
+ *
+ * @param memoryPartIds the base, then the deltas
+ * @param deletionOffset the deletion log's tail at the snapshot
+ * @param unstoredBytes the part of {@link MemoryStore#getInsertedBytes} that was obsolete when the base was written
+ */
+record Manifest(
+        long index,
+        long summaryPartId,
+        List<Long> memoryPartIds,
+        List<RequestIdPart> requestIdParts,
+        long deletionOffset,
+        long unstoredBytes) {
+    /** The manifest of a state that has no snapshot. */
+    static final Manifest EMPTY = new Manifest(0, 0, List.of(), List.of(), 0, 0);
+
+    /** A part that holds the request-id table's log from the end of the previous part to {@code endOffset}. */
+    record RequestIdPart(long id, long endOffset) {}
+
+    List<Long> getPartIds() {
+        List<Long> ids = new ArrayList<>();
+        ids.add(summaryPartId);
+        ids.addAll(memoryPartIds);
+        requestIdParts.forEach(part -> ids.add(part.id()));
+        return ids;
+    }
+}

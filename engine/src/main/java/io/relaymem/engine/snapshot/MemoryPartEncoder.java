@@ -1,0 +1,68 @@
+package io.relaymem.engine.snapshot;
+
+import static io.relaymem.engine.offheap.NativeMemory.NULL;
+
+import io.relaymem.engine.offheap.ByteLog;
+import io.relaymem.engine.store.MemoryRecord;
+import io.relaymem.engine.store.Namespace;
+import io.relaymem.engine.store.Pin;
+import io.relaymem.engine.store.StoreCapture;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes a delta: the deletions since {@code baseIndex}, then the newer records. A base is the delta from nothing. */
+final class MemoryPartEncoder implements PartEncoder {
+    private static final byte[] NO_PREFIX = {};
+
+    private final StoreCapture capture;
+    private final long baseIndex;
+    private final Iterator<ByteLog.Range> deletions;
+    private @Nullable RecordIterator records;
+    private boolean isPartStarted;
+    private boolean isNamespaceStarted;
+
+    MemoryPartEncoder(StoreCapture capture, long baseIndex, List<ByteLog.Range> deletions) {
+        this.capture = capture;
+        this.baseIndex = baseIndex;
+        this.deletions = deletions.iterator();
+    }
+
+    @Override
+    public boolean encodeNext(FrameQueue output) {
+        if (!isPartStarted) {
+            output.addFrame(FrameType.MEMORIES, NO_PREFIX);
+            isPartStarted = true;
+        }
+        if (deletions.hasNext()) {
+            ByteLog.Range range = deletions.next();
+            output.addFrame(FrameType.DELETIONS, NO_PREFIX, range.address(), range.length());
+            return true;
+        }
+        Pin pin = capture.getCurrentPin();
+        if (pin == null) {
+            return false;
+        }
+        encodeNextRecord(pin, output);
+        return true;
+    }
+
+    private void encodeNextRecord(Pin pin, FrameQueue output) {
+        if (records == null) {
+            records = new RecordIterator(pin, baseIndex);
+            isNamespaceStarted = false;
+        }
+        long record = records.nextRecord();
+        if (record == NULL) {
+            records = null;
+            capture.releaseCurrentPin();
+            return;
+        }
+        if (!isNamespaceStarted) {
+            output.addFrame(FrameType.NAMESPACE, Namespace.copyName(pin.getNamespace()));
+            isNamespaceStarted = true;
+        }
+        output.addFrame(
+                FrameType.RECORD, NO_PREFIX, MemoryRecord.getImageAddress(record), MemoryRecord.getImageLength(record));
+    }
+}

@@ -1,0 +1,42 @@
+package io.relaymem.engine.store;
+
+import static io.relaymem.engine.offheap.NativeMemory.NULL;
+import static io.relaymem.engine.offheap.NativeMemory.copyBytes;
+import static io.relaymem.engine.offheap.NativeMemory.putShort;
+
+import io.relaymem.engine.format.Buffers;
+import io.relaymem.engine.offheap.ByteLog;
+import java.nio.ByteBuffer;
+
+/**
+ * The format of the log of deletions since the last snapshot, from which a delta is written. An entry is a namespace's
+ * name and an id, each after its 16-bit length. An empty id stands for the whole namespace.
+ */
+public final class DeletionLog {
+    private DeletionLog() {}
+
+    static void appendDeletion(ByteLog log, long namespace, long idAddress, int idLength) {
+        int nameLength = Namespace.getNameLength(namespace);
+        long entry = log.appendEntry(2 * Short.BYTES + nameLength + idLength);
+        putShort(entry, nameLength);
+        copyBytes(namespace + Namespace.NAME, entry + Short.BYTES, nameLength);
+        long idField = entry + Short.BYTES + nameLength;
+        putShort(idField, idLength);
+        copyBytes(idAddress, idField + Short.BYTES, idLength);
+    }
+
+    /** Applies the remaining entries. A memory that was created and deleted between two snapshots is absent. */
+    public static void replayDeletions(ByteBuffer entries, MemoryStore store) {
+        while (entries.hasRemaining()) {
+            long namespace = store.findNamespace(Buffers.readArray(entries, entries.getChar()));
+            byte[] id = Buffers.readArray(entries, entries.getChar());
+            long record = store.findRecord(namespace, id);
+            if (record != NULL) {
+                store.deleteRecord(namespace, record);
+                store.dropIfEmpty(namespace);
+            } else if (namespace != NULL && id.length == 0) {
+                store.deleteNamespace(namespace);
+            }
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package io.relaymem.engine.store;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.relaymem.engine.format.Settings;
+import io.relaymem.engine.format.StableHash;
+import io.relaymem.engine.offheap.Allocator;
+
+/** The whole replicated state, and the allocator that holds it. Loading a snapshot replaces the instance. */
+public final class EngineState implements AutoCloseable {
+    private final Allocator allocator = new Allocator();
+    private final int dimension;
+    private final MemoryStore memories;
+    private final RequestIdTable requestIds;
+    private Settings settings;
+    private long lastTimestampMs;
+
+    public EngineState(int dimension, Settings settings, long hashSeed) {
+        // PolymurHash is universal: without the seed, no choice of ids makes a hash table degrade.
+        Hasher64 tableHasher = Hashing.polymurHash2_0(0, hashSeed);
+        this.dimension = dimension;
+        this.settings = settings;
+        this.memories = new MemoryStore(allocator, tableHasher, dimension);
+        this.requestIds = new RequestIdTable(allocator, tableHasher);
+    }
+
+    public Allocator getAllocator() {
+        return allocator;
+    }
+
+    public int getDimension() {
+        return dimension;
+    }
+
+    public MemoryStore getMemories() {
+        return memories;
+    }
+
+    public RequestIdTable getRequestIds() {
+        return requestIds;
+    }
+
+    public Settings getSettings() {
+        return settings;
+    }
+
+    public void setSettings(Settings settings) {
+        this.settings = settings;
+    }
+
+    /** Returns the timestamp of the last write or expiry entry. */
+    public long getLastTimestampMs() {
+        return lastTimestampMs;
+    }
+
+    public void setLastTimestampMs(long lastTimestampMs) {
+        this.lastTimestampMs = lastTimestampMs;
+    }
+
+    /** Combines the sums of the memories' and request ids' hashes with the settings. Takes constant time. */
+    public long computeDigest() {
+        return StableHash.HASHER.hashLongLongLongToLong(
+                memories.getDigest(), requestIds.getDigest(), StableHash.HASHER.hashBytesToLong(settings.encode()));
+    }
+
+    /** Waits for running recalls, then frees all native memory. */
+    @Override
+    public void close() {
+        memories.close();
+        allocator.close();
+    }
+}

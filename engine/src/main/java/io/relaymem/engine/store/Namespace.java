@@ -1,0 +1,130 @@
+package io.relaymem.engine.store;
+
+import static io.relaymem.engine.offheap.NativeMemory.copyFromArray;
+import static io.relaymem.engine.offheap.NativeMemory.getInt;
+import static io.relaymem.engine.offheap.NativeMemory.getLong;
+import static io.relaymem.engine.offheap.NativeMemory.getUnsignedByte;
+import static io.relaymem.engine.offheap.NativeMemory.getUnsignedShort;
+import static io.relaymem.engine.offheap.NativeMemory.hashBytes;
+import static io.relaymem.engine.offheap.NativeMemory.putByte;
+import static io.relaymem.engine.offheap.NativeMemory.putInt;
+import static io.relaymem.engine.offheap.NativeMemory.putLong;
+import static io.relaymem.engine.offheap.NativeMemory.putShort;
+import static io.relaymem.engine.offheap.NativeMemory.readBytes;
+
+import io.relaymem.engine.format.StableHash;
+import io.relaymem.engine.offheap.Allocator;
+import io.relaymem.engine.offheap.HashIndex;
+import io.relaymem.engine.offheap.PagedArray;
+
+/** The off-heap layout of a namespace: its totals, the headers of its indexes, and its name. It is its address. */
+public final class Namespace {
+    private static final int NAME_HASH = 0;
+    private static final int DIGEST = NAME_HASH + Long.BYTES;
+    private static final int LOGICAL_BYTES = DIGEST + Long.BYTES;
+    private static final int TAG_COUNT = LOGICAL_BYTES + Long.BYTES;
+    private static final int EXPIRY_HEAP = TAG_COUNT + Long.BYTES;
+    private static final int EXPIRY_POSITION = EXPIRY_HEAP + PagedArray.HEADER_BYTES;
+    private static final int CAPTURE_ID = EXPIRY_POSITION + Integer.BYTES;
+    private static final int VECTOR_INDEX = CAPTURE_ID + Integer.BYTES;
+    private static final int ID_TABLE = VECTOR_INDEX + VectorIndex.HEADER_BYTES;
+    private static final int MEMORY_COUNT = ID_TABLE + HashIndex.HEADER_BYTES;
+    private static final int VERSION_INDEX = MEMORY_COUNT + Integer.BYTES;
+    private static final int SHARD_INDEX = VERSION_INDEX + VersionIndex.HEADER_BYTES;
+    private static final int DROPPED = SHARD_INDEX + 1;
+    private static final int NAME_LENGTH = DROPPED + 1;
+
+    static final int NAME = NAME_LENGTH + Short.BYTES;
+
+    private Namespace() {}
+
+    static long create(Allocator allocator, byte[] name, int shardIndex, int captureId) {
+        long namespace = allocator.allocateZeroed(NAME + name.length);
+        putLong(namespace + NAME_HASH, StableHash.HASHER.hashBytesToLong(name));
+        putLong(namespace + LOGICAL_BYTES, name.length);
+        setCaptureId(namespace, captureId);
+        putByte(namespace + SHARD_INDEX, shardIndex);
+        putShort(namespace + NAME_LENGTH, name.length);
+        copyFromArray(name, 0, namespace + NAME, name.length);
+        return namespace;
+    }
+
+    public static byte[] copyName(long namespace) {
+        return readBytes(namespace + NAME, getNameLength(namespace));
+    }
+
+    public static int getMemoryCount(long namespace) {
+        return getInt(namespace + MEMORY_COUNT);
+    }
+
+    /** Returns the sum of the memories' tag counts. */
+    public static long getTagCount(long namespace) {
+        return getLong(namespace + TAG_COUNT);
+    }
+
+    static int getNameLength(long namespace) {
+        return getUnsignedShort(namespace + NAME_LENGTH);
+    }
+
+    static long getDigest(long namespace) {
+        return getLong(namespace + DIGEST);
+    }
+
+    /** Returns the logical size of the name and the memories. */
+    static long getLogicalBytes(long namespace) {
+        return getLong(namespace + LOGICAL_BYTES);
+    }
+
+    /** Adds a record to the totals if {@code sign} is 1, and subtracts it if {@code sign} is -1. */
+    static void updateTotals(long namespace, long record, long sign) {
+        long imageHash =
+                hashBytes(StableHash.HASHER, MemoryRecord.getImageAddress(record), MemoryRecord.getImageLength(record));
+        long recordDigest = StableHash.HASHER.hashLongLongToLong(getLong(namespace + NAME_HASH), imageHash);
+        putLong(namespace + DIGEST, getDigest(namespace) + sign * recordDigest);
+        putLong(namespace + LOGICAL_BYTES, getLogicalBytes(namespace) + sign * MemoryRecord.getLogicalBytes(record));
+        putLong(namespace + TAG_COUNT, getTagCount(namespace) + sign * MemoryRecord.getTagCount(record));
+        putInt(namespace + MEMORY_COUNT, getMemoryCount(namespace) + (int) sign);
+    }
+
+    static long getIdTable(long namespace) {
+        return namespace + ID_TABLE;
+    }
+
+    static long getVersionIndex(long namespace) {
+        return namespace + VERSION_INDEX;
+    }
+
+    static long getVectorIndex(long namespace) {
+        return namespace + VECTOR_INDEX;
+    }
+
+    static long getExpiryHeap(long namespace) {
+        return namespace + EXPIRY_HEAP;
+    }
+
+    static long getExpiryPositionField(long namespace) {
+        return namespace + EXPIRY_POSITION;
+    }
+
+    static int getShardIndex(long namespace) {
+        return getUnsignedByte(namespace + SHARD_INDEX);
+    }
+
+    /** Returns the id of the last {@link StoreCapture} that pinned the namespace or began before its creation. */
+    static int getCaptureId(long namespace) {
+        return getInt(namespace + CAPTURE_ID);
+    }
+
+    static void setCaptureId(long namespace, int captureId) {
+        putInt(namespace + CAPTURE_ID, captureId);
+    }
+
+    /** Returns whether the namespace left the table. It then no longer changes, and only pins refer to it. */
+    static boolean isDropped(long namespace) {
+        return getUnsignedByte(namespace + DROPPED) != 0;
+    }
+
+    static void markDropped(long namespace) {
+        putByte(namespace + DROPPED, 1);
+    }
+}

@@ -1,0 +1,90 @@
+package io.relaymem.engine.store;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import io.relaymem.engine.offheap.Allocator;
+import io.relaymem.engine.offheap.HashIndex;
+import java.util.Arrays;
+
+/** Maps names to namespaces. It is partitioned into shards, each with one lock for its table and its namespaces. */
+public final class NamespaceTable {
+    /** One bit of {@link #lockedShards} for each shard. */
+    static final int SHARD_COUNT = Long.SIZE;
+
+    /** Selects hash bits that {@link HashIndex} uses neither for the directory nor for the slot. */
+    private static final int SHARD_HASH_SHIFT = 24;
+
+    private final Shard[] shards = new Shard[SHARD_COUNT];
+    private final Allocator allocator;
+    private final HashIndex names;
+    private final long tables;
+    private long lockedShards;
+
+    NamespaceTable(Allocator allocator, Hasher64 tableHasher) {
+        this.allocator = allocator;
+        this.names = new HashIndex(allocator, tableHasher, Namespace.NAME, Namespace::getNameLength);
+        this.tables = allocator.allocateZeroed(SHARD_COUNT * HashIndex.HEADER_BYTES);
+        Arrays.setAll(shards, _ -> new Shard());
+    }
+
+    public long hashName(byte[] name) {
+        return names.hashKey(name);
+    }
+
+    public Shard getShardByHash(long nameHash) {
+        return shards[getShardIndex(nameHash)];
+    }
+
+    /** Returns the namespace, or null. Any thread but the writer must hold the shard's read lock. */
+    public long findNamespace(byte[] name, long nameHash) {
+        return names.findItem(getTable(getShardIndex(nameHash)), name, nameHash);
+    }
+
+    Shard getShard(int shardIndex) {
+        return shards[shardIndex];
+    }
+
+    Shard getShardOf(long namespace) {
+        return shards[Namespace.getShardIndex(namespace)];
+    }
+
+    long getTable(int shardIndex) {
+        return tables + (long) shardIndex * HashIndex.HEADER_BYTES;
+    }
+
+    long addNamespace(byte[] name, int captureId) {
+        int shardIndex = getShardIndex(hashName(name));
+        long namespace = Namespace.create(allocator, name, shardIndex, captureId);
+        lockShardOf(namespace);
+        names.addItem(getTable(shardIndex), namespace);
+        return namespace;
+    }
+
+    void removeNamespace(long namespace) {
+        names.removeItem(getTable(Namespace.getShardIndex(namespace)), namespace);
+    }
+
+    /** Takes the write lock, unless it is held already, until {@link #unlockShards}. */
+    void lockShardOf(long namespace) {
+        long shardBit = 1L << Namespace.getShardIndex(namespace);
+        if ((lockedShards & shardBit) == 0) {
+            getShardOf(namespace).lockWrite();
+            lockedShards |= shardBit;
+        }
+    }
+
+    void unlockShards() {
+        for (; lockedShards != 0; lockedShards &= lockedShards - 1) {
+            shards[Long.numberOfTrailingZeros(lockedShards)].unlockWrite();
+        }
+    }
+
+    void waitUntilUnused() {
+        for (Shard shard : shards) {
+            shard.waitUntilUnused();
+        }
+    }
+
+    private static int getShardIndex(long nameHash) {
+        return (int) (nameHash >>> SHARD_HASH_SHIFT) & (SHARD_COUNT - 1);
+    }
+}

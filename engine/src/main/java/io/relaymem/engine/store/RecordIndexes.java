@@ -1,0 +1,37 @@
+package io.relaymem.engine.store;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import io.relaymem.engine.offheap.Allocator;
+import io.relaymem.engine.offheap.HashIndex;
+
+/** Keeps a namespace's totals and its four indexes (id, version, vector and expiry) consistent with each other. */
+record RecordIndexes(HashIndex ids, VersionIndex versions, VectorIndex vectors, ExpiryIndex expiries) {
+    static RecordIndexes create(Allocator allocator, Hasher64 tableHasher, int dimension) {
+        return new RecordIndexes(
+                new HashIndex(allocator, tableHasher, MemoryRecord.ID, MemoryRecord::getIdLength),
+                new VersionIndex(allocator),
+                new VectorIndex(allocator, dimension),
+                new ExpiryIndex(allocator));
+    }
+
+    void addRecord(long namespace, long record) {
+        int signature = Tags.computeSignature(record);
+        Namespace.updateTotals(namespace, record, 1);
+        ids.addItem(Namespace.getIdTable(namespace), record);
+        versions.appendRecord(namespace, record, signature);
+        vectors.addRecord(namespace, record, signature);
+        if (MemoryRecord.hasExpiry(record)) {
+            expiries.addRecord(namespace, record);
+        }
+    }
+
+    void removeRecord(long namespace, long record) {
+        Namespace.updateTotals(namespace, record, -1);
+        ids.removeItem(Namespace.getIdTable(namespace), record);
+        versions.removeRecord(namespace, record);
+        vectors.removeRecord(namespace, record);
+        if (MemoryRecord.hasExpiry(record)) {
+            expiries.removeRecord(namespace, record);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package io.relaymem.engine.store;
+
+import static io.relaymem.engine.offheap.NativeMemory.clearBytes;
+import static io.relaymem.engine.offheap.NativeMemory.getInt;
+import static io.relaymem.engine.offheap.NativeMemory.getLong;
+import static io.relaymem.engine.offheap.NativeMemory.putInt;
+import static io.relaymem.engine.offheap.NativeMemory.putLong;
+import static io.relaymem.engine.vector.VectorBlock.LANE_COUNT;
+
+import io.relaymem.engine.offheap.Allocator;
+import io.relaymem.engine.offheap.PagedArray;
+import io.relaymem.engine.vector.VectorBlock;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/**
+ * Operations on a namespace's dense array of quantized vectors. Each element is a {@link VectorBlock} followed by its
+ * records' addresses. A removal moves the last vector into the vacated slot, so vectors only move to lower slots, and a
+ * scan that runs downwards between writes misses none.
+ */
+public final class VectorIndex {
+    static final int HEADER_BYTES = PagedArray.HEADER_BYTES + 2 * Integer.BYTES;
+
+    /** Smaller namespaces have no index: a search reads most of their records anyway, and a block is over 1 KB. */
+    private static final int MIN_MEMORY_COUNT = 32;
+
+    private static final int SLOT_COUNT = PagedArray.HEADER_BYTES;
+    private static final int ENABLED = SLOT_COUNT + Integer.BYTES;
+
+    private final int dimension;
+    private final int recordsOffset;
+    private final PagedArray blocks;
+
+    VectorIndex(Allocator allocator, int dimension) {
+        this.dimension = dimension;
+        this.recordsOffset = VectorBlock.getByteCount(dimension);
+        this.blocks = new PagedArray(allocator, recordsOffset + LANE_COUNT * Long.BYTES);
+    }
+
+    /** Returns whether the index holds the namespace's vectors. Once enabled, it stays enabled. */
+    public static boolean isEnabled(long namespace) {
+        return getInt(Namespace.getVectorIndex(namespace) + ENABLED) != 0;
+    }
+
+    public static int getSlotCount(long namespace) {
+        return getInt(Namespace.getVectorIndex(namespace) + SLOT_COUNT);
+    }
+
+    /** Returns the block that contains {@code slot}. */
+    public long getBlock(long namespace, int slot) {
+        return blocks.getElementAddress(Namespace.getVectorIndex(namespace), slot / LANE_COUNT);
+    }
+
+    public long getRecord(long namespace, int slot) {
+        return getLong(getRecordField(namespace, slot));
+    }
+
+    /** Indexes a record that the namespace's version index and totals already include. */
+    void addRecord(long namespace, long record, int signature) {
+        if (isEnabled(namespace)) {
+            appendVector(namespace, record, signature);
+        } else if (Namespace.getMemoryCount(namespace) >= MIN_MEMORY_COUNT) {
+            putInt(Namespace.getVectorIndex(namespace) + ENABLED, 1);
+            LongArrayList records = new LongArrayList(MIN_MEMORY_COUNT);
+            VersionIndex.collectAll(namespace, records);
+            records.forEach((long existing) -> appendVector(namespace, existing, Tags.computeSignature(existing)));
+        }
+    }
+
+    void removeRecord(long namespace, long record) {
+        if (!isEnabled(namespace) || !MemoryRecord.hasVector(record)) {
+            return;
+        }
+        long header = Namespace.getVectorIndex(namespace);
+        int slot = MemoryRecord.getVectorSlot(record);
+        int last = getSlotCount(namespace) - 1;
+        VectorBlock.copyLane(
+                getBlock(namespace, last), last % LANE_COUNT, getBlock(namespace, slot), slot % LANE_COUNT, dimension);
+        assignSlot(namespace, slot, getRecord(namespace, last));
+        putInt(header + SLOT_COUNT, last);
+        if (last % LANE_COUNT == 0) {
+            blocks.removeLast(header);
+        }
+    }
+
+    private void appendVector(long namespace, long record, int signature) {
+        if (!MemoryRecord.hasVector(record)) {
+            return;
+        }
+        long header = Namespace.getVectorIndex(namespace);
+        int slot = getSlotCount(namespace);
+        if (slot % LANE_COUNT == 0) {
+            // Unused lanes are computed too, and arbitrary bits could be subnormal numbers, which are slow.
+            clearBytes(blocks.addLast(header), recordsOffset);
+        }
+        putInt(header + SLOT_COUNT, slot + 1);
+        VectorBlock.encodeLane(
+                getBlock(namespace, slot),
+                slot % LANE_COUNT,
+                MemoryRecord.getVectorAddress(record),
+                dimension,
+                signature);
+        assignSlot(namespace, slot, record);
+    }
+
+    private void assignSlot(long namespace, int slot, long record) {
+        putLong(getRecordField(namespace, slot), record);
+        MemoryRecord.setVectorSlot(record, slot);
+    }
+
+    private long getRecordField(long namespace, int slot) {
+        return getBlock(namespace, slot) + recordsOffset + (long) (slot % LANE_COUNT) * Long.BYTES;
+    }
+}

@@ -1,0 +1,255 @@
+package io.relaymem.engine.store;
+
+import static io.relaymem.engine.offheap.NativeMemory.clearBytes;
+import static io.relaymem.engine.offheap.NativeMemory.copyBytes;
+import static io.relaymem.engine.offheap.NativeMemory.getInt;
+import static io.relaymem.engine.offheap.NativeMemory.getLong;
+import static io.relaymem.engine.offheap.NativeMemory.putInt;
+import static io.relaymem.engine.offheap.NativeMemory.putLong;
+
+import io.relaymem.engine.offheap.Allocator;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.LongPredicate;
+
+/**
+ * Operations on a namespace's records in {@link MemoryRecord#compareVersionOrder} order, which a list reads backwards.
+ * Versions only increase, so insertion is an append. A directory refers to non-empty pages of up to 64 entries, each a
+ * record's address and tag signature.
+ *
+ * <p>A position combines a page index and an entry index. It is valid until the namespace changes.
+ */
+public final class VersionIndex {
+    /** The position before the first entry and after the last. */
+    public static final long NO_POSITION = -1;
+
+    static final int HEADER_BYTES = 12;
+
+    private static final int DIRECTORY = 0;
+    private static final int PAGE_COUNT = 8;
+
+    // Page descriptor. MIN_VERSION is at most every version in its page and at least every version in earlier pages.
+    private static final int MIN_VERSION = 0;
+    private static final int ENTRIES = 8;
+    private static final int ENTRY_COUNT = 16;
+    private static final int CAPACITY = 20;
+    private static final int DESCRIPTOR_BYTES = 24;
+
+    private static final int SIGNATURE = 8;
+    private static final int ENTRY_BYTES = 12;
+    private static final int MAX_PAGE_ENTRIES = 64;
+    private static final int MIN_PAGE_ENTRIES = 4;
+
+    private final Allocator allocator;
+
+    VersionIndex(Allocator allocator) {
+        this.allocator = allocator;
+    }
+
+    public static long getRecord(long namespace, long position) {
+        return getLong(getEntry(getPage(namespace, getPageIndex(position)), (int) position));
+    }
+
+    public static long getLastPosition(long namespace) {
+        return getLastPositionOfPage(namespace, getPageCount(namespace) - 1);
+    }
+
+    /** Returns the following position. The first position follows {@link #NO_POSITION}. */
+    public static long getNextPosition(long namespace, long position) {
+        int pageIndex = getPageIndex(position);
+        if (position != getLastPositionOfPage(namespace, pageIndex)) {
+            return position + 1;
+        }
+        return pageIndex + 1 < getPageCount(namespace) ? toPosition(pageIndex + 1, 0) : NO_POSITION;
+    }
+
+    /**
+     * Returns the last position of a prefix of the index. {@code isInPrefix} must hold for every record below {@code
+     * version}, and for none above it.
+     */
+    public static long findPrefixEnd(long namespace, long version, LongPredicate isInPrefix) {
+        for (int pageIndex = findLastPage(namespace, version); pageIndex >= 0; pageIndex--) {
+            long page = getPage(namespace, pageIndex);
+            int low = 0;
+            int high = getEntryCount(page);
+            while (low < high) {
+                int middle = (low + high) >>> 1;
+                if (isInPrefix.test(getLong(getEntry(page, middle)))) {
+                    low = middle + 1;
+                } else {
+                    high = middle;
+                }
+            }
+            if (low > 0) {
+                return toPosition(pageIndex, low - 1);
+            }
+        }
+        return NO_POSITION;
+    }
+
+    /** Returns the position of {@code record} or, if it was removed, of its predecessor. */
+    public static long findPositionAtOrBefore(long namespace, long record) {
+        return findPrefixEnd(
+                namespace,
+                MemoryRecord.getVersion(record),
+                other -> MemoryRecord.compareVersionOrder(other, record) <= 0);
+    }
+
+    /**
+     * Scans backwards from {@code position} within its page, and adds up to {@code maxCount} records whose signature
+     * contains {@code signature} to {@code matches}. Returns the position at which the scan continues.
+     */
+    public static long collectBackwards(
+            long namespace, long position, int signature, int maxCount, LongArrayList matches) {
+        int pageIndex = getPageIndex(position);
+        long entries = getEntry(getPage(namespace, pageIndex), 0);
+        int entryIndex = (int) position;
+        for (int count = 0; entryIndex >= 0 && count < maxCount; entryIndex--) {
+            long entry = entries + (long) entryIndex * ENTRY_BYTES;
+            if ((getInt(entry + SIGNATURE) & signature) == signature) {
+                matches.add(getLong(entry));
+                count++;
+            }
+        }
+        return entryIndex >= 0 ? toPosition(pageIndex, entryIndex) : getLastPositionOfPage(namespace, pageIndex - 1);
+    }
+
+    /** Adds all records of a small namespace to {@code records}. */
+    public static void collectAll(long namespace, LongArrayList records) {
+        long position = getLastPosition(namespace);
+        while (position != NO_POSITION) {
+            position = collectBackwards(namespace, position, 0, MAX_PAGE_ENTRIES, records);
+        }
+    }
+
+    /** Appends a record that sorts after all others. */
+    void appendRecord(long namespace, long record, int signature) {
+        int pageCount = getPageCount(namespace);
+        if (pageCount == 0 || getEntryCount(getPage(namespace, pageCount - 1)) == MAX_PAGE_ENTRIES) {
+            setPageCount(namespace, ++pageCount);
+            long added = getPage(namespace, pageCount - 1);
+            clearBytes(added, DESCRIPTOR_BYTES);
+            putLong(added + MIN_VERSION, MemoryRecord.getVersion(record));
+            resizePage(added, pageCount == 1 ? MIN_PAGE_ENTRIES : MAX_PAGE_ENTRIES);
+        }
+        long entry = extendPage(getPage(namespace, pageCount - 1), 1);
+        putLong(entry, record);
+        putInt(entry + SIGNATURE, signature);
+    }
+
+    void removeRecord(long namespace, long record) {
+        // The records of one batch share a version, and can span several pages.
+        for (int pageIndex = findLastPage(namespace, MemoryRecord.getVersion(record)); pageIndex >= 0; pageIndex--) {
+            long page = getPage(namespace, pageIndex);
+            int entryCount = getEntryCount(page);
+            long entries = getEntry(page, 0);
+            for (int i = 0; i < entryCount; i++) {
+                long entry = entries + (long) i * ENTRY_BYTES;
+                if (getLong(entry) == record) {
+                    copyBytes(entry + ENTRY_BYTES, entry, (entryCount - i - 1L) * ENTRY_BYTES);
+                    putInt(page + ENTRY_COUNT, entryCount - 1);
+                    compactPage(namespace, pageIndex);
+                    return;
+                }
+            }
+        }
+        throw new IllegalStateException("version " + MemoryRecord.getVersion(record) + " is not in the version index");
+    }
+
+    /** Removes an empty page, or merges the page with a neighbor if they fit in one, so that pages average half full. */
+    private void compactPage(long namespace, int pageIndex) {
+        if (getEntryCount(getPage(namespace, pageIndex)) == 0) {
+            removePage(namespace, pageIndex);
+        } else if (!mergeWithNext(namespace, pageIndex - 1)) {
+            mergeWithNext(namespace, pageIndex);
+        }
+    }
+
+    private boolean mergeWithNext(long namespace, int pageIndex) {
+        if (pageIndex < 0 || pageIndex + 1 >= getPageCount(namespace)) {
+            return false;
+        }
+        long page = getPage(namespace, pageIndex);
+        long next = getPage(namespace, pageIndex + 1);
+        int movedCount = getEntryCount(next);
+        if (getEntryCount(page) + movedCount > MAX_PAGE_ENTRIES) {
+            return false;
+        }
+        copyBytes(getEntry(next, 0), extendPage(page, movedCount), (long) movedCount * ENTRY_BYTES);
+        removePage(namespace, pageIndex + 1);
+        return true;
+    }
+
+    /** Appends uninitialized entries and returns the address of the first. */
+    private long extendPage(long page, int addedCount) {
+        int entryCount = getEntryCount(page);
+        if (entryCount + addedCount > getInt(page + CAPACITY)) {
+            resizePage(page, Math.min(MAX_PAGE_ENTRIES, entryCount + addedCount + MIN_PAGE_ENTRIES - 1));
+        }
+        putInt(page + ENTRY_COUNT, entryCount + addedCount);
+        return getEntry(page, entryCount);
+    }
+
+    private void resizePage(long page, int capacity) {
+        putLong(page + ENTRIES, allocator.reallocate(getLong(page + ENTRIES), capacity * ENTRY_BYTES));
+        putInt(page + CAPACITY, capacity);
+    }
+
+    private void removePage(long namespace, int pageIndex) {
+        long page = getPage(namespace, pageIndex);
+        int pageCount = getPageCount(namespace) - 1;
+        allocator.free(getLong(page + ENTRIES));
+        copyBytes(page + DESCRIPTOR_BYTES, page, (long) (pageCount - pageIndex) * DESCRIPTOR_BYTES);
+        setPageCount(namespace, pageCount);
+    }
+
+    private void setPageCount(long namespace, int pageCount) {
+        long header = Namespace.getVersionIndex(namespace);
+        putLong(
+                header + DIRECTORY,
+                allocator.resizeAmortized(getLong(header + DIRECTORY), pageCount * DESCRIPTOR_BYTES));
+        putInt(header + PAGE_COUNT, pageCount);
+    }
+
+    /** Returns the index of the last page that can hold {@code version} or a lower one, or -1. */
+    private static int findLastPage(long namespace, long version) {
+        int low = 0;
+        int high = getPageCount(namespace);
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (getLong(getPage(namespace, middle) + MIN_VERSION) <= version) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low - 1;
+    }
+
+    private static long getLastPositionOfPage(long namespace, int pageIndex) {
+        return pageIndex < 0 ? NO_POSITION : toPosition(pageIndex, getEntryCount(getPage(namespace, pageIndex)) - 1);
+    }
+
+    private static long toPosition(int pageIndex, int entryIndex) {
+        return ((long) pageIndex << Integer.SIZE) | entryIndex;
+    }
+
+    private static int getPageIndex(long position) {
+        return (int) (position >> Integer.SIZE);
+    }
+
+    private static int getPageCount(long namespace) {
+        return getInt(Namespace.getVersionIndex(namespace) + PAGE_COUNT);
+    }
+
+    private static long getPage(long namespace, int pageIndex) {
+        return getLong(Namespace.getVersionIndex(namespace) + DIRECTORY) + (long) pageIndex * DESCRIPTOR_BYTES;
+    }
+
+    private static int getEntryCount(long page) {
+        return getInt(page + ENTRY_COUNT);
+    }
+
+    private static long getEntry(long page, int entryIndex) {
+        return getLong(page + ENTRIES) + (long) entryIndex * ENTRY_BYTES;
+    }
+}

@@ -1,0 +1,61 @@
+package io.relaymem.engine.vector;
+
+import static io.relaymem.engine.offheap.NativeMemory.getFloat;
+
+/** The query of a search, and its exact score against a stored vector. One thread reuses an instance. */
+public final class QueryVector {
+    /** Scores are integers in units of 1e-7, so that vectors with the same direction tie. */
+    public static final double SCORE_SCALE = 1e7;
+
+    private double[] components = new double[0];
+    private float[] roundedComponents = new float[0];
+
+    /** Normalizes {@code vector}. In double precision, the square of a float32 neither overflows nor underflows. */
+    public void setVector(float[] vector) {
+        if (components.length != vector.length) {
+            components = new double[vector.length];
+            roundedComponents = new float[VectorBlock.getPaddedDimension(vector.length)];
+        }
+        double squaredNorm = 0;
+        for (float component : vector) {
+            squaredNorm += (double) component * component;
+        }
+        double inverseNorm = 1 / Math.sqrt(squaredNorm);
+        for (int i = 0; i < vector.length; i++) {
+            components[i] = vector[i] * inverseNorm;
+            roundedComponents[i] = (float) components[i];
+        }
+    }
+
+    /**
+     * Returns the cosine similarity with the float32 vector at {@code address}, times {@link #SCORE_SCALE}. The order of
+     * operations is fixed, so every CPU computes the same score.
+     */
+    public int computeScore(long address) {
+        double[] query = components;
+        double evenProduct = 0;
+        double oddProduct = 0;
+        double evenSquares = 0;
+        double oddSquares = 0;
+        int i = 0;
+        for (; i < query.length - 1; i += 2) {
+            double even = getFloat(address + (long) i * Float.BYTES);
+            double odd = getFloat(address + (long) i * Float.BYTES + Float.BYTES);
+            evenProduct += even * query[i];
+            oddProduct += odd * query[i + 1];
+            evenSquares += even * even;
+            oddSquares += odd * odd;
+        }
+        if (i < query.length) {
+            double last = getFloat(address + (long) i * Float.BYTES);
+            evenProduct += last * query[i];
+            evenSquares += last * last;
+        }
+        return (int) Math.rint((evenProduct + oddProduct) / Math.sqrt(evenSquares + oddSquares) * SCORE_SCALE);
+    }
+
+    /** Returns the unit vector in float32, padded with zeros for {@link VectorBlock}. */
+    float[] getRoundedComponents() {
+        return roundedComponents;
+    }
+}

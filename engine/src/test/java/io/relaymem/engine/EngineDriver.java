@@ -1,0 +1,77 @@
+package io.relaymem.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.relaymem.api.Operation;
+import io.relaymem.api.RecallRequest;
+import io.relaymem.api.WriteRequest;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Plays the log's role for one engine: it assigns indexes and timestamps. */
+final class EngineDriver implements AutoCloseable {
+    static final long EPOCH = 3;
+
+    final MemoryEngine engine;
+    long nowMs = 1_800_000_000_000L;
+
+    EngineDriver(EngineOptions options) {
+        engine = new MemoryEngine(options);
+    }
+
+    static EngineOptions createOptions(int dimension) {
+        return EngineOptions.of(dimension, 1L << 40).withHashSeed(1);
+    }
+
+    long getNextIndex() {
+        return engine.getAppliedIndex() + 1;
+    }
+
+    ApplyResult applyWrite(WriteRequest request) {
+        return applyCommand(WriteCodec.encode(request));
+    }
+
+    /** Applies a write with a new request id. */
+    WriteStatus applyOperations(String namespace, Operation... operations) {
+        return WriteStatus.fromCode(applyWrite(Requests.createWrite(namespace, "auto-" + getNextIndex(), operations))
+                .status());
+    }
+
+    ApplyResult applyCommand(byte[] command) {
+        ByteBuffer buffer = ByteBuffer.allocate(command.length + 5).put(3, command);
+        return engine.applyWrite(EPOCH, getNextIndex(), nowMs, buffer, 3, command.length);
+    }
+
+    RecallResult recall(RecallRequest request) {
+        return RecallResult.recall(engine, request);
+    }
+
+    /** Follows the cursors, and checks that every page but the last is full. */
+    List<StoredMemory> listAll(String namespace, int pageSize, String... tags) {
+        RecallResult page = recall(Requests.createList(namespace, pageSize, null, tags));
+        List<StoredMemory> memories = new ArrayList<>(page.memories);
+        while (page.cursor != null) {
+            assertThat(page.memories).hasSize(pageSize);
+            page = recall(Requests.createList(namespace, pageSize, page.cursor, tags));
+            assertThat(page.memories).isNotEmpty();
+            memories.addAll(page.memories);
+        }
+        return memories;
+    }
+
+    /** Applies control entries until they free nothing more, and returns the native bytes in use. */
+    long reclaimAll() {
+        long before;
+        do {
+            before = engine.getStatistics().offHeapBytes();
+            engine.applyControl(getNextIndex());
+        } while (engine.getStatistics().offHeapBytes() != before);
+        return before;
+    }
+
+    @Override
+    public void close() {
+        engine.close();
+    }
+}

@@ -1,0 +1,132 @@
+package io.relaymem.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.relaymem.api.RecallRequest;
+import io.relaymem.api.WriteRequest;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Compares the engine with {@link ReferenceEngine} over random writes, recalls, expiries, snapshots and restores. */
+final class ModelTest {
+    private static final int STEP_COUNT = 1_200;
+
+    private final Set<WriteStatus> seenStatuses = EnumSet.noneOf(WriteStatus.class);
+    private SplittableRandom random;
+    private EngineOptions options;
+    private ReferenceEngine reference;
+    private RequestGenerator generator;
+    private SnapshotCopy latestSnapshot;
+    private SnapshotCopy openSnapshot;
+    private Map<String, Map<String, StoredMemory>> capturedNamespaces;
+    private long capturedDigest;
+    private int verifiedSnapshotCount;
+
+    @AutoClose
+    private EngineDriver driver;
+
+    @ParameterizedTest(name = "seed {0}, dimension {1}, {2} namespaces, {3} ids, max-memory {4}")
+    @CsvSource({
+        "1, 64, 3, 8, 100000000",
+        "2, 1, 2, 60, 100000000",
+        "3, 7, 200, 5, 100000000",
+        "4, 3, 4, 200, 40000",
+        "5, 64, 2, 700, 100000000",
+        "6, 10, 1, 5000, 100000000",
+        "7, 1537, 1, 300, 100000000",
+        "8, 2, 5, 40, 6000"
+    })
+    void matchesReferenceEngine(long seed, int dimension, int namespaceCount, int idCount, long maxMemoryBytes) {
+        random = new SplittableRandom(seed);
+        options = EngineOptions.of(dimension, maxMemoryBytes).withHashSeed(seed).withMaxExpiriesPerEntry(7);
+        driver = new EngineDriver(options);
+        reference = new ReferenceEngine(options);
+        generator = new RequestGenerator(random, dimension, namespaceCount, idCount);
+        for (int step = 0; step < STEP_COUNT; step++) {
+            applyRandomEntry();
+            checkRecalls();
+            advanceSnapshot();
+        }
+        assertThat(verifiedSnapshotCount).isPositive();
+        assertThat(seenStatuses)
+                .contains(WriteStatus.NOT_FOUND, WriteStatus.VERSION_MISMATCH, WriteStatus.REQUEST_ID_CONFLICT);
+        assertThat(seenStatuses.contains(WriteStatus.MEMORY_FULL)).isEqualTo(maxMemoryBytes < 1_000_000);
+    }
+
+    private void applyRandomEntry() {
+        driver.nowMs += random.nextInt(3) * 5L;
+        if (random.nextInt(8) == 0) {
+            reference.applyExpiry(driver.nowMs);
+            driver.engine.applyExpiry(driver.getNextIndex(), driver.nowMs);
+        } else {
+            WriteRequest write = generator.nextWrite(reference.copyNamespaces());
+            ApplyResult expected = reference.applyWrite(EngineDriver.EPOCH, driver.getNextIndex(), driver.nowMs, write);
+            assertThat(driver.applyWrite(write)).isEqualTo(expected);
+            seenStatuses.add(WriteStatus.fromCode(expected.status()));
+        }
+        List<StoredMemory> memories = reference.getAllMemories();
+        assertThat(driver.engine.getStatistics().memoryCount()).isEqualTo(memories.size());
+        assertThat(driver.engine.getStatistics().logicalBytes()).isEqualTo(reference.getLogicalBytes());
+        assertThat(driver.engine.getNextExpiryMs())
+                .isEqualTo(memories.stream()
+                        .mapToLong(StoredMemory::expiresAtMs)
+                        .min()
+                        .orElse(Long.MAX_VALUE));
+    }
+
+    private void checkRecalls() {
+        RecallRequest request = generator.nextRecall();
+        RecallResult result = driver.recall(request);
+        assertThat(result.index).isEqualTo(driver.engine.getAppliedIndex());
+        ReferenceRecalls.checkResult(reference.copyNamespaces(), request, result);
+        if (random.nextInt(20) == 0) {
+            String namespace = generator.nextNamespace();
+            String tag = "t" + random.nextInt(4);
+            assertThat(driver.listAll(namespace, random.nextInt(1, 90), tag))
+                    .isEqualTo(ReferenceRecalls.listMemories(
+                            reference.copyNamespaces().getOrDefault(namespace, Map.of()), Requests.toTags(tag)));
+        }
+    }
+
+    private void advanceSnapshot() {
+        if (openSnapshot == null) {
+            beginSnapshot();
+        } else if (random.nextInt(80) == 0) {
+            openSnapshot.snapshot.abort();
+            openSnapshot = null;
+        } else if (openSnapshot.readChunk(random.nextInt(1, 2000 + (int) reference.getLogicalBytes() / 8))) {
+            latestSnapshot = openSnapshot;
+            openSnapshot = null;
+            verifyLatestSnapshot();
+        }
+    }
+
+    private void beginSnapshot() {
+        openSnapshot = new SnapshotCopy(driver.engine, latestSnapshot);
+        capturedNamespaces = reference.copyNamespaces();
+        capturedDigest = driver.engine.getDigest();
+        if (random.nextInt(5) == 0) {
+            // The rest of the run uses the restored state, including its expiry order, request ids and retained parts.
+            latestSnapshot = openSnapshot.readAll();
+            openSnapshot = null;
+            latestSnapshot.restoreInto(driver.engine, random.nextInt(1, 5000));
+        }
+    }
+
+    private void verifyLatestSnapshot() {
+        try (EngineDriver restored = new EngineDriver(options.withHashSeed(random.nextLong()))) {
+            latestSnapshot.restoreInto(restored.engine, random.nextInt(1, 200_000));
+            assertThat(restored.engine.getDigest()).isEqualTo(capturedDigest);
+            assertThat(restored.engine.getAppliedIndex()).isEqualTo(latestSnapshot.snapshot.getIndex());
+            capturedNamespaces.forEach((namespace, memories) -> assertThat(restored.listAll(namespace, 1000))
+                    .isEqualTo(ReferenceRecalls.listMemories(memories, List.of())));
+        }
+        verifiedSnapshotCount++;
+    }
+}

@@ -1,0 +1,42 @@
+package io.relaymem.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.relaymem.api.RecallRequest;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A copy of everything that a recall sent to its sink. */
+final class RecallResult implements RecallSink {
+    final List<StoredMemory> memories = new ArrayList<>();
+    final List<Double> scores = new ArrayList<>();
+    long index;
+    byte[] cursor;
+    private int declaredCount = -1;
+
+    static RecallResult recall(MemoryEngine engine, RecallRequest request) {
+        RecallResult result = new RecallResult();
+        engine.recall(request, result);
+        assertThat(result.memories).hasSize(result.declaredCount);
+        return result;
+    }
+
+    List<String> getIds() {
+        return memories.stream().map(StoredMemory::id).toList();
+    }
+
+    @Override
+    public void onHeader(long recallIndex, byte[] nextCursor, int memoryCount) {
+        index = recallIndex;
+        cursor = nextCursor;
+        declaredCount = memoryCount;
+    }
+
+    @Override
+    public void onMemory(MemoryView memory) {
+        memories.add(StoredMemory.copyOf(memory));
+        if (memory.hasScore()) {
+            scores.add(memory.getScore());
+        }
+    }
+}

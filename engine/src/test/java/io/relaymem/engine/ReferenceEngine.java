@@ -1,0 +1,169 @@
+package io.relaymem.engine;
+
+import static io.relaymem.engine.Requests.toText;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.relaymem.api.Operation;
+import io.relaymem.api.WriteRequest;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The data model in its plainest form. Each write copies its namespace, so earlier states stay valid. */
+final class ReferenceEngine {
+    private record FirstAttempt(WriteRequest request, ApplyResult result) {}
+
+    private final EngineOptions options;
+    private final Map<String, Map<String, StoredMemory>> namespaces = new HashMap<>();
+    private final Map<String, Long> logicalBytes = new HashMap<>();
+    private final Map<List<String>, FirstAttempt> attempts = new HashMap<>();
+
+    ReferenceEngine(EngineOptions options) {
+        this.options = options;
+    }
+
+    Map<String, Map<String, StoredMemory>> copyNamespaces() {
+        return Map.copyOf(namespaces);
+    }
+
+    long getLogicalBytes() {
+        return logicalBytes.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    List<StoredMemory> getAllMemories() {
+        return namespaces.values().stream()
+                .map(Map::values)
+                .flatMap(Collection::stream)
+                .toList();
+    }
+
+    ApplyResult applyWrite(long epoch, long index, long timestampMs, WriteRequest request) {
+        List<String> key = List.of(toText(request.namespace()), toText(request.requestId()));
+        FirstAttempt first = attempts.get(key);
+        if (first != null) {
+            return first.request().equals(request)
+                    ? first.result()
+                    : new ApplyResult(WriteStatus.REQUEST_ID_CONFLICT.getCode(), epoch, index, 0);
+        }
+        ApplyResult result = applyOperations(epoch, index, timestampMs, request);
+        if (result.status() != WriteStatus.MEMORY_FULL.getCode()) {
+            attempts.put(key, new FirstAttempt(request, result));
+        }
+        return result;
+    }
+
+    void applyExpiry(long timestampMs) {
+        List<StoredMemory> expired = getAllMemories().stream()
+                .filter(memory -> memory.expiresAtMs() <= timestampMs)
+                .sorted(Comparator.comparingLong(StoredMemory::expiresAtMs)
+                        .thenComparingLong(StoredMemory::version)
+                        .thenComparing(StoredMemory::id, StoredMemory.BYTEWISE.reversed()))
+                .limit(options.maxExpiriesPerEntry())
+                .toList();
+        copyNamespaces().forEach((name, stored) -> {
+            Map<String, StoredMemory> memories = new HashMap<>(stored);
+            expired.forEach(memory -> memories.remove(memory.id(), memory));
+            namespaces.put(name, memories);
+            logicalBytes.put(name, computeLogicalBytes(name, memories));
+        });
+    }
+
+    private ApplyResult applyOperations(long epoch, long index, long timestampMs, WriteRequest request) {
+        String name = toText(request.namespace());
+        Map<String, StoredMemory> memories = new HashMap<>(namespaces.getOrDefault(name, Map.of()));
+        int count = 0;
+        for (int i = 0; i < request.operations().size(); i++) {
+            Operation operation = request.operations().get(i);
+            WriteStatus status = checkCondition(memories, operation);
+            if (status != WriteStatus.OK) {
+                return new ApplyResult(status.getCode(), epoch, index, i);
+            }
+            count += applyOperation(memories, operation, index, timestampMs);
+        }
+        long addedBytes = computeLogicalBytes(name, memories) - logicalBytes.getOrDefault(name, 0L);
+        if (addedBytes > 0 && getLogicalBytes() + addedBytes > options.maxMemoryBytes()) {
+            return new ApplyResult(WriteStatus.MEMORY_FULL.getCode(), epoch, index, 0);
+        }
+        namespaces.put(name, memories);
+        logicalBytes.merge(name, addedBytes, Long::sum);
+        return new ApplyResult(WriteStatus.OK.getCode(), epoch, index, count);
+    }
+
+    private static WriteStatus checkCondition(Map<String, StoredMemory> memories, Operation operation) {
+        return switch (operation) {
+            case Operation.Remember remember -> checkVersion(memories.get(toText(remember.id())), remember.ifVersion());
+            case Operation.Update update when !memories.containsKey(toText(update.id())) -> WriteStatus.NOT_FOUND;
+            case Operation.Update update -> checkVersion(memories.get(toText(update.id())), update.ifVersion());
+            case Operation.Forget forget -> checkVersion(memories.get(toText(forget.id())), forget.ifVersion());
+            case Operation.ForgetAll _ -> WriteStatus.OK;
+        };
+    }
+
+    private static WriteStatus checkVersion(StoredMemory memory, long ifVersion) {
+        boolean matches = ifVersion == Operation.ANY_VERSION || ifVersion == (memory == null ? 0 : memory.version());
+        return matches ? WriteStatus.OK : WriteStatus.VERSION_MISMATCH;
+    }
+
+    private static int applyOperation(Map<String, StoredMemory> memories, Operation operation, long index, long nowMs) {
+        int previousSize = memories.size();
+        switch (operation) {
+            case Operation.Remember(
+                    var id,
+                    var text,
+                    var tags,
+                    var vector,
+                    var metadata,
+                    long ttlMs,
+                    long ifVersion) -> {
+                long createdAtMs = memories.containsKey(toText(id))
+                        ? memories.get(toText(id)).createdAtMs()
+                        : nowMs;
+                memories.put(
+                        toText(id),
+                        new StoredMemory(toText(id), 0, "", List.of(), List.of(), "", createdAtMs, 0, Long.MAX_VALUE));
+                return applyOperation(
+                        memories,
+                        new Operation.Update(id, text, tags, vector, metadata, ttlMs, ifVersion),
+                        index,
+                        nowMs);
+            }
+            case Operation.Update update -> {
+                memories.compute(toText(update.id()), (_, stored) -> updateMemory(stored, update, index, nowMs));
+                return 1;
+            }
+            case Operation.Forget forget -> memories.remove(toText(forget.id()));
+            case Operation.ForgetAll _ -> memories.clear();
+        }
+        return previousSize - memories.size();
+    }
+
+    private static StoredMemory updateMemory(StoredMemory stored, Operation.Update update, long index, long nowMs) {
+        return new StoredMemory(
+                stored.id(),
+                index,
+                update.text() == null ? stored.text() : toText(update.text()),
+                update.tags() == null
+                        ? stored.tags()
+                        : update.tags().stream()
+                                .map(Requests::toText)
+                                .distinct()
+                                .sorted(StoredMemory.BYTEWISE)
+                                .toList(),
+                update.vector() == null ? stored.vector() : StoredMemory.boxVector(update.vector()),
+                update.metadata() == null ? stored.metadata() : toText(update.metadata()),
+                stored.createdAtMs(),
+                nowMs,
+                update.ttlMs() == Operation.NO_TTL ? stored.expiresAtMs() : nowMs + update.ttlMs());
+    }
+
+    private static long computeLogicalBytes(String name, Map<String, StoredMemory> memories) {
+        return memories.isEmpty()
+                ? 0
+                : name.getBytes(UTF_8).length
+                        + memories.values().stream()
+                                .mapToLong(StoredMemory::getLogicalBytes)
+                                .sum();
+    }
+}

@@ -1,0 +1,80 @@
+package io.relaymem.engine;
+
+import static io.relaymem.engine.Requests.toText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.relaymem.api.RecallRequest;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Checks a recall's result by filtering and sorting a whole namespace of the {@link ReferenceEngine}. */
+final class ReferenceRecalls {
+    private record ScoredMemory(StoredMemory memory, double score) {}
+
+    private ReferenceRecalls() {}
+
+    /** Checks any recall but a list with a cursor. */
+    static void checkResult(
+            Map<String, Map<String, StoredMemory>> namespaces, RecallRequest request, RecallResult actual) {
+        Map<String, StoredMemory> memories = namespaces.getOrDefault(toText(request.namespace()), Map.of());
+        switch (request) {
+            case RecallRequest.Get get ->
+                assertThat(actual.memories)
+                        .isEqualTo(Stream.ofNullable(memories.get(toText(get.id())))
+                                .toList());
+            case RecallRequest.ListByTags list -> {
+                List<StoredMemory> expected = listMemories(memories, list.tags());
+                assertThat(actual.memories)
+                        .isEqualTo(expected.stream().limit(list.limit()).toList());
+                assertThat(actual.cursor != null).isEqualTo(expected.size() > list.limit());
+            }
+            case RecallRequest.Search search -> {
+                List<ScoredMemory> expected = searchMemories(memories, search);
+                assertThat(actual.memories)
+                        .isEqualTo(expected.stream().map(ScoredMemory::memory).toList());
+                assertThat(actual.scores)
+                        .isEqualTo(expected.stream().map(ScoredMemory::score).toList());
+            }
+        }
+    }
+
+    static List<StoredMemory> listMemories(Map<String, StoredMemory> memories, List<byte[]> tags) {
+        return filterByTags(memories, tags)
+                .sorted(Comparator.comparingLong(StoredMemory::version)
+                        .reversed()
+                        .thenComparing(StoredMemory::id, StoredMemory.BYTEWISE))
+                .toList();
+    }
+
+    private static List<ScoredMemory> searchMemories(Map<String, StoredMemory> memories, RecallRequest.Search search) {
+        return filterByTags(memories, search.tags())
+                .filter(memory -> !memory.vector().isEmpty())
+                .map(memory -> new ScoredMemory(memory, computeScore(search.vector(), memory.vector())))
+                .filter(scored -> scored.score() >= search.minScore())
+                .sorted(Comparator.comparingDouble(ScoredMemory::score)
+                        .reversed()
+                        .thenComparing(scored -> scored.memory().id(), StoredMemory.BYTEWISE))
+                .limit(search.k())
+                .toList();
+    }
+
+    private static Stream<StoredMemory> filterByTags(Map<String, StoredMemory> memories, List<byte[]> tags) {
+        List<String> required = tags.stream().map(Requests::toText).toList();
+        return memories.values().stream().filter(memory -> memory.tags().containsAll(required));
+    }
+
+    private static double computeScore(float[] query, List<Float> vector) {
+        double product = 0;
+        double querySquares = 0;
+        double vectorSquares = 0;
+        for (int i = 0; i < query.length; i++) {
+            double component = vector.get(i);
+            product += component * query[i];
+            querySquares += (double) query[i] * query[i];
+            vectorSquares += component * component;
+        }
+        return Math.round(product / Math.sqrt(querySquares * vectorSquares) * 1e7) / 1e7;
+    }
+}

@@ -1,0 +1,150 @@
+package io.relaymem.engine;
+
+import static io.relaymem.engine.Requests.toBytes;
+
+import io.relaymem.api.Limits;
+import io.relaymem.api.Operation;
+import io.relaymem.api.RecallRequest;
+import io.relaymem.api.WriteRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** Draws requests over few namespaces, ids and tags, so that operations often meet existing memories. */
+final class RequestGenerator {
+    private final RandomGenerator random;
+    private final int dimension;
+    private final int namespaceCount;
+    private final int idCount;
+    private final List<WriteRequest> history = new ArrayList<>();
+    private float[] previousVector;
+
+    RequestGenerator(RandomGenerator random, int dimension, int namespaceCount, int idCount) {
+        this.random = random;
+        this.dimension = dimension;
+        this.namespaceCount = namespaceCount;
+        this.idCount = idCount;
+    }
+
+    /** Returns a new write, a retry, or a write that reuses a request id. */
+    WriteRequest nextWrite(Map<String, Map<String, StoredMemory>> namespaces) {
+        if (!history.isEmpty() && random.nextInt(15) == 0) {
+            WriteRequest earlier = history.get(random.nextInt(history.size()));
+            Operation other = Requests.createForget("conflict-" + random.nextLong());
+            return random.nextBoolean()
+                    ? earlier
+                    : new WriteRequest(earlier.namespace(), earlier.requestId(), List.of(other));
+        }
+        String namespace = nextNamespace();
+        history.add(new WriteRequest(
+                toBytes(namespace),
+                toBytes("r" + history.size()),
+                nextOperations(namespaces.getOrDefault(namespace, Map.of()))));
+        return history.getLast();
+    }
+
+    RecallRequest nextRecall() {
+        byte[] namespace = toBytes(nextNamespace());
+        int count = random.nextInt(8) == 0 ? Limits.MAX_RESULT_COUNT : random.nextInt(1, 20);
+        double minScore = random.nextInt(4) == 0 ? random.nextDouble(-1, 1) : Double.NEGATIVE_INFINITY;
+        return switch (random.nextInt(3)) {
+            case 0 -> new RecallRequest.Get(namespace, toBytes(nextId()), RecallRequest.LINEARIZABLE, true);
+            case 1 ->
+                new RecallRequest.ListByTags(namespace, nextTags(2), count, null, RecallRequest.LINEARIZABLE, true);
+            default ->
+                new RecallRequest.Search(
+                        namespace, nextVector(), count, nextTags(1), minScore, RecallRequest.LINEARIZABLE, true);
+        };
+    }
+
+    String nextNamespace() {
+        return "n" + random.nextInt(namespaceCount);
+    }
+
+    /** Returns an independent vector, a duplicate or a near-duplicate. */
+    float[] nextVector() {
+        double noise = previousVector == null || random.nextBoolean() ? 1 : random.nextInt(2) * 0.01;
+        float[] vector = noise == 1 ? new float[dimension] : previousVector.clone();
+        for (int i = 0; i < dimension; i++) {
+            vector[i] += (float) (noise * random.nextGaussian());
+        }
+        previousVector = vector;
+        return vector;
+    }
+
+    private List<Operation> nextOperations(Map<String, StoredMemory> memories) {
+        if (random.nextInt(100 + idCount / 4) == 0) {
+            return List.of(new Operation.ForgetAll());
+        }
+        if (random.nextInt(10) == 0) {
+            int forgetPercent = random.nextInt(4) == 0 ? 90 : 5;
+            return IntStream.rangeClosed(0, random.nextInt(Math.min(idCount, Limits.MAX_BATCH_OPERATIONS)))
+                    .mapToObj(_ -> random.nextInt(100) < forgetPercent
+                            ? Requests.createForget(nextId())
+                            : nextRemember(nextId(), Operation.ANY_VERSION))
+                    .toList();
+        }
+        String repeatedId = nextId();
+        return IntStream.range(0, random.nextInt(4) == 0 ? 3 : 1)
+                .mapToObj(_ -> nextOperation(random.nextBoolean() ? repeatedId : nextId(), memories))
+                .toList();
+    }
+
+    private Operation nextOperation(String id, Map<String, StoredMemory> memories) {
+        long ifVersion = switch (random.nextInt(12)) {
+            case 0 -> 0;
+            case 1, 2 -> memories.containsKey(id) ? memories.get(id).version() : 1;
+            default -> Operation.ANY_VERSION;
+        };
+        return switch (random.nextInt(4)) {
+            case 0 -> new Operation.Forget(toBytes(id), ifVersion);
+            case 1 ->
+                new Operation.Update(
+                        toBytes(id),
+                        omitRandomly(nextText()),
+                        omitRandomly(nextTags(3)),
+                        omitRandomly(nextVector()),
+                        nextMetadata(),
+                        nextTtlMs(),
+                        ifVersion);
+            default -> nextRemember(id, ifVersion);
+        };
+    }
+
+    private Operation nextRemember(String id, long ifVersion) {
+        List<byte[]> tags = nextTags(random.nextInt(20) == 0 ? Limits.MAX_TAG_COUNT : 3);
+        return new Operation.Remember(
+                toBytes(id), nextText(), tags, omitRandomly(nextVector()), nextMetadata(), nextTtlMs(), ifVersion);
+    }
+
+    private String nextId() {
+        int number = random.nextInt(idCount);
+        return (number % 5 == 0 ? "é" : "m") + number;
+    }
+
+    private byte[] nextText() {
+        return toBytes(
+                Integer.toString(random.nextInt(1000)).repeat(random.nextInt(random.nextInt(30) == 0 ? 700 : 12)));
+    }
+
+    /** Low tag numbers are common, and high ones rare. */
+    private List<byte[]> nextTags(int maxCount) {
+        return IntStream.range(0, random.nextInt(maxCount + 1))
+                .mapToObj(_ -> toBytes("t" + random.nextInt(1 << random.nextInt(8))))
+                .toList();
+    }
+
+    private byte[] nextMetadata() {
+        return omitRandomly(toBytes("{\"n\":" + random.nextLong() + "}"));
+    }
+
+    private long nextTtlMs() {
+        return random.nextInt(4) == 0 ? random.nextInt(1, 5) * 200L : Operation.NO_TTL;
+    }
+
+    private <T> T omitRandomly(T value) {
+        return random.nextInt(5) == 0 ? null : value;
+    }
+}
