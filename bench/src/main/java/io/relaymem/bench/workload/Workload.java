@@ -1,5 +1,6 @@
 package io.relaymem.bench.workload;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.relaymem.api.Limits;
 import java.util.List;
 
@@ -30,6 +31,7 @@ public record Workload(
         int saturationConcurrency,
         int sendIntervalMicros,
         double exactCheckFraction,
+        boolean expectOverload,
         List<Burst> bursts,
         List<Event> events) {
     public static final int MAX_DURATION_SECONDS = 3_600;
@@ -116,6 +118,7 @@ public record Workload(
                 .sum();
     }
 
+    @JsonIgnore
     public long getMemoryCount() {
         return countMemories(namespaces);
     }

@@ -7,6 +7,9 @@ import java.net.InetSocketAddress;
 
 /** A wire protocol. Routing, retries and hedging do not depend on it. An instance serves one event loop. */
 public interface Protocol {
+    /** Exceeds the largest valid reply: 1,000 memories with every field at its limit. */
+    int MAX_REPLY_BYTES = 128 << 20;
+
     /** Installs the handlers that perform the handshake and decode replies. */
     void initializePipeline(ChannelPipeline pipeline, ReplyListener listener);
 

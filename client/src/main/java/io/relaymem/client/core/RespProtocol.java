@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** RESP2. Pipelined connections use CLIENT UNORDERED, so that a write's fsync does not delay the recalls behind it. */
 public final class RespProtocol implements Protocol {
-    /** Exceeds the largest valid reply: 1,000 memories with every field at its limit. */
-    private static final int MAX_REPLY_BYTES = 128 << 20;
-
     private static final int SHARED_INPUT_BYTES = 256 << 10;
     private static final byte[] EMPTY = {};
 

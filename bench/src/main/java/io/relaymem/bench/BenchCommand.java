@@ -1,0 +1,77 @@
+package io.relaymem.bench;
+
+import io.relaymem.bench.relaymem.ClientProtocol;
+import io.relaymem.bench.relaymem.ClusterTarget;
+import io.relaymem.bench.relaymem.EndpointTarget;
+import io.relaymem.bench.target.Target;
+import io.relaymem.bench.workload.Workload;
+import io.relaymem.client.core.Addresses;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** The {@code bench} command. */
+@Command(name = "bench", description = "Measure throughput and latency under a workload, checking every answer.")
+public final class BenchCommand implements Callable<Integer> {
+    @Mixin
+    private BenchOptions options = new BenchOptions();
+
+    @Option(
+            names = "--dir",
+            paramLabel = "D",
+            description =
+                    "Use the running cluster in this directory; the workload's events apply to it. Default: a temporary cluster.")
+    private @Nullable Path directory;
+
+    @Option(
+            names = "--endpoint",
+            paramLabel = "HOST:PORT",
+            converter = AddressConverter.class,
+            description = "Use the cluster or fleet of the node with this RESP port, for a workload without events.")
+    private @Nullable InetSocketAddress endpoint;
+
+    @Option(names = "--protocol", paramLabel = "resp|http", description = "Client protocol. Default: resp.")
+    private ClientProtocol protocol = ClientProtocol.RESP;
+
+    @Spec
+    private @Nullable CommandSpec spec;
+
+    @Override
+    public Integer call() {
+        return options.run(this::startTarget, Objects.requireNonNull(spec).commandLine());
+    }
+
+    private Target startTarget(Workload workload) {
+        if (endpoint == null) {
+            return directory == null
+                    ? ClusterTarget.startCluster(workload, protocol)
+                    : ClusterTarget.attachCluster(directory, protocol);
+        }
+        if (directory != null
+                || protocol == ClientProtocol.HTTP
+                || !workload.events().isEmpty()) {
+            throw new ParameterException(
+                    Objects.requireNonNull(spec).commandLine(),
+                    "--endpoint cannot be combined with --dir, --protocol http or a workload that has events");
+        }
+        return new EndpointTarget(List.of(endpoint));
+    }
+
+    /** Parses {@code --endpoint}. */
+    static final class AddressConverter implements ITypeConverter<InetSocketAddress> {
+        @Override
+        public InetSocketAddress convert(String value) {
+            return Addresses.parseAddress(value);
+        }
+    }
+}

@@ -1,0 +1,204 @@
+package io.relaymem.bench.check;
+
+import static io.relaymem.bench.target.Completion.NO_INDEX;
+
+import io.relaymem.api.Limits;
+import io.relaymem.bench.check.HistoryEntry.Row;
+import io.relaymem.bench.check.HistoryEntry.Sample;
+import io.relaymem.bench.check.HistoryEntry.SupersededRead;
+import io.relaymem.bench.check.HistoryEntry.Write;
+import io.relaymem.bench.check.Violations.Kind;
+import io.relaymem.bench.data.Contents;
+import io.relaymem.bench.data.Dataset;
+import io.relaymem.bench.data.GeneratedRequest;
+import io.relaymem.bench.data.KeySpace;
+import io.relaymem.bench.data.KeyStates;
+import io.relaymem.bench.data.RequestKind;
+import io.relaymem.bench.workload.Workload;
+import io.relaymem.client.core.RecallReply;
+import io.relaymem.client.core.RecallReply.Field;
+import io.relaymem.client.core.RecallReply.IntegerField;
+import java.lang.foreign.Arena;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Checks every answer of one generator thread as it arrives. A memory that equals its key's acknowledged or in-flight
+ * write is fresh. Any older one, and a sample of the lists and searches, is recorded for {@link HistoryChecker}.
+ */
+public final class AnswerChecker {
+    private final Workload workload;
+    private final KeySpace keys;
+    private final Contents contents;
+    private final KeyStates states;
+    private final Violations violations;
+    private final History history;
+    private final int sampleInterval;
+    private final int[] rowKeys = new int[Limits.MAX_RESULT_COUNT];
+    private final int[] rowRevisions = new int[Limits.MAX_RESULT_COUNT];
+    private long answerCount;
+    private long rankedAnswerCount;
+
+    public AnswerChecker(Dataset dataset, Violations violations, Arena arena) {
+        workload = dataset.workload();
+        keys = dataset.keys();
+        contents = dataset.contents();
+        states = dataset.states();
+        this.violations = violations;
+        history = new History(arena);
+        sampleInterval = (int) (1 / workload.exactCheckFraction());
+    }
+
+    History getHistory() {
+        return history;
+    }
+
+    public long getAnswerCount() {
+        return answerCount;
+    }
+
+    /** Returns the number of answers to lists and searches. */
+    public long getRankedAnswerCount() {
+        return rankedAnswerCount;
+    }
+
+    public void checkWrite(GeneratedRequest write, long index, int count, long acknowledgedNanos) {
+        answerCount++;
+        int key = write.getKey();
+        if (index != NO_INDEX && (count != 1 || index <= write.minIndex())) {
+            reportViolation(
+                    Kind.ACKNOWLEDGEMENT,
+                    write,
+                    "index=" + index + " and count=" + count + ", expected index>" + write.minIndex() + " and count=1");
+        }
+        long state = states.commitWrite(write.namespace(), key, index);
+        history.appendWrite(
+                new Write(key, KeyStates.getRevision(state), KeyStates.isPresent(state), index, acknowledgedNanos));
+    }
+
+    /** {@code sentNanos} is a time at or before the first transmission of {@code recall}. */
+    public void checkRecall(GeneratedRequest recall, RecallReply reply, long sentNanos) {
+        answerCount++;
+        if (!checkHeader(recall, reply)) {
+            return;
+        }
+        for (int row = 0; row < reply.getMemoryCount(); row++) {
+            if (!checkContent(recall, reply, row) || !checkRevision(recall, reply, row, sentNanos)) {
+                return;
+            }
+        }
+        if (recall.kind() != RequestKind.GET) {
+            if (rankedAnswerCount++ % sampleInterval == 0 && reply.getIndex() != NO_INDEX) {
+                recordSample(recall, reply);
+            }
+        } else if (reply.getMemoryCount() == 0) {
+            checkAbsence(recall.getKey(), sentNanos);
+        }
+    }
+
+    private boolean checkHeader(GeneratedRequest recall, RecallReply reply) {
+        // minIndex is positive only for a system that reports indexes.
+        if (recall.minIndex() > 0 && reply.getIndex() < recall.minIndex()) {
+            return reportViolation(
+                    Kind.STALE,
+                    recall,
+                    "index " + reply.getIndex() + " is below the acknowledged index " + recall.minIndex());
+        }
+        int limit = switch (recall.kind()) {
+            case LIST -> workload.listLimit();
+            case SEARCH -> workload.searchK();
+            default -> 1;
+        };
+        return reply.getMemoryCount() <= limit
+                || reportViolation(
+                        Kind.CONTENT, recall, reply.getMemoryCount() + " memories exceed the limit " + limit);
+    }
+
+    private boolean checkContent(GeneratedRequest recall, RecallReply reply, int row) {
+        byte[] bytes = reply.getBytes();
+        int key =
+                keys.parseId(recall.namespace(), bytes, reply.getOffset(row, Field.ID), reply.getLength(row, Field.ID));
+        if (key == KeySpace.NO_KEY || (recall.kind() == RequestKind.GET && key != recall.getKey())) {
+            return reportViolation(Kind.CONTENT, recall, "memory " + row + " has an unexpected id");
+        }
+        int revision =
+                contents.parseRevision(key, bytes, reply.getOffset(row, Field.TEXT), reply.getLength(row, Field.TEXT));
+        if (revision == Contents.INVALID) {
+            return reportViolation(Kind.CONTENT, recall, keys.formatKey(key) + " has a text that no write contained");
+        }
+        long tagMask = parseTagMask(reply, row);
+        if (tagMask != contents.computeTagMask(key, revision)
+                || (recall.kind() == RequestKind.LIST && (tagMask & recall.argument()) == 0)) {
+            return reportViolation(
+                    Kind.CONTENT, recall, keys.formatKey(key) + " has other tags than written or requested");
+        }
+        rowKeys[row] = key;
+        rowRevisions[row] = revision;
+        return true;
+    }
+
+    /** Returns 0, which no memory has, if a tag is unknown or repeated. */
+    private long parseTagMask(RecallReply reply, int row) {
+        long mask = 0;
+        int tagCount = reply.getTagCount(row);
+        for (int i = 0; i < tagCount; i++) {
+            int tag = contents.parseTag(reply.getBytes(), reply.getTagOffset(row, i), reply.getTagLength(row, i));
+            mask |= tag == Contents.INVALID ? 0 : 1L << tag;
+        }
+        return Long.bitCount(mask) == tagCount ? mask : 0;
+    }
+
+    private boolean checkRevision(GeneratedRequest recall, RecallReply reply, int row, long sentNanos) {
+        int key = rowKeys[row];
+        int revision = rowRevisions[row];
+        long version = reply.getInteger(row, IntegerField.VERSION);
+        long state = states.getState(key);
+        int acknowledgedRevision = KeyStates.getRevision(state);
+        if (revision < acknowledgedRevision) {
+            history.appendRead(new SupersededRead(key, revision, true, version, sentNanos));
+            return true;
+        }
+        boolean acknowledged = revision == acknowledgedRevision && KeyStates.isPresent(state);
+        if (!acknowledged && !(revision == acknowledgedRevision + 1 && KeyStates.isRememberInFlight(state))) {
+            return reportViolation(
+                    Kind.UNWRITTEN,
+                    recall,
+                    keys.formatKey(key) + " has revision " + revision
+                            + ", which is neither acknowledged nor in flight");
+        }
+        boolean versionValid = version <= reply.getIndex()
+                && (acknowledged ? version == KeyStates.getIndex(state) : version > KeyStates.getIndex(state));
+        return versionValid
+                || reply.getIndex() == NO_INDEX
+                || reportViolation(
+                        Kind.CONTENT,
+                        recall,
+                        keys.formatKey(key) + " has version " + version + " at index " + reply.getIndex()
+                                + "; its last acknowledged index is " + KeyStates.getIndex(state));
+    }
+
+    private void checkAbsence(int key, long sentNanos) {
+        long state = states.getState(key);
+        if (KeyStates.isPresent(state) && !KeyStates.isForgetInFlight(state)) {
+            history.appendRead(new SupersededRead(key, KeyStates.getRevision(state), false, NO_INDEX, sentNanos));
+        }
+    }
+
+    private void recordSample(GeneratedRequest recall, RecallReply reply) {
+        List<Row> rows = IntStream.range(0, reply.getMemoryCount())
+                .mapToObj(row -> new Row(rowKeys[row], rowRevisions[row], reply.getScore(row)))
+                .toList();
+        history.appendSample(new Sample(
+                keys.getFirstKey(recall.namespace()),
+                recall.kind() == RequestKind.SEARCH,
+                recall.argument(),
+                reply.getIndex(),
+                rows));
+    }
+
+    /** Returns false, as the result of the failed check. */
+    private boolean reportViolation(Kind kind, GeneratedRequest request, String detail) {
+        violations.addViolation(kind, request.kind() + " in " + keys.formatName(request.namespace()) + ": " + detail);
+        return false;
+    }
+}

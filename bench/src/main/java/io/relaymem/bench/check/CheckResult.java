@@ -1,0 +1,17 @@
+package io.relaymem.bench.check;
+
+import java.util.List;
+
+/**
+ * The result of all answer checks since the data was loaded.
+ *
+ * @param exactCount the answers to lists and searches that were compared with the reference
+ * @param readBackCount the ids, present or absent, that were read after the load had ended
+ */
+public record CheckResult(
+        long answerCount,
+        long listAndSearchCount,
+        long exactCount,
+        long readBackCount,
+        long wrongCount,
+        List<String> wrongExamples) {}

@@ -1,0 +1,26 @@
+package io.relaymem.bench.check;
+
+import java.util.List;
+
+/** A fact that is recorded during a run and checked after it. */
+sealed interface HistoryEntry {
+    /** Returns any key of the namespace that the entry concerns. */
+    int key();
+
+    /** An acknowledged write; {@code present} is false for a forget. */
+    record Write(int key, int revision, boolean present, long index, long acknowledgedNanos) implements HistoryEntry {}
+
+    /**
+     * A recall showed a state of {@code key} that a later write had superseded when the answer arrived.
+     *
+     * @param revision the revision shown, or if {@code present} is false, the key's revision when the answer arrived
+     */
+    record SupersededRead(int key, int revision, boolean present, long version, long sentNanos)
+            implements HistoryEntry {}
+
+    /** The whole answer to a list or search; {@code argument} is that of {@link GeneratedRequest}. */
+    record Sample(int key, boolean search, long argument, long index, List<Row> rows) implements HistoryEntry {}
+
+    /** One memory of a sample. */
+    record Row(int key, int revision, double score) {}
+}

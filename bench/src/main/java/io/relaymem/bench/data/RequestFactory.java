@@ -1,0 +1,148 @@
+package io.relaymem.bench.data;
+
+import static io.relaymem.api.RecallRequest.LINEARIZABLE;
+
+import io.relaymem.api.Operation;
+import io.relaymem.api.RecallRequest;
+import io.relaymem.api.Request;
+import io.relaymem.api.RequestIds;
+import io.relaymem.api.WriteRequest;
+import io.relaymem.bench.workload.Workload;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.apache.commons.rng.sampling.distribution.AliasMethodDiscreteSampler;
+import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
+import org.jspecify.annotations.Nullable;
+
+/** Draws the requests of one generator thread. */
+public final class RequestFactory {
+    /** Half of the keys are present, so one get in 16 asks for an absent id and would show an undone forget. */
+    private static final int GET_KEY_DRAWS = 4;
+
+    private static final int WRITE_KEY_DRAWS = 16;
+    private static final int WRITE_NAMESPACE_DRAWS = 32;
+
+    private final Workload workload;
+    private final KeySpace keys;
+    private final Contents contents;
+    private final KeyStates states;
+    private final SplittableRandom random;
+    private final DiscreteSampler namespaceSampler;
+    private final double recallWeight;
+
+    public RequestFactory(Dataset dataset, SplittableRandom random) {
+        workload = dataset.workload();
+        keys = dataset.keys();
+        contents = dataset.contents();
+        states = dataset.states();
+        this.random = random;
+        recallWeight = workload.getWeight() + workload.listWeight() + workload.searchWeight();
+        namespaceSampler = AliasMethodDiscreteSampler.of(random::nextLong, keys.getTrafficWeights());
+    }
+
+    public boolean drawIsWrite() {
+        return random.nextDouble() * (recallWeight + workload.writeWeight()) >= recallWeight;
+    }
+
+    /** Draws a write or a recall. Returns null for a write if nearly every key has one in flight. */
+    public @Nullable GeneratedRequest drawRequest(boolean write) {
+        if (write) {
+            return drawWrite(random.nextDouble() < workload.replaceFraction());
+        }
+        double choice = random.nextDouble() * recallWeight;
+        int namespace = namespaceSampler.sample();
+        if (choice < workload.getWeight()) {
+            return createGet(namespace, drawGetKey(namespace));
+        }
+        return choice < workload.getWeight() + workload.listWeight()
+                ? createList(namespace, 1L << random.nextInt(workload.tagCount()))
+                : createSearch(namespace, random.nextLong());
+    }
+
+    private int drawKey(int namespace) {
+        return keys.getFirstKey(namespace) + random.nextInt(keys.getKeyCount(namespace));
+    }
+
+    private int drawGetKey(int namespace) {
+        int key = drawKey(namespace);
+        for (int draw = 1; draw < GET_KEY_DRAWS && !KeyStates.isPresent(states.getState(key)); draw++) {
+            key = drawKey(namespace);
+        }
+        return key;
+    }
+
+    private @Nullable GeneratedRequest drawWrite(boolean replace) {
+        for (int namespaceDraw = 0; namespaceDraw < WRITE_NAMESPACE_DRAWS; namespaceDraw++) {
+            int namespace = namespaceSampler.sample();
+            for (int keyDraw = 0; keyDraw < WRITE_KEY_DRAWS; keyDraw++) {
+                int key = drawKey(namespace);
+                boolean present = KeyStates.isPresent(states.getState(key));
+                RequestKind kind = present ? (replace ? RequestKind.REPLACE : RequestKind.FORGET) : RequestKind.INSERT;
+                // A namespace with nothing to replace gets an insert on the last draw.
+                boolean suitable = present || !replace || keyDraw == WRITE_KEY_DRAWS - 1;
+                GeneratedRequest write = suitable ? tryCreateWrite(kind, namespace, key) : null;
+                if (write != null) {
+                    return write;
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Returns null if {@code key} has a write in flight, or if its presence does not suit {@code kind}. */
+    public @Nullable GeneratedRequest tryCreateWrite(RequestKind kind, int namespace, int key) {
+        long state = states.getState(key);
+        if (KeyStates.isPresent(state) == (kind == RequestKind.INSERT)
+                || !states.tryBeginWrite(key, state, kind != RequestKind.FORGET)) {
+            return null;
+        }
+        byte[] id = keys.createId(namespace, key);
+        Operation operation = kind == RequestKind.FORGET
+                ? new Operation.Forget(id, Operation.ANY_VERSION)
+                : createRemember(id, key, KeyStates.getRevision(state) + 1);
+        return wrapRequest(
+                new WriteRequest(keys.getName(namespace), RequestIds.generateIdBytes(), List.of(operation)),
+                kind,
+                namespace,
+                key);
+    }
+
+    private Operation createRemember(byte[] id, int key, int revision) {
+        return new Operation.Remember(
+                id,
+                contents.createText(key, revision),
+                contents.createTags(contents.computeTagMask(key, revision)),
+                workload.dimension() == 0 ? null : contents.createMemoryVector(key, revision),
+                null,
+                Operation.NO_TTL,
+                Operation.ANY_VERSION);
+    }
+
+    public GeneratedRequest createGet(int namespace, int key) {
+        Request get =
+                new RecallRequest.Get(keys.getName(namespace), keys.createId(namespace, key), LINEARIZABLE, false);
+        return wrapRequest(get, RequestKind.GET, namespace, key);
+    }
+
+    public GeneratedRequest createList(int namespace, long tagMask) {
+        Request list = new RecallRequest.ListByTags(
+                keys.getName(namespace), contents.createTags(tagMask), workload.listLimit(), null, LINEARIZABLE, false);
+        return wrapRequest(list, RequestKind.LIST, namespace, tagMask);
+    }
+
+    public GeneratedRequest createSearch(int namespace, long vectorSeed) {
+        Request search = new RecallRequest.Search(
+                keys.getName(namespace),
+                contents.createVector(vectorSeed),
+                workload.searchK(),
+                List.of(),
+                Double.NEGATIVE_INFINITY,
+                LINEARIZABLE,
+                false);
+        return wrapRequest(search, RequestKind.SEARCH, namespace, vectorSeed);
+    }
+
+    private GeneratedRequest wrapRequest(Request request, RequestKind kind, int namespace, long argument) {
+        return new GeneratedRequest(request, kind, namespace, argument, states.getAcknowledgedIndex(namespace));
+    }
+}

@@ -1,0 +1,53 @@
+package io.relaymem.bench.load;
+
+import io.relaymem.api.ErrorCode;
+import io.relaymem.bench.BenchException;
+import io.relaymem.bench.data.GeneratedRequest;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.concurrent.TimeUnit;
+
+/** Performs a fixed set of requests, untimed. It repeats those that fail, because each must succeed. */
+final class BulkStage extends Stage {
+    private static final int CONCURRENCY = 1_024;
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long RETRY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private final String purpose;
+    private final Iterator<GeneratedRequest> requests;
+    private final Deque<Submission> failedSubmissions = new ArrayDeque<>();
+
+    BulkStage(GeneratorThread thread, String purpose, Iterator<GeneratedRequest> requests) {
+        super(thread);
+        this.purpose = purpose;
+        this.requests = requests;
+    }
+
+    @Override
+    boolean issueRequests(long nowNanos) {
+        for (int remaining = failedSubmissions.size(); remaining > 0; remaining--) {
+            Submission failed = failedSubmissions.removeFirst();
+            submitRequest(failed.request, failed.scheduledNanos, nowNanos);
+        }
+        while (getInFlightCount() + failedSubmissions.size() < CONCURRENCY && requests.hasNext()) {
+            submitRequest(requests.next(), nowNanos, nowNanos);
+        }
+        return requests.hasNext();
+    }
+
+    @Override
+    void onSuccess(Submission submission, long nowNanos) {
+        scheduleIssue(0);
+    }
+
+    @Override
+    void onFailure(Submission submission, ErrorCode code, String message) {
+        if (code.isRetryable() && System.nanoTime() - submission.scheduledNanos < RETRY_TIMEOUT_NANOS) {
+            failedSubmissions.addLast(submission);
+            scheduleIssue(RETRY_DELAY_NANOS);
+        } else {
+            abortStage(new BenchException(purpose + " failed with " + code + ": " + message));
+        }
+    }
+}

@@ -1,0 +1,17 @@
+package io.relaymem.bench.measure;
+
+/**
+ * The recalls or writes of an interval. A percentile that falls on a failed request is infinite.
+ *
+ * @param longestGapMs the longest time without a success
+ */
+public record LatencySummary(
+        long count,
+        long failedCount,
+        double p50Ms,
+        double p99Ms,
+        double p999Ms,
+        double maxMs,
+        int worstSecond,
+        double worstSecondP99Ms,
+        double longestGapMs) {}

@@ -1,0 +1,90 @@
+package io.relaymem.bench.measure;
+
+import static io.relaymem.bench.measure.LatencySeries.WINDOWS_PER_SECOND;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The outcomes of one run's requests. Each thread records its own, and they are added up afterwards. */
+public final class Measurements {
+    public static final Duration RECALL_P99_LIMIT = Duration.ofMillis(5);
+    public static final Duration WRITE_P99_LIMIT = Duration.ofMillis(15);
+
+    private final int durationSeconds;
+    private final LatencySeries recalls;
+    private final LatencySeries writes;
+    private final Map<String, Long> failureCounts = new TreeMap<>();
+
+    public Measurements(int durationSeconds) {
+        this.durationSeconds = durationSeconds;
+        recalls = new LatencySeries(durationSeconds, RECALL_P99_LIMIT);
+        writes = new LatencySeries(durationSeconds, WRITE_P99_LIMIT);
+    }
+
+    public int getDurationSeconds() {
+        return durationSeconds;
+    }
+
+    public LatencySeries getRecalls() {
+        return recalls;
+    }
+
+    public LatencySeries getWrites() {
+        return writes;
+    }
+
+    /** Returns the number of failed requests by cause. */
+    public Map<String, Long> getFailureCounts() {
+        return failureCounts;
+    }
+
+    public void recordSuccess(boolean write, long scheduledNanos, long finishedNanos) {
+        (write ? writes : recalls).recordSuccess(scheduledNanos, finishedNanos);
+    }
+
+    public void recordFailure(boolean write, long scheduledNanos, String cause) {
+        (write ? writes : recalls).recordFailure(scheduledNanos);
+        failureCounts.merge(cause, 1L, Long::sum);
+    }
+
+    /** Adds {@code other} to this object, and returns this object. */
+    public Measurements addMeasurements(Measurements other) {
+        recalls.addSeries(other.recalls);
+        writes.addSeries(other.writes);
+        other.failureCounts.forEach((cause, count) -> failureCounts.merge(cause, count, Long::sum));
+        return this;
+    }
+
+    /** Returns the successful requests per second from {@code fromSecond} to {@code toSecond}, exclusive. */
+    public long computeGoodput(int fromSecond, int toSecond) {
+        return (recalls.countSuccesses(fromSecond, toSecond) + writes.countSuccesses(fromSecond, toSecond))
+                / (toSecond - fromSecond);
+    }
+
+    public boolean isWithinLimits() {
+        return isWithinLimits(0, durationSeconds * WINDOWS_PER_SECOND);
+    }
+
+    private boolean isWithinLimits(int fromWindow, int toWindow) {
+        return recalls.isWithinLimit(fromWindow, toWindow) && writes.isWithinLimit(fromWindow, toWindow);
+    }
+
+    /**
+     * Returns the time from an event's start to the first moment from which both limits hold for one second, and at
+     * least until one second after the event's end. Returns null if the run has no such moment.
+     */
+    public @Nullable Double findRecoverySeconds(double startSeconds, double endSeconds) {
+        int startWindow = (int) (startSeconds * WINDOWS_PER_SECOND);
+        for (int from = startWindow; ; from++) {
+            int to = Math.max(from, (int) (endSeconds * WINDOWS_PER_SECOND)) + WINDOWS_PER_SECOND;
+            if (to > durationSeconds * WINDOWS_PER_SECOND) {
+                return null;
+            }
+            if (isWithinLimits(from, from + WINDOWS_PER_SECOND) && isWithinLimits(from, to)) {
+                return (double) (from - startWindow) / WINDOWS_PER_SECOND;
+            }
+        }
+    }
+}

@@ -1,0 +1,19 @@
+package io.relaymem.bench.measure;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything measured in one run.
+ *
+ * @param usageSamples one sample at the start and one at the end of each second
+ */
+public record RunData(
+        Measurements measurements,
+        List<ResourceUsage> usageSamples,
+        List<AppliedEvent> events,
+        @Nullable Long epochBefore,
+        @Nullable Long epochAfter) {
+    /** An action, with the times at which it started and returned. */
+    public record AppliedEvent(String description, double startSeconds, double endSeconds) {}
+}

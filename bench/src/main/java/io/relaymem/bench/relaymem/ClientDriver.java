@@ -1,0 +1,63 @@
+package io.relaymem.bench.relaymem;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.relaymem.api.ErrorCode;
+import io.relaymem.api.Request;
+import io.relaymem.api.WriteResult;
+import io.relaymem.bench.target.Completion;
+import io.relaymem.bench.target.Driver;
+import io.relaymem.client.ClientOptions;
+import io.relaymem.client.core.Callback;
+import io.relaymem.client.core.ClientCore;
+import io.relaymem.client.core.ClusterLayout;
+import io.relaymem.client.core.Protocol;
+import io.relaymem.client.core.RecallReply;
+import java.util.List;
+import java.util.function.Function;
+
+/** Sends the generator's requests through the core of the Java client. */
+final class ClientDriver implements Driver {
+    private final ClientCore core;
+
+    ClientDriver(
+            EventLoop loop,
+            List<ClusterLayout> clusters,
+            int connectionCount,
+            int pipelineDepth,
+            Function<ClientOptions, Protocol> protocol) {
+        int nodeCount =
+                clusters.stream().mapToInt(cluster -> cluster.nodes().size()).sum();
+        ClientOptions options =
+                ClientOptions.DEFAULTS.withConnections(Math.ceilDiv(connectionCount, nodeCount), pipelineDepth);
+        core = new ClientCore(loop, EpollSocketChannel::new, protocol.apply(options), clusters, options);
+    }
+
+    @Override
+    public void submit(Request request, Completion completion) {
+        core.submitRequest(request, new CompletionCallback(completion));
+    }
+
+    @Override
+    public void close() {
+        core.close();
+    }
+
+    /** Passes the client's outcome to the generator. */
+    private record CompletionCallback(Completion completion) implements Callback {
+        @Override
+        public void onWritten(WriteResult result) {
+            completion.onWritten(result.index(), result.count());
+        }
+
+        @Override
+        public void onRecalled(RecallReply reply) {
+            completion.onRecalled(reply);
+        }
+
+        @Override
+        public void onFailed(ErrorCode code, String message) {
+            completion.onFailed(code, message);
+        }
+    }
+}

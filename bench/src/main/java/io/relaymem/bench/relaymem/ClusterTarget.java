@@ -1,0 +1,207 @@
+package io.relaymem.bench.relaymem;
+
+import io.netty.channel.EventLoop;
+import io.relaymem.api.Limits;
+import io.relaymem.api.RequestException;
+import io.relaymem.bench.BenchException;
+import io.relaymem.bench.target.Driver;
+import io.relaymem.bench.target.ReplicaComparison;
+import io.relaymem.bench.target.Target;
+import io.relaymem.bench.workload.Action;
+import io.relaymem.bench.workload.Workload;
+import io.relaymem.client.core.ClusterLayout;
+import io.relaymem.cluster.ClusterNode;
+import io.relaymem.cluster.ClusterOptions;
+import io.relaymem.cluster.DigestReport;
+import io.relaymem.cluster.FreePorts;
+import io.relaymem.cluster.LocalCluster;
+import io.relaymem.cluster.NodeStatus;
+import io.relaymem.consensus.request.MigrationStep;
+import io.relaymem.consensus.view.Phase;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** A cluster whose processes run on this machine, so that they can be measured, killed and paused. */
+public final class ClusterTarget implements Target {
+    private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(2);
+    private static final long MIN_MEMORY_BYTES = 200L << 20;
+
+    private final LocalCluster cluster;
+    private final ClientProtocol protocol;
+    private final boolean temporary;
+    private final EndpointTarget endpoint;
+    private final Set<Integer> killedNodes = new HashSet<>();
+    private final Set<Integer> pausedNodes = new HashSet<>();
+
+    private ClusterTarget(LocalCluster cluster, ClientProtocol protocol, boolean temporary) {
+        this.cluster = cluster;
+        this.protocol = protocol;
+        this.temporary = temporary;
+        endpoint = new EndpointTarget(
+                cluster.getNodes().stream().map(ClusterNode::getRespAddress).toList());
+    }
+
+    /** Uses the running cluster in {@code directory}, and leaves it running. */
+    public static Target attachCluster(Path directory, ClientProtocol protocol) {
+        return new ClusterTarget(LocalCluster.open(directory), protocol, false);
+    }
+
+    /** Starts a cluster for {@code workload} in a temporary directory; {@link #close} removes it. */
+    public static Target startCluster(Workload workload, ClientProtocol protocol) {
+        ClusterOptions options = ClusterOptions.builder()
+                .basePort(FreePorts.findBasePort())
+                .phase(Phase.valueOf(workload.phase().toUpperCase(Locale.ROOT)))
+                .maxMemoryBytes(Math.max(MIN_MEMORY_BYTES, workload.estimateDataBytes() * 6 / 5))
+                .dimension(workload.dimension() == 0 ? Limits.DEFAULT_DIMENSION : workload.dimension())
+                .build();
+        Path directory = createDirectory();
+        try {
+            return new ClusterTarget(LocalCluster.start(directory, options), protocol, true);
+        } catch (RequestException e) {
+            LocalCluster.open(directory).destroy();
+            throw e;
+        }
+    }
+
+    private static Path createDirectory() {
+        try {
+            return Files.createTempDirectory("relaymem-bench-");
+        } catch (IOException e) {
+            throw new BenchException("cannot create a temporary directory: " + e, e);
+        }
+    }
+
+    @Override
+    public String getName() {
+        return endpoint.getName() + " (" + protocol + ")";
+    }
+
+    @Override
+    public List<Long> getProcessIds() {
+        return cluster.getNodes().stream().map(ClusterNode::pid).toList();
+    }
+
+    @Override
+    public Driver openDriver(EventLoop loop, int connectionCount, int pipelineDepth) {
+        if (protocol == ClientProtocol.RESP) {
+            return endpoint.openDriver(loop, connectionCount, pipelineDepth);
+        }
+        ClusterLayout layout = ClusterLayout.ofAllSlots(
+                cluster.getNodes().stream().map(ClusterNode::getHttpAddress).toList());
+        // Like common HTTP clients, the driver does not pipeline.
+        return new ClientDriver(loop, List.of(layout), connectionCount, 1, _ -> new HttpProtocol());
+    }
+
+    @Override
+    public synchronized String applyAction(Action action) {
+        return switch (action) {
+            case HANDOFF -> performHandoff();
+            case KILL_LEADER -> "killed the leader, node " + killNode(findLeader());
+            case KILL_FOLLOWER -> "killed a follower, node " + killNode(findFollower());
+            case PAUSE_LEADER -> "paused the leader, node " + pauseNode(findLeader());
+            case PAUSE_FOLLOWER -> "paused a follower, node " + pauseNode(findFollower());
+            case WIPE_LEADER -> "wiped the leader, node " + wipeNode(findLeader());
+            case WIPE_FOLLOWER -> "wiped a follower, node " + wipeNode(findFollower());
+            case RESTART -> "restarted " + restoreNodes(killedNodes, cluster::startNode);
+            case RESUME -> "resumed " + restoreNodes(pausedNodes, cluster::resumeNode);
+        };
+    }
+
+    private String performHandoff() {
+        Phase phase = cluster.getAdmin(findLeader()).getStatus().phase();
+        if (phase == Phase.RAFT || phase == Phase.FINALIZED) {
+            return "skipped the handoff, because Raft already owns writes";
+        }
+        if (phase == Phase.LEGACY) {
+            cluster.migrate(MigrationStep.START);
+        }
+        cluster.migrate(MigrationStep.HANDOFF);
+        return "handed off to Raft";
+    }
+
+    private int findLeader() {
+        return cluster.waitForLeader(LEADER_TIMEOUT);
+    }
+
+    private int findFollower() {
+        int leader = findLeader();
+        return cluster.getStatuses().stream()
+                .map(NodeStatus::node)
+                .filter(node -> node != leader)
+                .findFirst()
+                .orElseThrow(() -> new BenchException("the cluster has no running follower"));
+    }
+
+    private int killNode(int nodeId) {
+        killedNodes.add(nodeId);
+        cluster.killNodes(nodeId);
+        return nodeId;
+    }
+
+    private int pauseNode(int nodeId) {
+        pausedNodes.add(nodeId);
+        cluster.pauseNode(nodeId);
+        return nodeId;
+    }
+
+    private int wipeNode(int nodeId) {
+        cluster.getDisk(killNode(nodeId)).wipe();
+        return nodeId;
+    }
+
+    private static String restoreNodes(Set<Integer> nodeIds, Consumer<Integer> restorer) {
+        String description = nodeIds.isEmpty()
+                ? "no node"
+                : nodeIds.stream().map(nodeId -> "node " + nodeId).collect(Collectors.joining(" and "));
+        nodeIds.forEach(restorer);
+        nodeIds.clear();
+        return description;
+    }
+
+    @Override
+    public Optional<Long> findEpoch() {
+        return cluster.getStatuses().stream().map(NodeStatus::epoch).max(Long::compare);
+    }
+
+    @Override
+    public ReplicaComparison compareReplicas() {
+        cluster.waitUntilServing(CATCH_UP_TIMEOUT);
+        DigestReport digests = cluster.checkDigests();
+        if (digests.hasDifference()) {
+            return ReplicaComparison.DIFFERENT;
+        }
+        long runningCount =
+                cluster.getNodeIds().stream().filter(cluster::isRunning).count();
+        // The user may have stopped a node of an attached cluster; in a temporary one it has crashed.
+        return digests.countEqual() == (temporary ? cluster.getNodeIds().size() : runningCount)
+                ? ReplicaComparison.EQUAL
+                : ReplicaComparison.INCOMPLETE;
+    }
+
+    @Override
+    public synchronized void deleteNamespaces(List<String> namespaces) {
+        if (!temporary) {
+            // An interrupted run must not leave the user's nodes paused or stopped.
+            applyAction(Action.RESUME);
+            applyAction(Action.RESTART);
+            endpoint.deleteNamespaces(namespaces);
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        if (temporary) {
+            cluster.destroy();
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package io.relaymem.bench.relaymem;
+
+import io.netty.channel.EventLoop;
+import io.relaymem.bench.BenchException;
+import io.relaymem.bench.target.Driver;
+import io.relaymem.bench.target.Target;
+import io.relaymem.bench.workload.Action;
+import io.relaymem.client.Change;
+import io.relaymem.client.ClientOptions;
+import io.relaymem.client.RelaymemClient;
+import io.relaymem.client.core.Addresses;
+import io.relaymem.client.core.ClusterLayout;
+import io.relaymem.client.core.Discovery;
+import io.relaymem.client.core.RespProtocol;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
+
+/** A cluster or fleet known only by RESP addresses. Its processes may run on other machines. */
+public final class EndpointTarget implements Target {
+    private static final int DELETION_CONCURRENCY = 256;
+
+    private final List<InetSocketAddress> addresses;
+    private final List<ClusterLayout> clusters;
+
+    public EndpointTarget(List<InetSocketAddress> addresses) {
+        this.addresses = addresses;
+        clusters = Discovery.discoverClusters(addresses, ClientOptions.DEFAULTS);
+    }
+
+    @Override
+    public String getName() {
+        return "relaymem";
+    }
+
+    @Override
+    public List<Long> getProcessIds() {
+        return List.of();
+    }
+
+    @Override
+    public Driver openDriver(EventLoop loop, int connectionCount, int pipelineDepth) {
+        return new ClientDriver(loop, clusters, connectionCount, pipelineDepth, RespProtocol::new);
+    }
+
+    @Override
+    public String applyAction(Action action) {
+        throw new BenchException("action " + action + " needs the cluster's processes; use --dir");
+    }
+
+    @Override
+    public void deleteNamespaces(List<String> namespaces) {
+        try (RelaymemClient client = RelaymemClient.connect(
+                addresses.stream().map(Addresses::formatAddress).toArray(String[]::new))) {
+            namespaces.stream()
+                    .map(namespace -> client.writeAsync(namespace, Change.forgetAll()))
+                    .gather(Gatherers.windowFixed(DELETION_CONCURRENCY))
+                    .forEach(window -> window.forEach(CompletableFuture::join));
+        }
+    }
+
+    @Override
+    public void close() {}
+}

@@ -1,0 +1,111 @@
+package io.relaymem.bench.report;
+
+import io.relaymem.bench.check.CheckResult;
+import io.relaymem.bench.load.Traffic;
+import io.relaymem.bench.measure.Measurements;
+import io.relaymem.bench.measure.ResourceUsage;
+import io.relaymem.bench.measure.RunData;
+import io.relaymem.bench.measure.RunData.AppliedEvent;
+import io.relaymem.bench.report.RunReport.EventReport;
+import io.relaymem.bench.report.RunReport.ResourceReport;
+import io.relaymem.bench.report.RunReport.SecondReport;
+import io.relaymem.bench.target.ReplicaComparison;
+import io.relaymem.bench.workload.Workload.Burst;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the reported figures from the raw data of a run. */
+public final class ReportBuilder {
+    static final String BURST_START = "burst started";
+
+    private final RunReport.Setup setup;
+    private final RunData data;
+    private final Measurements measurements;
+    private final int durationSeconds;
+
+    public ReportBuilder(RunReport.Setup setup, RunData data) {
+        this.setup = setup;
+        this.data = data;
+        measurements = data.measurements();
+        durationSeconds = measurements.getDurationSeconds();
+    }
+
+    public RunReport buildReport(@Nullable IntervalReport warmup, CheckResult checks, ReplicaComparison replicas) {
+        boolean correct = checks.wrongCount() == 0
+                && (replicas == ReplicaComparison.EQUAL || replicas == ReplicaComparison.NOT_SUPPORTED);
+        List<SecondReport> timeline = IntStream.range(0, durationSeconds)
+                .mapToObj(second -> new SecondReport(
+                        IntervalReport.summarizeSeconds(measurements, second, second + 1),
+                        summarizeResources(second, second + 1)))
+                .toList();
+        return new RunReport(
+                setup,
+                correct,
+                correct && measurements.isWithinLimits(),
+                warmup,
+                IntervalReport.summarizeRun(measurements),
+                measurements.getFailureCounts(),
+                summarizeEvents(),
+                data.epochBefore(),
+                data.epochAfter(),
+                summarizeResources(0, durationSeconds),
+                checks,
+                replicas,
+                timeline);
+    }
+
+    private List<EventReport> summarizeEvents() {
+        List<AppliedEvent> events = new ArrayList<>(data.events());
+        for (Burst burst : setup.offeredRate() == Traffic.SATURATION
+                ? List.<Burst>of()
+                : setup.workload().bursts()) {
+            double endSeconds = burst.atSeconds() + burst.durationSeconds();
+            events.add(new AppliedEvent(BURST_START, burst.atSeconds(), burst.atSeconds()));
+            events.add(new AppliedEvent("burst ended", endSeconds, endSeconds));
+        }
+        events.sort(Comparator.comparingDouble(AppliedEvent::startSeconds));
+        return IntStream.range(0, events.size())
+                .mapToObj(i -> summarizeEvent(
+                        events.get(i), i + 1 < events.size() ? events.get(i + 1).startSeconds() : durationSeconds))
+                .toList();
+    }
+
+    private EventReport summarizeEvent(AppliedEvent event, double nextEventSeconds) {
+        int from = Math.min((int) event.startSeconds(), durationSeconds - 1);
+        int to = Math.clamp((long) nextEventSeconds, from + 1, durationSeconds);
+        return new EventReport(
+                event.description(),
+                event.startSeconds(),
+                event.endSeconds() - event.startSeconds(),
+                measurements.findRecoverySeconds(event.startSeconds(), event.endSeconds()),
+                IntervalReport.summarizeSeconds(measurements, from, to));
+    }
+
+    private ResourceReport summarizeResources(int from, int to) {
+        List<ResourceUsage> samples = data.usageSamples().subList(from, to + 1);
+        ResourceUsage usage = samples.getLast().subtractUsage(samples.getFirst());
+        double targetCores = usage.targetCpuSeconds() / (to - from);
+        double generatorCores = usage.generatorCpuSeconds() / (to - from);
+        long goodput = measurements.computeGoodput(from, to);
+        return new ResourceReport(
+                1e6 * targetCores / goodput,
+                1e6 * generatorCores / goodput,
+                targetCores,
+                generatorCores,
+                usage.computeStealPercent(),
+                usage.computeOtherCpuPercent(),
+                samples.stream()
+                        .mapToLong(ResourceUsage::targetResidentBytes)
+                        .max()
+                        .orElseThrow(),
+                samples.stream()
+                        .mapToLong(ResourceUsage::generatorResidentBytes)
+                        .max()
+                        .orElseThrow(),
+                usage.gcPauseCount(),
+                usage.gcPauseMs());
+    }
+}

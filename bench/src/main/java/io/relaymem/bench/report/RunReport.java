@@ -1,0 +1,64 @@
+package io.relaymem.bench.report;
+
+import io.relaymem.bench.check.CheckResult;
+import io.relaymem.bench.target.ReplicaComparison;
+import io.relaymem.bench.workload.Workload;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of one run, in the shape of the JSON output.
+ *
+ * @param correct no answer was wrong, and the replicas are equal or cannot be compared
+ * @param withinLimits the run was correct and met both latency limits
+ * @param failures the number of failed requests by cause
+ * @param epochBefore the leader's epoch before the warm-up
+ */
+public record RunReport(
+        Setup setup,
+        boolean correct,
+        boolean withinLimits,
+        @Nullable IntervalReport warmup,
+        IntervalReport total,
+        Map<String, Long> failures,
+        List<EventReport> events,
+        @Nullable Long epochBefore,
+        @Nullable Long epochAfter,
+        ResourceReport resources,
+        CheckResult checks,
+        ReplicaComparison replicas,
+        List<SecondReport> timeline) {
+    /** The inputs; {@code offeredRate} is 0 for a closed loop. */
+    public record Setup(
+            String target, long seed, long offeredRate, int generatorThreads, int cores, Workload workload) {}
+
+    /**
+     * An action, or the start or end of a burst.
+     *
+     * @param recoverySeconds the time until both p99 limits held again, or null if they did not
+     * @param interval the seconds from this event to the next
+     */
+    public record EventReport(
+            String description,
+            double atSeconds,
+            double actionSeconds,
+            @Nullable Double recoverySeconds,
+            IntervalReport interval) {}
+
+    /** CPU time is per successful request, and resident memory is the highest sample. */
+    public record ResourceReport(
+            double targetCpuMicrosPerRequest,
+            double generatorCpuMicrosPerRequest,
+            double targetCores,
+            double generatorCores,
+            double stealPercent,
+            double otherCpuPercent,
+            long targetResidentBytes,
+            long generatorResidentBytes,
+            long generatorGcPauseCount,
+            long generatorGcPauseMs) {}
+
+    /** One second of the run. */
+    public record SecondReport(IntervalReport requests, ResourceReport resources) {}
+}

@@ -1,0 +1,167 @@
+package io.relaymem.bench.run;
+
+import io.relaymem.bench.check.CheckResult;
+import io.relaymem.bench.data.Dataset;
+import io.relaymem.bench.load.LoadGenerator;
+import io.relaymem.bench.load.Traffic;
+import io.relaymem.bench.measure.Measurements;
+import io.relaymem.bench.measure.ResourceUsage;
+import io.relaymem.bench.measure.RunData;
+import io.relaymem.bench.report.IntervalReport;
+import io.relaymem.bench.report.ReportBuilder;
+import io.relaymem.bench.report.ReportFormatter;
+import io.relaymem.bench.report.RunReport;
+import io.relaymem.bench.target.Target;
+import io.relaymem.bench.workload.Action;
+import io.relaymem.bench.workload.Workload;
+import io.relaymem.bench.workload.Workload.Event;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A started target that holds the workload's data, and the runs on it. */
+public final class Benchmark implements AutoCloseable {
+    private final RunSettings settings;
+    private final Workload workload;
+    private final Dataset dataset;
+    private final Target target;
+    private final Thread shutdownHook = new Thread(this::releaseResources);
+    private final AtomicBoolean released = new AtomicBoolean();
+    private volatile @Nullable LoadGenerator generator;
+
+    private Benchmark(RunSettings settings) {
+        this.settings = settings;
+        workload = settings.workload();
+        // The prefix does not depend on the seed, so that runs on one cluster never share a namespace.
+        dataset = Dataset.create(
+                workload,
+                settings.seed(),
+                "bench-%08x-".formatted(ThreadLocalRandom.current().nextInt()));
+        target = settings.targetFactory().start(workload);
+        Runtime.getRuntime().addShutdownHook(shutdownHook);
+    }
+
+    /** Starts a target, loads the data, applies {@code runs}, and releases the target, also on an interrupt. */
+    public static <T> T runOnNewTarget(RunSettings settings, Function<Benchmark, T> runs) {
+        try (Benchmark benchmark = new Benchmark(settings)) {
+            benchmark.loadMemories();
+            return runs.apply(benchmark);
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    private void loadMemories() {
+        settings.progress()
+                .accept(String.format(
+                        Locale.ROOT, "Loading %,d memories into %s", workload.getMemoryCount(), target.getName()));
+        generator = new LoadGenerator(target, dataset, settings.threadCount(), settings.seed());
+        getGenerator().loadMemories();
+    }
+
+    private LoadGenerator getGenerator() {
+        return Objects.requireNonNull(generator);
+    }
+
+    /** Sends {@code traffic} without events, and reports its result as progress. */
+    Measurements runProbe(String label, Traffic traffic) {
+        Measurements measurements = getGenerator().sendTraffic(traffic, _ -> {});
+        settings.progress()
+                .accept(label + ": " + ReportFormatter.formatInterval(IntervalReport.summarizeRun(measurements)));
+        return measurements;
+    }
+
+    @Nullable
+    IntervalReport runWarmup(long rate) {
+        if (workload.warmupSeconds() == 0) {
+            return null;
+        }
+        settings.progress().accept("Warming up for " + workload.warmupSeconds() + " s");
+        return IntervalReport.summarizeRun(
+                getGenerator().sendTraffic(Traffic.forWarmup(rate, workload.warmupSeconds()), _ -> {}));
+    }
+
+    /** Runs the warm-up, the timed part with its bursts and events, and the checks. */
+    public RunReport runWorkload(long rate) {
+        // The first status request loads many classes, so it precedes the warm-up.
+        Long epochBefore = target.findEpoch().orElse(null);
+        IntervalReport warmup = runWarmup(rate);
+        settings.progress()
+                .accept("Measuring for " + workload.durationSeconds() + " s " + ReportFormatter.formatLoad(rate));
+        RunData data;
+        try (RunSupervisor supervisor = new RunSupervisor(target, settings)) {
+            Measurements measurements = getGenerator()
+                    .sendTraffic(
+                            new Traffic(rate, workload.durationSeconds(), workload.bursts()),
+                            supervisor::scheduleTasks);
+            List<RunData.AppliedEvent> events = supervisor.waitForEvents();
+            List<ResourceUsage> samples = supervisor.waitForSamples();
+            undoFaults();
+            data = new RunData(
+                    measurements,
+                    samples,
+                    events,
+                    epochBefore,
+                    target.findEpoch().orElse(null));
+        }
+        RunReport.Setup setup = new RunReport.Setup(
+                target.getName(),
+                settings.seed(),
+                rate,
+                settings.threadCount(),
+                Runtime.getRuntime().availableProcessors(),
+                workload);
+        return new ReportBuilder(setup, data).buildReport(warmup, checkAnswers(), target.compareReplicas());
+    }
+
+    CheckResult checkAnswers() {
+        settings.progress().accept("Checking the answers");
+        return getGenerator().checkAnswers();
+    }
+
+    /** Resumes and restarts the nodes that the workload's events leave paused or stopped. */
+    private void undoFaults() {
+        Set<Action> required = new HashSet<>();
+        for (Event event : workload.events().stream()
+                .sorted(Comparator.comparingDouble(Event::atSeconds))
+                .toList()) {
+            switch (event.action()) {
+                case PAUSE_LEADER, PAUSE_FOLLOWER -> required.add(Action.RESUME);
+                case KILL_LEADER, KILL_FOLLOWER, WIPE_LEADER, WIPE_FOLLOWER -> required.add(Action.RESTART);
+                case RESUME, RESTART, HANDOFF -> required.remove(event.action());
+            }
+        }
+        Stream.of(Action.RESUME, Action.RESTART).filter(required::contains).forEach(target::applyAction);
+    }
+
+    /** Synchronized, so that the shutdown hook waits for a release that the main thread has begun. */
+    private synchronized void releaseResources() {
+        if (released.getAndSet(true)) {
+            return;
+        }
+        try (target) {
+            if (generator != null) {
+                getGenerator().close();
+                target.deleteNamespaces(IntStream.range(0, dataset.keys().getNamespaceCount())
+                        .mapToObj(dataset.keys()::formatName)
+                        .toList());
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        releaseResources();
+        Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    }
+}

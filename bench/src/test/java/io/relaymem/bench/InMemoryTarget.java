@@ -1,0 +1,218 @@
+package io.relaymem.bench;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.netty.channel.EventLoop;
+import io.relaymem.api.ErrorCode;
+import io.relaymem.api.Operation;
+import io.relaymem.api.Operation.Remember;
+import io.relaymem.api.RecallRequest;
+import io.relaymem.api.Request;
+import io.relaymem.api.WriteRequest;
+import io.relaymem.bench.target.Completion;
+import io.relaymem.bench.target.Driver;
+import io.relaymem.bench.target.ReplicaComparison;
+import io.relaymem.bench.target.Target;
+import io.relaymem.bench.workload.Action;
+import io.relaymem.client.core.RecallReply;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A correct store in the test's process, into which one defect can be planted. */
+final class InMemoryTarget implements Target {
+    /** A deviation from correct behaviour. */
+    enum Defect {
+        NONE,
+        CHANGED_TEXT,
+        CHANGED_ID,
+        DROPPED_TAGS,
+        WRONG_VERSION,
+        IGNORED_TAG_FILTER,
+        EXCEEDED_LIMIT,
+        OLD_INDEX,
+        LOST_INSERT,
+        LOST_REPLACEMENT,
+        LOST_FORGET,
+        APPLIED_REFUSAL,
+        WRONG_COUNT,
+        SHARED_INDEX,
+        LIST_OMISSION,
+        LIST_ORDER,
+        SEARCH_OMISSION,
+        SEARCH_DUPLICATE,
+        WRONG_SCORE,
+        DIFFERENT_REPLICAS,
+        /** Not a wrong answer: some writes are applied and then reported as unknown. */
+        UNKNOWN_OUTCOME
+    }
+
+    /** A stored memory, with its score in a search. */
+    private record Entry(Remember memory, long version, double score) {}
+
+    private final Defect defect;
+    private final boolean indexed;
+    private final Map<String, Map<String, Entry>> namespaces = new HashMap<>();
+    private final Map<String, Long> indexesByRequestId = new HashMap<>();
+    private final List<Action> appliedActions = new ArrayList<>();
+    private long lastIndex;
+
+    InMemoryTarget(Defect defect, boolean indexed) {
+        this.defect = defect;
+        this.indexed = indexed;
+    }
+
+    synchronized List<Action> getAppliedActions() {
+        return appliedActions;
+    }
+
+    @Override
+    public Driver openDriver(EventLoop loop, int connectionCount, int pipelineDepth) {
+        return new Driver() {
+            @Override
+            public void submit(Request request, Completion completion) {
+                // A random delay lets later writes overtake an answer, as on a real network.
+                var _ = loop.schedule(
+                        executeRequest(request, completion),
+                        ThreadLocalRandom.current().nextInt(2_000),
+                        TimeUnit.MICROSECONDS);
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    private synchronized Runnable executeRequest(Request request, Completion completion) {
+        Map<String, Entry> memories =
+                namespaces.computeIfAbsent(new String(request.namespace(), US_ASCII), _ -> new TreeMap<>());
+        if (request instanceof WriteRequest write) {
+            return executeWrite(write, memories, completion);
+        }
+        RecallReply reply = new RecallReply();
+        reply.reset(reportIndex(defect == Defect.OLD_INDEX ? 1 : lastIndex));
+        selectEntries((RecallRequest) request, memories).forEach(entry -> addEntry(reply, entry));
+        return () -> completion.onRecalled(reply);
+    }
+
+    private long reportIndex(long index) {
+        return indexed ? index : Completion.NO_INDEX;
+    }
+
+    private Runnable executeWrite(WriteRequest write, Map<String, Entry> memories, Completion completion) {
+        String requestId = new String(write.requestId(), US_ASCII);
+        boolean fails = !indexesByRequestId.containsKey(requestId) && completion.isReplacement() && lastIndex % 4 == 0;
+        long index = indexesByRequestId.computeIfAbsent(
+                requestId, _ -> applyOperation(write.operations().getFirst(), memories));
+        if (fails && (defect == Defect.APPLIED_REFUSAL || defect == Defect.UNKNOWN_OUTCOME)) {
+            return () -> completion.onFailed(
+                    defect == Defect.APPLIED_REFUSAL ? ErrorCode.NO_LEADER : ErrorCode.OUTCOME_UNKNOWN, "planted");
+        }
+        return () -> completion.onWritten(reportIndex(index), defect == Defect.WRONG_COUNT ? 0 : 1);
+    }
+
+    private long applyOperation(Operation operation, Map<String, Entry> memories) {
+        boolean fifthWrite = indexesByRequestId.size() == 4;
+        lastIndex += defect == Defect.SHARED_INDEX && fifthWrite ? 0 : 1;
+        if (operation instanceof Remember remember) {
+            String id = new String(remember.id(), US_ASCII);
+            if (defect != (memories.containsKey(id) ? Defect.LOST_REPLACEMENT : Defect.LOST_INSERT)) {
+                memories.put(id, new Entry(remember, lastIndex, Double.NaN));
+            }
+        } else if (operation instanceof Operation.Forget forget && defect != Defect.LOST_FORGET) {
+            memories.remove(new String(forget.id(), US_ASCII));
+        }
+        return lastIndex;
+    }
+
+    private Stream<Entry> selectEntries(RecallRequest recall, Map<String, Entry> memories) {
+        return switch (recall) {
+            case RecallRequest.Get get -> Stream.ofNullable(memories.get(new String(get.id(), US_ASCII)));
+            case RecallRequest.ListByTags list -> listEntries(list, memories);
+            case RecallRequest.Search search -> searchEntries(search, memories);
+        };
+    }
+
+    private Stream<Entry> listEntries(RecallRequest.ListByTags list, Map<String, Entry> memories) {
+        List<Entry> page = memories.values().stream()
+                .filter(entry -> defect == Defect.IGNORED_TAG_FILTER
+                        || entry.memory().tags().stream()
+                                .anyMatch(tag -> Arrays.equals(tag, list.tags().getFirst())))
+                .sorted(Comparator.comparingLong(Entry::version).reversed())
+                .skip(defect == Defect.LIST_OMISSION ? 1 : 0)
+                .limit(list.limit() + (defect == Defect.EXCEEDED_LIMIT ? 1L : 0L))
+                .toList();
+        return (defect == Defect.LIST_ORDER ? page.reversed() : page).stream();
+    }
+
+    private Stream<Entry> searchEntries(RecallRequest.Search search, Map<String, Entry> memories) {
+        return memories.values().stream()
+                .map(entry -> new Entry(
+                        entry.memory(),
+                        entry.version(),
+                        computeCosine(entry.memory().vector(), search.vector())))
+                .sorted(Comparator.comparingDouble(Entry::score).reversed())
+                .flatMap(entry -> defect == Defect.SEARCH_DUPLICATE ? Stream.of(entry, entry) : Stream.of(entry))
+                .skip(defect == Defect.SEARCH_OMISSION ? 1 : 0)
+                .limit(search.k());
+    }
+
+    private static double computeCosine(float[] first, float[] second) {
+        return computeDotProduct(first, second)
+                / Math.sqrt(computeDotProduct(first, first) * computeDotProduct(second, second));
+    }
+
+    private static double computeDotProduct(float[] first, float[] second) {
+        return IntStream.range(0, first.length)
+                .mapToDouble(i -> (double) first[i] * second[i])
+                .sum();
+    }
+
+    private void addEntry(RecallReply reply, Entry entry) {
+        Remember memory = entry.memory();
+        reply.addMemory(
+                defect == Defect.CHANGED_ID ? replaceLastByte(memory.id()) : memory.id(),
+                reportIndex(entry.version() - (defect == Defect.WRONG_VERSION ? 1 : 0)),
+                defect == Defect.CHANGED_TEXT ? replaceLastByte(memory.text()) : memory.text(),
+                defect == Defect.DROPPED_TAGS ? memory.tags().subList(0, 1) : memory.tags(),
+                entry.score() + (defect == Defect.WRONG_SCORE ? 3e-5 : 0));
+    }
+
+    private static byte[] replaceLastByte(byte[] original) {
+        byte[] changed = original.clone();
+        changed[changed.length - 1] = '#';
+        return changed;
+    }
+
+    @Override
+    public String getName() {
+        return "in-memory";
+    }
+
+    @Override
+    public List<Long> getProcessIds() {
+        return List.of(ProcessHandle.current().pid());
+    }
+
+    @Override
+    public synchronized String applyAction(Action action) {
+        appliedActions.add(action);
+        return action.name();
+    }
+
+    @Override
+    public ReplicaComparison compareReplicas() {
+        return defect == Defect.DIFFERENT_REPLICAS ? ReplicaComparison.DIFFERENT : ReplicaComparison.EQUAL;
+    }
+
+    @Override
+    public void close() {}
+}

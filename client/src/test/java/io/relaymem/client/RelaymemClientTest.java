@@ -1,0 +1,245 @@
+package io.relaymem.client;
+
+import static io.relaymem.client.ScriptedNode.DISCONNECT;
+import static io.relaymem.client.ScriptedNode.NO_REPLY;
+import static io.relaymem.client.ScriptedNode.formatBulk;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.relaymem.api.ErrorCode;
+import io.relaymem.api.HashSlots;
+import io.relaymem.api.RequestException;
+import io.relaymem.api.WriteResult;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks routing, retries and errors against two scripted nodes. Discovery names the first as the leader. */
+class RelaymemClientTest {
+    private static final String WRITTEN = "*3\r\n:2\r\n:7\r\n:1\r\n";
+    private static final WriteResult WRITE_RESULT = new WriteResult(2, 7, 1);
+    private static final String NO_MEMORIES = "*3\r\n:9\r\n$-1\r\n*0\r\n";
+    private static final ClientOptions OPTIONS = ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(60));
+
+    private ScriptedNode first;
+    private ScriptedNode second;
+    private RelaymemClient client;
+
+    @BeforeEach
+    void startNodes() throws IOException {
+        first = new ScriptedNode();
+        second = new ScriptedNode();
+        second.nodeTable = "a %s@0 master - 0 0 1 connected 0-16383\nb %s@0 myself,slave a 0 0 1 connected\n"
+                .formatted(first.getAddress(), second.getAddress());
+        client = RelaymemClient.connect(OPTIONS, second.getAddress());
+    }
+
+    @AfterEach
+    void stopNodes() throws IOException {
+        client.close();
+        first.close();
+        second.close();
+    }
+
+    private void reconnectClient(ClientOptions options) {
+        client.close();
+        client = RelaymemClient.connect(options, second.getAddress());
+    }
+
+    private WriteResult writeMemory() {
+        return client.write("u1", Change.remember("m1", "tea"));
+    }
+
+    private static String formatRedirect(ScriptedNode target) {
+        return "-MOVED 1 " + target.getAddress() + "\r\n";
+    }
+
+    private static void assertFailure(ThrowingCallable request, ErrorCode expected) {
+        assertThatThrownBy(request)
+                .isInstanceOfSatisfying(
+                        RequestException.class, e -> assertThat(e.getCode()).isEqualTo(expected));
+    }
+
+    @Test
+    void followsRedirectAndRemembersTheLeader() {
+        first.setReply(formatRedirect(second));
+        second.replies = () -> first.dataCommands.isEmpty() ? formatRedirect(first) : WRITTEN;
+        assertThat(writeMemory()).isEqualTo(WRITE_RESULT);
+        int redirectCount = first.dataCommands.size();
+
+        assertThat(writeMemory()).isEqualTo(WRITE_RESULT);
+
+        assertThat(first.dataCommands).hasSize(redirectCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {DISCONNECT, NO_REPLY, "-CLUSTERDOWN OUTCOME_UNKNOWN leadership lost\r\n"})
+    void repeatsWriteOfFailedLeaderWithTheSameRequestId(String leaderReply) {
+        first.setReply(leaderReply);
+        second.replies = () -> first.dataCommands.isEmpty() ? formatRedirect(first) : WRITTEN;
+
+        assertThat(writeMemory()).isEqualTo(WRITE_RESULT);
+
+        assertThat(second.dataCommands.getLast()).isEqualTo(first.dataCommands.getFirst());
+        assertThat(UUID.fromString(second.dataCommands.getLast().get(4)).version())
+                .isEqualTo(7);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "false, MEMORY_FULL, MEMORY_FULL", "true, MEMORY_FULL, OUTCOME_UNKNOWN",
+        "true, REQUEST_ID_EXPIRED, OUTCOME_UNKNOWN", "true, VERSION_MISMATCH, VERSION_MISMATCH"
+    })
+    void finalErrorAccountsForEarlierAttempts(boolean firstAttemptLost, ErrorCode lastError, ErrorCode expected) {
+        AtomicInteger attemptCount = new AtomicInteger();
+        String firstReply = firstAttemptLost ? DISCONNECT : "-CLUSTERDOWN NO_LEADER election\r\n";
+        first.replies = () -> attemptCount.getAndIncrement() == 0 ? firstReply : "-ERR " + lastError + " refused\r\n";
+        second.replies = first.replies;
+
+        assertFailure(this::writeMemory, expected);
+    }
+
+    @Test
+    void unansweredWriteTimesOutAsUnknownAndAFullQueueRefuses() {
+        reconnectClient(OPTIONS.withTimeout(Duration.ofSeconds(4)).withMaxPendingRequests(1));
+        CompletableFuture<WriteResult> unanswered = client.writeAsync("u1", Change.forget("m1"));
+
+        assertFailure(this::writeMemory, ErrorCode.OVERLOADED);
+
+        assertThatThrownBy(unanswered::join).cause().hasFieldOrPropertyWithValue("code", ErrorCode.OUTCOME_UNKNOWN);
+    }
+
+    @Test
+    void recallsAreHedgedAndAvoidASilentNode() {
+        second.setReply(NO_MEMORIES);
+
+        for (int i = 0; i < 100; i++) {
+            assertThat(client.get("u1", "m1")).isEmpty();
+        }
+
+        assertThat(first.dataCommands).hasSizeLessThan(10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 16})
+    void everyConnectionOfEveryNodeCarriesRecalls(int pipelineDepth) {
+        first.setReply(NO_MEMORIES);
+        second.setReply(NO_MEMORIES);
+        reconnectClient(OPTIONS.withConnections(4, pipelineDepth));
+        Set<Object> sockets = new HashSet<>();
+
+        for (int i = 0; i < 5_000 && sockets.size() < 8; i++) {
+            assertThat(client.recall("u1", Query.list()).index()).isEqualTo(9);
+            sockets.addAll(first.dataSockets);
+            sockets.addAll(second.dataSockets);
+        }
+
+        assertThat(sockets).hasSize(8);
+    }
+
+    @Test
+    void waitsAtLeastRetryAfter() {
+        AtomicInteger attemptCount = new AtomicInteger();
+        first.replies = () -> attemptCount.getAndIncrement() == 0
+                ? "-CLUSTERDOWN OVERLOADED busy; retry_after_ms=120000\r\n"
+                : WRITTEN;
+        second.nodeTable = "a %s@0 master - 0 0 1 connected 0-16383\n".formatted(first.getAddress());
+        reconnectClient(OPTIONS.withTimeout(Duration.ofSeconds(3)));
+
+        assertFailure(this::writeMemory, ErrorCode.OVERLOADED);
+
+        assertThat(attemptCount).hasValue(1);
+    }
+
+    @Test
+    void retryBudgetBoundsTheAttemptsUnderOverload() {
+        first.setReply("-CLUSTERDOWN OVERLOADED busy\r\n");
+        second.nodeTable = "a %s@0 master - 0 0 1 connected 0-16383\n".formatted(first.getAddress());
+        reconnectClient(OPTIONS);
+
+        List<CompletableFuture<WriteResult>> writes = Stream.generate(
+                        () -> client.writeAsync("u1", Change.forget("m1")))
+                .limit(10_000)
+                .toList();
+
+        writes.forEach(write -> assertThat(write.handle((_, failure) -> ((RequestException) failure).getCode())
+                        .join())
+                .isEqualTo(ErrorCode.OVERLOADED));
+        assertThat(first.dataCommands.size()).isBetween(10_001, 10_000 + 4_096 + 1_000);
+    }
+
+    @Test
+    void routesEachNamespaceToTheClusterOfItsSlot() {
+        int slot = HashSlots.computeSlot(new byte[] {'a'});
+        second.nodeTable = "a %s@0 master - 0 0 1 connected 0-%d %d-16383\nb %s@0 master - 0 0 1 connected %d\n"
+                .formatted(first.getAddress(), slot - 1, slot + 1, second.getAddress(), slot);
+        first.setReply(NO_MEMORIES);
+        second.setReply(NO_MEMORIES);
+        reconnectClient(OPTIONS);
+
+        client.get("a", "m1");
+        client.get("b", "m1");
+
+        assertThat(second.dataCommands).extracting(command -> command.get(1)).containsExactly("a");
+        assertThat(first.dataCommands).extracting(command -> command.get(1)).containsExactly("b");
+    }
+
+    @Test
+    void decodesAllFieldsOfAReplyThatSpansManyReads() {
+        String text = "line\r\n".repeat(10_000);
+        String memory = "*10\r\n" + formatBulk("m1") + ":5\r\n" + formatBulk(text) + "*1\r\n" + formatBulk("food")
+                + formatBulk("{}") + formatBulk("0.5") + formatBulk("\0\0\0@") + ":1000\r\n:2000\r\n$-1\r\n";
+        first.setReply("*3\r\n:9\r\n" + formatBulk("next") + "*40\r\n" + memory.repeat(40));
+        second.replies = first.replies;
+
+        Recall recall = client.recall("u1", Query.search(1f).withAllFields());
+
+        Memory expected = new Memory(
+                "m1",
+                5,
+                text,
+                List.of("food"),
+                "{}",
+                0.5,
+                new float[] {2},
+                Instant.ofEpochSecond(1),
+                Instant.ofEpochSecond(2),
+                null);
+        assertThat(recall.cursor()).isEqualTo("next");
+        assertThat(recall.memories())
+                .hasSize(40)
+                .allSatisfy(
+                        actual -> assertThat(actual).usingRecursiveComparison().isEqualTo(expected));
+    }
+
+    @Test
+    void refusesInvalidRequestsWithoutSendingThem() {
+        assertFailure(() -> client.write("u1", Change.remember("m1", "x".repeat(5 << 20))), ErrorCode.TOO_LARGE);
+        assertFailure(() -> client.get("\uD800", "m1"), ErrorCode.INVALID_ARGUMENT);
+        assertFailure(() -> Change.update("m1").withMetadata("{},\"id\":\"m2\""), ErrorCode.INVALID_ARGUMENT);
+        client.close();
+        assertFailure(this::writeMemory, ErrorCode.INVALID_ARGUMENT);
+
+        assertThat(first.dataCommands).isEmpty();
+    }
+
+    @Test
+    void discoveryErrorNamesTheAddress() {
+        assertThatThrownBy(() -> RelaymemClient.connect(first.getAddress())).hasMessageContaining(first.getAddress());
+        assertThatThrownBy(() -> RelaymemClient.connect("localhost")).hasMessageContaining("host:port");
+    }
+}

@@ -1,0 +1,98 @@
+package io.relaymem.client;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Supplier;
+
+/** A RESP server on loopback whose reply to data commands a test chooses. */
+final class ScriptedNode implements AutoCloseable {
+    static final String NO_REPLY = "no reply";
+    static final String DISCONNECT = "disconnect";
+
+    final Deque<List<String>> dataCommands = new ConcurrentLinkedDeque<>();
+    final Deque<Socket> dataSockets = new ConcurrentLinkedDeque<>();
+    volatile Supplier<String> replies = () -> NO_REPLY;
+    volatile String nodeTable = "";
+
+    private final ServerSocket listener = new ServerSocket(0, 64, InetAddress.getLoopbackAddress());
+
+    ScriptedNode() throws IOException {
+        Thread.startVirtualThread(this::serveConnection);
+    }
+
+    String getAddress() {
+        return listener.getInetAddress().getHostAddress() + ":" + listener.getLocalPort();
+    }
+
+    void setReply(String reply) {
+        replies = () -> reply;
+    }
+
+    static String formatBulk(String content) {
+        return "$" + content.length() + "\r\n" + content + "\r\n";
+    }
+
+    private void serveConnection() {
+        try (Socket socket = listener.accept()) {
+            Thread.startVirtualThread(this::serveConnection);
+            socket.setTcpNoDelay(true);
+            BufferedReader input = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
+            boolean unordered = false;
+            long sequence = 0;
+            for (String header = input.readLine(); header != null; header = input.readLine()) {
+                List<String> command = readCommand(input, Integer.parseInt(header.substring(1)));
+                String reply = createReply(command, socket);
+                String prefix = unordered ? "*2\r\n:" + sequence++ + "\r\n" : "";
+                unordered |= command.contains("UNORDERED");
+                if (reply.equals(DISCONNECT)) {
+                    return;
+                } else if (!reply.equals(NO_REPLY)) {
+                    socket.getOutputStream().write((prefix + reply).getBytes(ISO_8859_1));
+                }
+            }
+        } catch (IOException _) {
+            // The test has closed the listener, or the client its connection.
+        }
+    }
+
+    private String createReply(List<String> command, Socket socket) {
+        return switch (command.getFirst()) {
+            case "CLUSTER" -> formatBulk(nodeTable);
+            case "CLIENT", "PING" -> "+OK\r\n";
+            case "QUIT" -> DISCONNECT;
+            default -> {
+                dataCommands.add(command);
+                dataSockets.add(socket);
+                yield replies.get();
+            }
+        };
+    }
+
+    private static List<String> readCommand(BufferedReader input, int argumentCount) throws IOException {
+        List<String> command = new ArrayList<>();
+        while (command.size() < argumentCount) {
+            StringBuilder argument = new StringBuilder();
+            for (int remaining = Integer.parseInt(input.readLine().substring(1)); remaining > 0; remaining--) {
+                argument.append((char) input.read());
+            }
+            input.readLine();
+            command.add(argument.toString());
+        }
+        return command;
+    }
+
+    @Override
+    public void close() throws IOException {
+        listener.close();
+    }
+}
