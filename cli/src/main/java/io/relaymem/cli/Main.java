@@ -1,5 +1,6 @@
 package io.relaymem.cli;
 
+import io.relaymem.bench.BenchCommand;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -10,7 +11,7 @@ import picocli.CommandLine.Model.CommandSpec;
         name = "relaymem",
         description = "A replicated memory database for assistant agents.",
         footer = "%nIn a checkout, `./relaymem test` checks the format, lints and runs all tests.",
-        subcommands = {ClusterCommand.class, MigrateCommand.class, RecoverCommand.class})
+        subcommands = {ClusterCommand.class, MigrateCommand.class, RecoverCommand.class, BenchCommand.class})
 public final class Main {
     private Main() {}
 
