@@ -35,10 +35,11 @@ import org.HdrHistogram.Histogram;
 /**
  * Measures the storage of five nodes that share one disk, each appending 30,000 entries of 450 bytes per second. The
  * arguments are a parent directory, the duration in seconds, and the size in MB of the snapshot that the nodes take in
- * turn, one every two seconds. The first third of the run is not measured.
+ * turn, one every two seconds. The first third of the run is reported apart, because the nodes still prewrite all their segments then.
  */
 public final class StorageBenchmark {
     private static final int NODE_COUNT = 5;
+    private static final Duration JVM_WARM_UP = Duration.ofSeconds(1);
     private static final long APPEND_INTERVAL_NANOS = 1_000_000;
     private static final EntryBatch ENTRIES = new EntryBatch(30, ByteBuffer.allocate(30 * 450));
     private static final int SNAPSHOT_TURN_APPEND_COUNT = 2000;
@@ -71,8 +72,10 @@ public final class StorageBenchmark {
                             root.resolve("node-" + id), witnessDirectory, clusterId, id, StorageLimits.DEFAULT),
                     snapshotBytes));
         }
+        Thread.sleep(JVM_WARM_UP);
+        durableMicros.reset();
         Thread.sleep(duration.dividedBy(3));
-        System.out.printf("warm-up durable_us p99=%d | ", durableMicros.getValueAtPercentile(99));
+        System.out.printf("prewriting durable_us p99=%d | ", durableMicros.getValueAtPercentile(99));
         syncMicros.reset();
         durableMicros.reset();
         long startCpuNanos = nodes.stream().mapToLong(Node::getWalCpuNanos).sum();
@@ -89,11 +92,12 @@ public final class StorageBenchmark {
     }
 
     private static String formatPercentiles(Histogram histogram) {
-        return "p50=%d p99=%d p99.9=%d"
+        return "p50=%d p99=%d p99.9=%d max=%d"
                 .formatted(
                         histogram.getValueAtPercentile(50),
                         histogram.getValueAtPercentile(99),
-                        histogram.getValueAtPercentile(99.9));
+                        histogram.getValueAtPercentile(99.9),
+                        histogram.getMaxValue());
     }
 
     private static void deleteDirectory(Path directory) throws IOException {

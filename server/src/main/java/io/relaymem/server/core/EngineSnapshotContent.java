@@ -1,0 +1,66 @@
+package io.relaymem.server.core;
+
+import io.relaymem.consensus.port.SnapshotMetadata;
+import io.relaymem.engine.EngineRestore;
+import io.relaymem.engine.EngineSnapshot;
+import io.relaymem.engine.MemoryEngine;
+import io.relaymem.storage.snapshot.SnapshotContent;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Adapts the engine's snapshots to the snapshot store; neither module depends on the other. */
+record EngineSnapshotContent(Supplier<MemoryEngine> engine, StateMachineHook hook) implements SnapshotContent {
+    @Override
+    public Capture beginCapture() {
+        return new CaptureAdapter(engine.get().beginSnapshot());
+    }
+
+    @Override
+    public Restore beginRestore(SnapshotMetadata metadata) {
+        MemoryEngine target = engine.get();
+        return new RestoreAdapter(target.beginRestore(), () -> hook.onSnapshotLoaded(metadata, target.getDigest()));
+    }
+
+    private record CaptureAdapter(EngineSnapshot snapshot) implements Capture {
+        @Override
+        public List<Part> getParts() {
+            return snapshot.getParts().stream()
+                    .map(part -> new Part(part.id(), part.retained()))
+                    .toList();
+        }
+
+        @Override
+        public int read(ByteBuffer target) {
+            return snapshot.read(target);
+        }
+
+        @Override
+        public void commit() {
+            snapshot.commit();
+        }
+
+        @Override
+        public void abort() {
+            snapshot.abort();
+        }
+    }
+
+    private record RestoreAdapter(EngineRestore restore, Runnable completion) implements Restore {
+        @Override
+        public void beginPart(long id) {
+            restore.beginPart(id);
+        }
+
+        @Override
+        public void write(ByteBuffer source) {
+            restore.write(source);
+        }
+
+        @Override
+        public void finish() {
+            restore.finish();
+            completion.run();
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package io.relaymem.server.core;
+
+import io.relaymem.consensus.port.StateMachine;
+import io.relaymem.consensus.request.WriteOutcome;
+import io.relaymem.engine.ApplyResult;
+import io.relaymem.engine.MemoryEngine;
+import java.nio.ByteBuffer;
+
+/** Adapts the engine to the replica's port; neither module depends on the other. */
+record EngineStateMachine(MemoryEngine engine) implements StateMachine {
+    @Override
+    public WriteOutcome.Applied applyWrite(
+            long epoch, long index, long timestampMs, ByteBuffer buffer, int offset, int length) {
+        ApplyResult result = engine.applyWrite(epoch, index, timestampMs, buffer, offset, length);
+        return new WriteOutcome.Applied(result.status(), result.epoch(), result.index(), result.count());
+    }
+
+    @Override
+    public void applyExpiry(long index, long timestampMs) {
+        engine.applyExpiry(index, timestampMs);
+    }
+
+    @Override
+    public void applySettings(long index, ByteBuffer buffer, int offset, int length) {
+        engine.applySettings(index, buffer, offset, length);
+    }
+
+    @Override
+    public void applyControl(long index) {
+        engine.applyControl(index);
+    }
+
+    @Override
+    public byte[] encodeSettings() {
+        return engine.encodeSettings();
+    }
+
+    @Override
+    public long getNextExpiryMs() {
+        return engine.getNextExpiryMs();
+    }
+
+    @Override
+    public long getDigest() {
+        return engine.getDigest();
+    }
+}

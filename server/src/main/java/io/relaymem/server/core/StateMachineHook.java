@@ -1,0 +1,17 @@
+package io.relaymem.server.core;
+
+import io.relaymem.consensus.port.SnapshotMetadata;
+import io.relaymem.consensus.port.StateMachine;
+
+/** Lets a host observe everything that changes a node's state machine. */
+public interface StateMachineHook {
+    StateMachineHook NONE = new StateMachineHook() {};
+
+    /** Returns the state machine that the replica calls in place of {@code stateMachine}. */
+    default StateMachine decorate(StateMachine stateMachine) {
+        return stateMachine;
+    }
+
+    /** Reports that a snapshot replaced the state, at start or on the snapshot executor after a download. */
+    default void onSnapshotLoaded(SnapshotMetadata metadata, long digest) {}
+}
