@@ -1,6 +1,8 @@
 package io.relaymem.server.config;
 
 import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.storage.StorageConfig;
+import io.relaymem.storage.StorageLimits;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -50,6 +52,10 @@ public record NodeConfig(
 
     public NodeAddress getNode(int id) {
         return nodes.get(id - 1);
+    }
+
+    public StorageConfig toStorageConfig() {
+        return new StorageConfig(dataDir, witnessDir, clusterId.toString(), nodeId, StorageLimits.DEFAULT);
     }
 
     /** Returns this configuration with its relative paths resolved against {@code directory}. */

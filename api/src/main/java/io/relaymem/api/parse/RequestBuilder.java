@@ -1,0 +1,227 @@
+package io.relaymem.api.parse;
+
+import io.relaymem.api.Limits;
+import io.relaymem.api.Operation;
+import io.relaymem.api.RecallRequest;
+import io.relaymem.api.Request;
+import io.relaymem.api.WriteRequest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Validates the fields of one request or batch operation. Both protocols build their requests here, so they accept the
+ * same values and produce equal requests. Every method throws {@link RequestException} on bad input.
+ */
+public final class RequestBuilder {
+    private static final int BATCH_LEVEL_MASK = Field.combineMasks(Field.NAMESPACE, Field.REQUEST_ID);
+    private static final byte[] UNSET = new byte[0];
+
+    private final int dimension;
+    private int givenMask;
+    private byte[] namespace = UNSET;
+    private byte[] id = UNSET;
+    private byte[] requestId = UNSET;
+    private byte @Nullable [] text;
+    private @Nullable List<byte[]> tags;
+    private float @Nullable [] vector;
+    private byte @Nullable [] metadata;
+    private byte @Nullable [] cursor;
+    private List<Operation> operations = List.of();
+    private long ttlMs = Operation.NO_TTL;
+    private long ifVersion = Operation.ANY_VERSION;
+    private long minIndex = RecallRequest.LINEARIZABLE;
+    private int resultCount = Limits.DEFAULT_RESULT_COUNT;
+    private double minScore = Double.NEGATIVE_INFINITY;
+    private boolean withVector;
+
+    public RequestBuilder(int dimension) {
+        this.dimension = dimension;
+    }
+
+    public int getDimension() {
+        return dimension;
+    }
+
+    /** Sets a field whose value is a string. */
+    public void setString(Field field, byte[] value) {
+        markGiven(field);
+        String name = field.getJsonName();
+        switch (field) {
+            case NAMESPACE -> namespace = checkName(name, value);
+            case ID -> id = checkName(name, value);
+            case REQUEST_ID -> requestId = checkName(name, value);
+            case TEXT -> text = checkString(name, value, Limits.MAX_TEXT_BYTES);
+            case CURSOR -> cursor = value; // The engine owns the cursor format.
+            default -> throw new IllegalArgumentException(field + " is not a string field");
+        }
+    }
+
+    /** Sets a field whose value is an integer. */
+    public void setInteger(Field field, long value) {
+        markGiven(field);
+        switch (field) {
+            case TTL_MS -> ttlMs = checkRange(field, value, 1, Limits.MAX_TTL_MS);
+            case IF_VERSION -> ifVersion = checkRange(field, value, 0, Long.MAX_VALUE);
+            case MIN_INDEX -> minIndex = checkRange(field, value, 0, Long.MAX_VALUE);
+            case LIMIT, K -> resultCount = (int) checkRange(field, value, 1, Limits.MAX_RESULT_COUNT);
+            default -> throw new IllegalArgumentException(field + " is not an integer field");
+        }
+    }
+
+    /** Adds a tag. Tags are a set, which is kept sorted so that their order does not distinguish two requests. */
+    public void addTag(byte[] tag) {
+        List<byte[]> sortedTags = initializeTags();
+        int index = Collections.binarySearch(sortedTags, checkName("a tag in tags", tag), Arrays::compareUnsigned);
+        if (index >= 0) {
+            return;
+        }
+        if (sortedTags.size() == Limits.MAX_TAG_COUNT) {
+            throw RequestErrors.createTooLarge("tags", Limits.MAX_TAG_COUNT, "tags");
+        }
+        sortedTags.add(-index - 1, tag);
+    }
+
+    /** Marks the tags as given. An update with an empty set removes all tags. */
+    List<byte[]> initializeTags() {
+        if (tags == null) {
+            markGiven(Field.TAGS);
+            tags = new ArrayList<>(4);
+        }
+        return tags;
+    }
+
+    public void checkVectorLength(long length) {
+        if (length != dimension) {
+            throw RequestErrors.createInvalid("vector must have " + dimension + " dimensions, got " + length);
+        }
+    }
+
+    public void setVector(float[] components) {
+        markGiven(Field.VECTOR);
+        checkVectorLength(components.length);
+        boolean allZero = true;
+        for (int index = 0; index < components.length; index++) {
+            if (!Float.isFinite(components[index])) {
+                throw RequestErrors.createMismatch("vector[" + index + "]", "a finite float32", components[index]);
+            }
+            allZero &= components[index] == 0;
+        }
+        if (allZero) {
+            throw RequestErrors.createInvalid("vector must not be all zero");
+        }
+        vector = components;
+    }
+
+    public void setMinScore(double value) {
+        markGiven(Field.MIN_SCORE);
+        if (!Double.isFinite(value)) {
+            throw RequestErrors.createMismatch("min_score", "a finite number", value);
+        }
+        minScore = value;
+    }
+
+    public void setWithVector(boolean value) {
+        markGiven(Field.WITH_VECTOR);
+        withVector = value;
+    }
+
+    void setMetadata(byte[] compactJson) {
+        markGiven(Field.METADATA);
+        metadata = checkString("metadata", compactJson, Limits.MAX_METADATA_BYTES);
+    }
+
+    void setOperations(List<Operation> value) {
+        markGiven(Field.OPERATIONS);
+        if (value.isEmpty()) {
+            throw RequestErrors.createInvalid("operations must not be empty");
+        }
+        operations = value;
+    }
+
+    public Request buildRequest(RequestKind kind) {
+        checkFields(kind, kind.getRequiredMask());
+        List<byte[]> filter = Objects.requireNonNullElse(tags, List.of());
+        return switch (kind) {
+            case REMEMBER, UPDATE, FORGET, FORGET_ALL ->
+                new WriteRequest(namespace, requestId, List.of(createOperation(kind)));
+            case BATCH -> new WriteRequest(namespace, requestId, operations);
+            case GET -> new RecallRequest.Get(namespace, id, minIndex, withVector);
+            case LIST -> new RecallRequest.ListByTags(namespace, filter, resultCount, cursor, minIndex, withVector);
+            case SEARCH ->
+                new RecallRequest.Search(
+                        namespace, Objects.requireNonNull(vector), resultCount, filter, minScore, minIndex, withVector);
+        };
+    }
+
+    Operation buildBatchOperation(RequestKind kind) {
+        checkFields(kind, kind.getRequiredMask() & ~BATCH_LEVEL_MASK);
+        return createOperation(kind);
+    }
+
+    private Operation createOperation(RequestKind kind) {
+        return switch (kind) {
+            case REMEMBER ->
+                new Operation.Remember(
+                        id,
+                        Objects.requireNonNull(text),
+                        Objects.requireNonNullElse(tags, List.of()),
+                        vector,
+                        metadata,
+                        ttlMs,
+                        ifVersion);
+            case UPDATE -> new Operation.Update(id, text, tags, vector, metadata, ttlMs, ifVersion);
+            case FORGET -> new Operation.Forget(id, ifVersion);
+            case FORGET_ALL -> new Operation.ForgetAll();
+            default -> throw new IllegalArgumentException(kind + " is not a single write operation");
+        };
+    }
+
+    private void markGiven(Field field) {
+        if ((givenMask & field.getMask()) != 0) {
+            throw RequestErrors.createInvalid(field.getJsonName() + " is given more than once");
+        }
+        givenMask |= field.getMask();
+    }
+
+    private void checkFields(RequestKind kind, int requiredMask) {
+        int unexpectedMask = givenMask & ~(requiredMask | kind.getOptionalMask());
+        if (unexpectedMask != 0) {
+            throw RequestErrors.createInvalid(
+                    getFirstName(unexpectedMask) + " is not allowed in this " + kind.getLabel() + " operation");
+        }
+        int missingMask = requiredMask & ~givenMask;
+        if (missingMask != 0) {
+            throw RequestErrors.createInvalid(getFirstName(missingMask) + " is required");
+        }
+    }
+
+    private static String getFirstName(int mask) {
+        return Field.values()[Integer.numberOfTrailingZeros(mask)].getJsonName();
+    }
+
+    private static byte[] checkName(String field, byte[] value) {
+        if (value.length == 0) {
+            throw RequestErrors.createInvalid(field + " must not be empty");
+        }
+        return checkString(field, value, Limits.MAX_NAME_BYTES);
+    }
+
+    private static byte[] checkString(String field, byte[] value, int maxBytes) {
+        if (value.length > maxBytes) {
+            throw RequestErrors.createTooLarge(field, maxBytes, "bytes, got " + value.length);
+        }
+        Utf8.validateBytes(field, value);
+        return value;
+    }
+
+    private static long checkRange(Field field, long value, long minimum, long maximum) {
+        if (value < minimum || value > maximum) {
+            throw RequestErrors.createMismatch(field.getJsonName(), "from " + minimum + " to " + maximum, value);
+        }
+        return value;
+    }
+}

@@ -1,0 +1,63 @@
+package io.relaymem.api.parse;
+
+import static io.relaymem.api.parse.Field.CURSOR;
+import static io.relaymem.api.parse.Field.ID;
+import static io.relaymem.api.parse.Field.IF_VERSION;
+import static io.relaymem.api.parse.Field.K;
+import static io.relaymem.api.parse.Field.LIMIT;
+import static io.relaymem.api.parse.Field.METADATA;
+import static io.relaymem.api.parse.Field.MIN_INDEX;
+import static io.relaymem.api.parse.Field.MIN_SCORE;
+import static io.relaymem.api.parse.Field.NAMESPACE;
+import static io.relaymem.api.parse.Field.OPERATIONS;
+import static io.relaymem.api.parse.Field.REQUEST_ID;
+import static io.relaymem.api.parse.Field.TAGS;
+import static io.relaymem.api.parse.Field.TEXT;
+import static io.relaymem.api.parse.Field.TTL_MS;
+import static io.relaymem.api.parse.Field.VECTOR;
+import static io.relaymem.api.parse.Field.WITH_VECTOR;
+import static io.relaymem.api.parse.Field.combineMasks;
+
+import java.util.Locale;
+
+/** The data requests, each with its required and its optional fields. */
+public enum RequestKind {
+    REMEMBER(combineMasks(NAMESPACE, REQUEST_ID, ID, TEXT), combineMasks(TAGS, VECTOR, METADATA, TTL_MS, IF_VERSION)),
+    UPDATE(combineMasks(NAMESPACE, REQUEST_ID, ID), combineMasks(TEXT, TAGS, VECTOR, METADATA, TTL_MS, IF_VERSION)),
+    FORGET(combineMasks(NAMESPACE, REQUEST_ID, ID), combineMasks(IF_VERSION)),
+    FORGET_ALL(combineMasks(NAMESPACE, REQUEST_ID), combineMasks()),
+    BATCH(combineMasks(NAMESPACE, REQUEST_ID, OPERATIONS), combineMasks()),
+    GET(combineMasks(NAMESPACE, ID), combineMasks(MIN_INDEX, WITH_VECTOR)),
+    LIST(combineMasks(NAMESPACE), combineMasks(TAGS, LIMIT, CURSOR, MIN_INDEX, WITH_VECTOR)),
+    SEARCH(combineMasks(NAMESPACE, VECTOR), combineMasks(TAGS, K, MIN_SCORE, MIN_INDEX, WITH_VECTOR));
+
+    private final String label = name().toLowerCase(Locale.ROOT).replace('_', '-');
+    private final int requiredMask;
+    private final int optionalMask;
+
+    RequestKind(int requiredMask, int optionalMask) {
+        this.requiredMask = requiredMask;
+        this.optionalMask = optionalMask;
+    }
+
+    /** Returns the name in URLs, messages and metrics, such as {@code forget-all}. */
+    public String getLabel() {
+        return label;
+    }
+
+    public boolean isWrite() {
+        return requiresField(REQUEST_ID);
+    }
+
+    public boolean requiresField(Field field) {
+        return (requiredMask & field.getMask()) != 0;
+    }
+
+    int getRequiredMask() {
+        return requiredMask;
+    }
+
+    int getOptionalMask() {
+        return optionalMask;
+    }
+}

@@ -1,0 +1,114 @@
+package io.relaymem.server;
+
+import io.relaymem.consensus.config.LogLimits;
+import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.consensus.config.Timeouts;
+import io.relaymem.consensus.port.Clock;
+import io.relaymem.consensus.port.ReplicaListener;
+import io.relaymem.consensus.port.Transport;
+import io.relaymem.engine.EngineOptions;
+import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.config.NodeSettings;
+import io.relaymem.server.core.NodeCore;
+import io.relaymem.server.core.NodeCoreConfig;
+import io.relaymem.server.core.NodePorts;
+import io.relaymem.server.core.StateMachineHook;
+import io.relaymem.server.loop.IoLoop;
+import io.relaymem.server.loop.WorkerPool;
+import io.relaymem.server.status.EventCounters;
+import io.relaymem.storage.StorageException;
+import io.relaymem.storage.StorageExecutors;
+import io.relaymem.storage.StorageListener;
+import io.relaymem.storage.file.LocalDisk;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The clock, disk, threads and listeners that a {@link NodeCore} has in a real process. */
+final class CoreEnvironment implements Clock, ReplicaListener, StorageListener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CoreEnvironment.class);
+
+    private final EventCounters events;
+    private final Consumer<Throwable> fatalErrorHandler;
+    private final WorkerPool walThread;
+    private final WorkerPool housekeepingThread;
+    private final WorkerPool snapshotThread;
+    private volatile String loadProgress = "opening the data directory";
+
+    CoreEnvironment(EventCounters events, Consumer<Throwable> fatalErrorHandler) {
+        this.events = events;
+        this.fatalErrorHandler = fatalErrorHandler;
+        walThread = new WorkerPool("wal", 1, fatalErrorHandler);
+        housekeepingThread = new WorkerPool("housekeeping", 1, fatalErrorHandler);
+        snapshotThread = new WorkerPool("snapshot", 1, fatalErrorHandler);
+    }
+
+    NodeCore openCore(NodeConfig config, IoLoop replicaLoop, Transport transport) {
+        StorageExecutors executors = new StorageExecutors(replicaLoop, walThread, housekeepingThread, snapshotThread);
+        // The incarnation comes from this generator, so its seed must not depend on the clock.
+        RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+        NodeCore core = NodeCore.open(
+                createCoreConfig(config),
+                new NodePorts(this, random, transport, new LocalDisk(), executors, this, this, StateMachineHook.NONE));
+        LOGGER.info(
+                "The disk is {}: {}",
+                core.getDiagnosis().detectedStatus(),
+                core.getDiagnosis().detail());
+        return core;
+    }
+
+    String getLoadProgress() {
+        return loadProgress;
+    }
+
+    /** Returns whether all storage threads stopped in time. */
+    boolean stop() {
+        return walThread.stop() && snapshotThread.stop() && housekeepingThread.stop();
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long getWallClockMs() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public void onEvent(Event event, String detail) {
+        events.countEvent(event);
+        LOGGER.info("{} {}", event, detail);
+    }
+
+    @Override
+    public void onFatalError(StorageException error) {
+        fatalErrorHandler.accept(error);
+    }
+
+    @Override
+    public void onLoadProgress(String step, long doneBytes, long totalBytes) {
+        loadProgress = "loading the " + step + ": " + doneBytes + " of " + totalBytes + " bytes";
+    }
+
+    @Override
+    public void onWalSynced(int byteCount, long durationNanos) {
+        events.countSync(durationNanos);
+    }
+
+    private static NodeCoreConfig createCoreConfig(NodeConfig config) {
+        NodeSettings settings = config.settings();
+        LogLimits limits = LogLimits.DEFAULT.withSnapshotTrigger(
+                settings.snapshotMinBytes(), TimeUnit.MILLISECONDS.toNanos(settings.snapshotIntervalMs()));
+        return new NodeCoreConfig(
+                new ReplicaConfig(
+                        config.nodeId(), config.nodes().size(), Timeouts.createDefault(settings.leaseMs()), limits),
+                config.toStorageConfig(),
+                EngineOptions.of(settings.dimension(), settings.maxMemoryBytes()));
+    }
+}

@@ -1,0 +1,129 @@
+package io.relaymem.server;
+
+import io.netty.channel.Channel;
+import io.relaymem.server.config.ConfigException;
+import io.relaymem.server.config.NodeAddress;
+import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.http.HttpConnection;
+import io.relaymem.server.http.OperatorEndpoints;
+import io.relaymem.server.loop.IoLoop;
+import io.relaymem.server.loop.Sockets;
+import io.relaymem.server.request.ClientBudget;
+import io.relaymem.server.request.RecallWorkers;
+import io.relaymem.server.request.RequestCounters;
+import io.relaymem.server.request.RequestProcessor;
+import io.relaymem.server.resp.RespConnection;
+import io.relaymem.server.status.EventCounters;
+import io.relaymem.server.status.NodeMetrics;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running node: its event loops, its three listeners and its replica. */
+public final class Node implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+
+    /** How long a loop executes recalls before it returns to its sockets. */
+    private static final long RECALL_TIME_SLICE_NANOS = 400_000;
+
+    /** The time slice while the replica has more to do, which gives applying priority over recalls. */
+    private static final long REDUCED_TIME_SLICE_NANOS = 50_000;
+
+    private final NodeConfig config;
+    private final List<IoLoop> loops;
+    private final ReplicaHost host;
+    private final RecallWorkers recallWorkers;
+    private final List<RequestProcessor> processors;
+    private final OperatorEndpoints operatorEndpoints;
+
+    /** Creates a node. After a call to {@code onFatalError}, from any thread, the node must not continue. */
+    public Node(NodeConfig config, Consumer<Throwable> onFatalError) {
+        this.config = config;
+        loops = IntStream.range(0, config.settings().ioThreads())
+                .mapToObj(index -> new IoLoop(index == 0 ? "replica" : "io-" + index, onFatalError))
+                .toList();
+        EventCounters events = new EventCounters();
+        ClientBudget budget = new ClientBudget(config.settings());
+        host = new ReplicaHost(config, loops.getFirst(), events, onFatalError);
+        recallWorkers = new RecallWorkers(onFatalError);
+        processors = loops.stream()
+                .map(loop -> new RequestProcessor(loop, config, host, budget, recallWorkers))
+                .toList();
+        List<RequestCounters> counters =
+                processors.stream().map(RequestProcessor::getCounters).toList();
+        operatorEndpoints = new OperatorEndpoints(host, host, new NodeMetrics(counters, budget, events));
+    }
+
+    /** Starts to listen. The node answers status, and refuses data requests until {@link #loadData} has finished. */
+    public void startListening() {
+        NodeAddress address = config.getNode(config.nodeId());
+        InetSocketAddress respAddress = Sockets.resolveAddress(address.host(), address.respPort());
+        if (!respAddress.getAddress().isLoopbackAddress()) {
+            throw new ConfigException("host " + address.host()
+                    + " is not a loopback address; clients are not authenticated, so a node listens only on loopback");
+        }
+        loops.getFirst().start(this::runReplicaIteration);
+        processors.stream()
+                .skip(1)
+                .forEach(processor -> processor.getLoop().start(() -> runClientIteration(processor)));
+        Sockets.bindListener(
+                "RESP",
+                respAddress,
+                loops,
+                channel -> channel.pipeline().addLast(new RespConnection(channel, getProcessor(channel), host)));
+        Sockets.bindListener(
+                "HTTP",
+                new InetSocketAddress(respAddress.getAddress(), address.httpPort()),
+                loops,
+                channel -> HttpConnection.initializeChannel(channel, getProcessor(channel), config, operatorEndpoints));
+        host.connectPeers();
+        LOGGER.info(
+                "Node {} listens on {}: RESP port {}, HTTP port {}, peer port {}",
+                address.id(),
+                address.host(),
+                address.respPort(),
+                address.httpPort(),
+                address.peerPort());
+    }
+
+    /** Reads the snapshot and the WAL on the calling thread, and then starts the replica. */
+    public void loadData() {
+        host.loadData();
+    }
+
+    @Override
+    public void close() {
+        // The replica's loop stops first: it owns the listeners, and its closed connections start the election.
+        loops.forEach(IoLoop::stop);
+        host.close(recallWorkers.stop());
+        LOGGER.info("Node {} stopped", config.nodeId());
+    }
+
+    private long runReplicaIteration() {
+        RequestProcessor local = processors.getFirst();
+        local.flushSubmissions();
+        long waitNanos = host.poll();
+        // In reverse, so that the other loops get their work before this one starts on its own.
+        for (int index = processors.size() - 1; index >= 0; index--) {
+            processors.get(index).flushCompletions();
+        }
+        boolean hasMoreWork =
+                local.processRequests(waitNanos == 0 ? REDUCED_TIME_SLICE_NANOS : RECALL_TIME_SLICE_NANOS);
+        return hasMoreWork ? 0 : waitNanos;
+    }
+
+    private static long runClientIteration(RequestProcessor processor) {
+        processor.flushSubmissions();
+        return processor.processRequests(RECALL_TIME_SLICE_NANOS) ? 0 : Long.MAX_VALUE;
+    }
+
+    private RequestProcessor getProcessor(Channel channel) {
+        return processors.stream()
+                .filter(processor -> processor.getLoop().getEventLoop().equals(channel.eventLoop()))
+                .findFirst()
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,65 @@
+package io.relaymem.server;
+
+import io.relaymem.server.config.ConfigException;
+import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.storage.StorageException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one node in the foreground: {@code NodeMain --config FILE}. */
+public final class NodeMain {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeMain.class);
+    private static final int EXIT_FAILURE = 1;
+    private static final int EXIT_USAGE = 2;
+    private static final int EXIT_FATAL_ERROR = 70;
+
+    private NodeMain() {}
+
+    public static void main(String[] arguments) {
+        if (arguments.length != 2 || !arguments[0].equals("--config")) {
+            System.err.println("usage: relaymem node --config FILE");
+            System.exit(EXIT_USAGE);
+        }
+        System.exit(run(Path.of(arguments[1])));
+    }
+
+    /** Runs the node until the JVM shuts down, and returns the exit status. */
+    public static int run(Path configFile) {
+        Node node;
+        try {
+            node = new Node(NodeConfigFile.readConfig(configFile), NodeMain::haltProcess);
+            node.startListening();
+            node.loadData();
+        } catch (ConfigException | StorageException e) {
+            System.err.println("relaymem: " + e.getMessage());
+            return EXIT_FAILURE;
+        } catch (RuntimeException | Error e) {
+            haltProcess(e);
+            return EXIT_FATAL_ERROR;
+        }
+        CompletableFuture<Integer> exitStatus = new CompletableFuture<>();
+        Runtime.getRuntime()
+                .addShutdownHook(new Thread(
+                        () -> {
+                            node.close();
+                            exitStatus.complete(0);
+                        },
+                        "shutdown"));
+        return exitStatus.join();
+    }
+
+    /** Skips the shutdown hook: the replica's state is not trustworthy, and a restart recovers as after a crash. */
+    private static void haltProcess(Throwable error) {
+        try {
+            String reason = error instanceof StorageException
+                    ? "a storage failure: " + error.getMessage()
+                    : "an internal error: " + error;
+            System.err.println("relaymem: the node halts after " + reason);
+            LOGGER.error("The node halts after {}", reason, error);
+        } finally {
+            Runtime.getRuntime().halt(EXIT_FATAL_ERROR);
+        }
+    }
+}

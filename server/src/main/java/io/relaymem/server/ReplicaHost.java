@@ -1,0 +1,190 @@
+package io.relaymem.server;
+
+import io.relaymem.consensus.Replica;
+import io.relaymem.consensus.message.Envelope;
+import io.relaymem.consensus.request.MigrationOutcome;
+import io.relaymem.consensus.request.MigrationStep;
+import io.relaymem.consensus.request.ReadSubmission;
+import io.relaymem.consensus.request.WriteSubmission;
+import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.consensus.view.Phase;
+import io.relaymem.consensus.view.ReplicaProgress;
+import io.relaymem.engine.EngineStatistics;
+import io.relaymem.engine.MemoryEngine;
+import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.core.NodeCore;
+import io.relaymem.server.loop.IoLoop;
+import io.relaymem.server.peer.PeerListener;
+import io.relaymem.server.peer.PeerTransport;
+import io.relaymem.server.request.ReplicaGateway;
+import io.relaymem.server.status.EventCounters;
+import io.relaymem.server.status.NodeReport;
+import io.relaymem.server.status.StatusSource;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a {@link NodeCore} on real threads, sockets and disks. It is the only class that knows both the replica and the
+ * client-facing code, which sees it as a {@link ReplicaGateway} and a {@link StatusSource}.
+ */
+final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
+    /** The replica's versions start above this one. */
+    private static final ClusterView LOADING_VIEW = new ClusterView(
+            0,
+            Phase.LEGACY,
+            0,
+            ClusterView.NO_NODE,
+            false,
+            false,
+            null,
+            new ClusterView.Layers(
+                    ClusterView.NO_NODE, false, DiskStatus.UNVERIFIED, ClusterView.NO_NODE, DiskStatus.UNVERIFIED),
+            null,
+            0);
+
+    private final NodeConfig config;
+    private final IoLoop loop;
+    private final PeerTransport transport;
+    private final CoreEnvironment environment;
+    private volatile @Nullable NodeCore core;
+
+    ReplicaHost(NodeConfig config, IoLoop loop, EventCounters events, Consumer<Throwable> onFatalError) {
+        this.config = config;
+        this.loop = loop;
+        transport = new PeerTransport(config, loop, this);
+        environment = new CoreEnvironment(events, onFatalError);
+    }
+
+    void connectPeers() {
+        transport.start();
+    }
+
+    /** Loads the node's data on the calling thread, and then passes the replica to its loop. */
+    void loadData() {
+        NodeCore opened = environment.openCore(config, loop, transport);
+        loop.execute(() -> {
+            // Publishes the replica's first view before any other thread can ask for it.
+            opened.getReplica().poll();
+            core = opened;
+        });
+    }
+
+    /** Processes this iteration's input and sends the messages. Returns the nanoseconds until the next call is due. */
+    long poll() {
+        long waitNanos = isLoaded() ? getReplica().poll() : Long.MAX_VALUE;
+        transport.flush();
+        return waitNanos;
+    }
+
+    /** Stops the storage threads. All loops must have stopped, and {@code readersStopped} covers the recall workers. */
+    void close(boolean readersStopped) {
+        boolean storageStopped = environment.stop();
+        NodeCore loaded = core;
+        // Freeing the engine's memory under a thread that still runs would crash the JVM.
+        if (loaded != null && storageStopped && readersStopped) {
+            loaded.close();
+        }
+    }
+
+    @Override
+    public void onMessage(Envelope envelope) {
+        if (isLoaded()) {
+            getReplica().receive(envelope);
+        }
+    }
+
+    @Override
+    public void onDisconnected(int nodeId) {
+        if (isLoaded()) {
+            getReplica().onPeerDisconnected(nodeId);
+        }
+    }
+
+    @Override
+    public NodeConfig getConfig() {
+        return config;
+    }
+
+    @Override
+    public IoLoop getLoop() {
+        return loop;
+    }
+
+    @Override
+    public boolean isLoaded() {
+        return core != null;
+    }
+
+    @Override
+    public ClusterView getView() {
+        return isLoaded() ? getReplica().getView().resolveAt(System.nanoTime()) : LOADING_VIEW;
+    }
+
+    @Override
+    public void collectReport(Executor executor, Consumer<NodeReport> callback) {
+        loop.execute(() -> {
+            NodeReport report = createReport();
+            executor.execute(() -> callback.accept(report.loading() ? report : report.resolveAt(System.nanoTime())));
+        });
+    }
+
+    @Override
+    public MemoryEngine getEngine() {
+        return Objects.requireNonNull(core).getEngine();
+    }
+
+    @Override
+    public void submitWrite(WriteSubmission write) {
+        getReplica().submitWrite(write);
+    }
+
+    @Override
+    public void submitRead(ReadSubmission read) {
+        getReplica().submitRead(read);
+    }
+
+    @Override
+    public void requestMigration(MigrationStep step, Consumer<MigrationOutcome> callback) {
+        getReplica().requestMigration(step, callback);
+    }
+
+    @Override
+    public void checkDigests(Consumer<MigrationOutcome> callback) {
+        getReplica().checkDigests(callback);
+    }
+
+    @Override
+    public void declareCurrent() {
+        getReplica().declareCurrent();
+        // The caller answers with the status, which must show the change.
+        poll();
+    }
+
+    private Replica getReplica() {
+        return Objects.requireNonNull(core).getReplica();
+    }
+
+    private NodeReport createReport() {
+        NodeCore loaded = core;
+        if (loaded == null) {
+            return new NodeReport(
+                    config,
+                    LOADING_VIEW,
+                    new ReplicaProgress(0, 0, 0, 0, 0, 0, List.of()),
+                    new EngineStatistics(0, 0, 0, config.settings().maxMemoryBytes(), 0, 0, 0, 0),
+                    true,
+                    environment.getLoadProgress());
+        }
+        return new NodeReport(
+                config,
+                getView(),
+                loaded.getReplica().getProgress(),
+                loaded.getEngine().getStatistics(),
+                false,
+                loaded.getDiagnosis().detail());
+    }
+}

@@ -1,0 +1,221 @@
+package io.relaymem.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.util.ReferenceCountUtil;
+import io.relaymem.api.ErrorCode;
+import io.relaymem.api.Limits;
+import io.relaymem.api.Request;
+import io.relaymem.api.RequestException;
+import io.relaymem.api.parse.JsonRequestParser;
+import io.relaymem.api.parse.RequestErrors;
+import io.relaymem.api.parse.RequestKind;
+import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.reply.ReplyFormat;
+import io.relaymem.server.request.ClientConnection;
+import io.relaymem.server.request.RequestProcessor;
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** One client connection on the HTTP port, behind an {@link HttpRequestDecoder}: collects bodies and routes requests. */
+public final class HttpConnection extends ClientConnection {
+    private static final int MAX_HEADER_BYTES = 16 << 10;
+    private static final Map<String, RequestKind> DATA_PATHS = Arrays.stream(RequestKind.values())
+            .collect(Collectors.toUnmodifiableMap(kind -> "/v1/" + kind.getLabel(), kind -> kind));
+
+    private final RequestProcessor processor;
+    private final NodeConfig config;
+    private final OperatorEndpoints operatorEndpoints;
+
+    /** The request whose body is arriving, or null between requests and while a refused body is discarded. */
+    private @Nullable HttpRequest head;
+
+    private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
+    private boolean requestIncomplete;
+
+    private HttpConnection(
+            SocketChannel channel, RequestProcessor processor, NodeConfig config, OperatorEndpoints operatorEndpoints) {
+        super(channel, processor);
+        this.processor = processor;
+        this.config = config;
+        this.operatorEndpoints = operatorEndpoints;
+    }
+
+    public static void initializeChannel(
+            SocketChannel channel, RequestProcessor processor, NodeConfig config, OperatorEndpoints operatorEndpoints) {
+        HttpConnection connection = new HttpConnection(channel, processor, config, operatorEndpoints);
+        channel.pipeline().addLast(connection.new Decoder(), connection);
+    }
+
+    @Override
+    protected void readInput(Object message) {
+        try {
+            if (message instanceof HttpObject part && part.decoderResult().isFailure()) {
+                ErrorCode code = part.decoderResult().cause() instanceof TooLongFrameException
+                        ? ErrorCode.TOO_LARGE
+                        : ErrorCode.INVALID_ARGUMENT;
+                failConnection(new RequestException(
+                        code,
+                        "malformed HTTP request: "
+                                + part.decoderResult().cause().getMessage()));
+            } else if (message instanceof HttpRequest request) {
+                beginRequest(request);
+            } else if (message instanceof HttpContent content) {
+                appendContent(content);
+            }
+        } finally {
+            ReferenceCountUtil.release(message);
+        }
+        // Stops reading if the connection is saturated. The requests in the last read buffer are still processed.
+        acceptsRequests();
+    }
+
+    @Override
+    protected void resumeInput() {
+        // No complete request is ever left unprocessed.
+    }
+
+    @Override
+    protected void discardInput() {
+        head = null;
+        body = new ByteArrayOutputStream(0);
+    }
+
+    @Override
+    protected long getBufferedInputBytes() {
+        return body.size();
+    }
+
+    @Override
+    protected boolean hasIncompleteRequest() {
+        return requestIncomplete;
+    }
+
+    @Override
+    protected ReplyFormat createFinalFormat() {
+        return new HttpFormat(false, false);
+    }
+
+    private void beginRequest(HttpRequest request) {
+        head = request;
+        if (HttpUtil.getContentLength(request, 0L) > Limits.MAX_REQUEST_BYTES) {
+            refuseOversizedBody(request);
+        } else if (HttpUtil.is100ContinueExpected(request)) {
+            completeReply(
+                    reserveReply(createFormat(request)), buffer -> buffer.writeText("HTTP/1.1 100 Continue\r\n\r\n"));
+        }
+    }
+
+    private void appendContent(HttpContent content) {
+        if (head != null && body.size() + content.content().readableBytes() > Limits.MAX_REQUEST_BYTES) {
+            refuseOversizedBody(head);
+        }
+        HttpRequest request = head;
+        if (request != null) {
+            body.writeBytes(ByteBufUtil.getBytes(content.content()));
+        }
+        if (content instanceof LastHttpContent) {
+            requestIncomplete = false;
+            recordInputProgress();
+            if (request != null) {
+                finishRequest(request);
+            }
+        }
+    }
+
+    /** The connection stays usable only if the client is certain to send the body, which is then discarded. */
+    private void refuseOversizedBody(HttpRequest request) {
+        discardInput();
+        RequestException error = RequestErrors.createTooLarge("the request body", Limits.MAX_REQUEST_BYTES, "bytes");
+        if (HttpUtil.isKeepAlive(request) && !HttpUtil.is100ContinueExpected(request)) {
+            sendError(createFormat(request), error);
+        } else {
+            failConnection(error);
+        }
+    }
+
+    private void finishRequest(HttpRequest request) {
+        byte[] content = body.toByteArray();
+        discardInput();
+        HttpFormat format = createFormat(request);
+        try {
+            routeRequest(request, content, format);
+        } catch (RequestException e) {
+            sendError(format, e);
+        }
+        if (!format.keepAlive()) {
+            closeAfterReplies();
+        }
+    }
+
+    private void routeRequest(HttpRequest request, byte[] content, HttpFormat format) {
+        String path = new QueryStringDecoder(request.uri()).rawPath();
+        OriginGuard.checkHost(request.headers(), config.getNode(config.nodeId()).host());
+        // The status page holds no data itself, so links from other sites may open it.
+        if (!path.equals("/")) {
+            OriginGuard.checkOrigin(request.headers());
+        }
+        RequestKind kind = DATA_PATHS.get(path);
+        HttpMethod method = kind != null ? HttpMethod.POST : operatorEndpoints.findMethod(path);
+        if (method == null) {
+            throw new RequestException(ErrorCode.NOT_FOUND, "unknown path " + RequestErrors.quoteValue(path));
+        }
+        if (!method.equals(format.headOnly() ? HttpMethod.GET : request.method())) {
+            String error =
+                    HttpFormat.formatError(ErrorCode.INVALID_ARGUMENT, "the method for " + path + " must be " + method);
+            createExchange(format).sendResponse(405, HttpFormat.JSON_HEADERS + "Allow: " + method + "\r\n", error);
+        } else if (kind == null) {
+            operatorEndpoints.handleRequest(path, content, createExchange(format));
+        } else {
+            submitDataRequest(kind, content, format);
+        }
+    }
+
+    private void submitDataRequest(RequestKind kind, byte[] content, HttpFormat format) {
+        Request request =
+                JsonRequestParser.parseRequest(kind, content, config.settings().dimension());
+        RequestException refusal = processor.findRefusal(this, kind, request.namespace());
+        if (refusal == null) {
+            processor.acceptRequest(this, kind, request, format, content.length);
+        } else {
+            sendError(format, refusal);
+        }
+    }
+
+    private HttpExchange createExchange(HttpFormat format) {
+        return new HttpExchange(this, processor.getLoop(), format);
+    }
+
+    private static HttpFormat createFormat(HttpRequest request) {
+        return new HttpFormat(HttpUtil.isKeepAlive(request), request.method().equals(HttpMethod.HEAD));
+    }
+
+    /** Starts the request's timeout at its first byte, because incomplete headers produce no message. */
+    private final class Decoder extends HttpRequestDecoder {
+        Decoder() {
+            super(new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES).setMaxChunkSize(Limits.MAX_REQUEST_BYTES));
+        }
+
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> messages) throws Exception {
+            requestIncomplete = true;
+            super.decode(context, input, messages);
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package io.relaymem.server.http;
+
+import io.relaymem.api.RequestException;
+import io.relaymem.server.loop.IoLoop;
+import io.relaymem.server.reply.ReplyQueue;
+import io.relaymem.server.request.ClientConnection;
+
+/** A request to an operator endpoint, whose response may follow later. Use it only on its connection's loop. */
+final class HttpExchange {
+    private final ClientConnection connection;
+    private final IoLoop loop;
+    private final HttpFormat format;
+    private final ReplyQueue.Slot slot;
+
+    HttpExchange(ClientConnection connection, IoLoop loop, HttpFormat format) {
+        this.connection = connection;
+        this.loop = loop;
+        this.format = format;
+        slot = connection.reserveReply(format);
+    }
+
+    IoLoop getLoop() {
+        return loop;
+    }
+
+    void sendResponse(int status, String headers, String body) {
+        connection.completeReply(slot, buffer -> format.encodeResponse(buffer, status, headers, body));
+    }
+
+    void sendJson(int status, String json) {
+        sendResponse(status, HttpFormat.JSON_HEADERS, json + "\n");
+    }
+
+    void sendError(RequestException error) {
+        connection.completeWithError(slot, format, error);
+    }
+}

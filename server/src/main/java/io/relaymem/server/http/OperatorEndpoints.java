@@ -1,0 +1,151 @@
+package io.relaymem.server.http;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.relaymem.api.ErrorCode;
+import io.relaymem.api.RequestException;
+import io.relaymem.api.parse.JsonRequestParser;
+import io.relaymem.api.parse.RequestErrors;
+import io.relaymem.consensus.request.MigrationOutcome;
+import io.relaymem.consensus.request.MigrationStep;
+import io.relaymem.consensus.request.Refusal;
+import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.server.request.Refusals;
+import io.relaymem.server.request.ReplicaGateway;
+import io.relaymem.server.status.NodeMetrics;
+import io.relaymem.server.status.StatusJson;
+import io.relaymem.server.status.StatusSource;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The HTTP endpoints other than data requests: status, health, metrics, migration and recovery. */
+public final class OperatorEndpoints {
+    private static final Logger LOGGER = LoggerFactory.getLogger(OperatorEndpoints.class);
+    private static final String ACCEPT_DATA_LOSS = "accept_data_loss";
+    private static final String PAGE_POLICY = "Content-Security-Policy: default-src 'self'; frame-ancestors 'none'\r\n";
+
+    private final StatusSource statusSource;
+    private final ReplicaGateway replica;
+    private final NodeMetrics metrics;
+    private final Map<String, Consumer<HttpExchange>> getHandlers = new HashMap<>();
+    private final Map<String, BiConsumer<HttpExchange, byte[]>> postHandlers = new HashMap<>();
+
+    public OperatorEndpoints(StatusSource statusSource, ReplicaGateway replica, NodeMetrics metrics) {
+        this.statusSource = statusSource;
+        this.replica = replica;
+        this.metrics = metrics;
+        addResource("/", "index.html", "text/html");
+        addResource("/status.js", "status.js", "text/javascript");
+        addResource("/status.css", "status.css", "text/css");
+        getHandlers.put("/v1/status", this::sendStatus);
+        getHandlers.put("/health", this::sendHealth);
+        getHandlers.put("/metrics", this::sendMetrics);
+        postHandlers.put(
+                "/v1/migration/check", (exchange, body) -> runMigration(exchange, body, replica::checkDigests));
+        postHandlers.put("/v1/recovery/declare-current", this::declareCurrent);
+        for (MigrationStep step : MigrationStep.values()) {
+            postHandlers.put(
+                    "/v1/migration/" + step.name().toLowerCase(Locale.ROOT),
+                    (exchange, body) ->
+                            runMigration(exchange, body, callback -> replica.requestMigration(step, callback)));
+        }
+    }
+
+    /** Returns the method of the endpoint at {@code path}, or null if there is none. */
+    @Nullable
+    HttpMethod findMethod(String path) {
+        if (getHandlers.containsKey(path)) {
+            return HttpMethod.GET;
+        }
+        return postHandlers.containsKey(path) ? HttpMethod.POST : null;
+    }
+
+    /** Handles a request to a {@code path} for which {@link #findMethod} is not null. */
+    void handleRequest(String path, byte[] body, HttpExchange exchange) {
+        try {
+            BiConsumer<HttpExchange, byte[]> postHandler = postHandlers.get(path);
+            if (postHandler == null) {
+                Objects.requireNonNull(getHandlers.get(path)).accept(exchange);
+            } else if (replica.isLoaded()) {
+                postHandler.accept(exchange, body);
+            } else {
+                exchange.sendError(Refusals.LOADING);
+            }
+        } catch (RequestException e) {
+            exchange.sendError(e);
+        }
+    }
+
+    private void sendStatus(HttpExchange exchange) {
+        statusSource.collectReport(
+                exchange.getLoop(), report -> exchange.sendJson(200, StatusJson.renderStatus(report)));
+    }
+
+    private void sendHealth(HttpExchange exchange) {
+        ClusterView view = statusSource.getView();
+        exchange.sendJson(view.servesRecalls() ? 200 : 503, StatusJson.renderHealth(view));
+    }
+
+    private void sendMetrics(HttpExchange exchange) {
+        String headers = "Content-Type: " + NodeMetrics.CONTENT_TYPE + "\r\n";
+        statusSource.collectReport(
+                exchange.getLoop(), report -> exchange.sendResponse(200, headers, metrics.renderMetrics(report)));
+    }
+
+    private void runMigration(HttpExchange exchange, byte[] body, Consumer<Consumer<MigrationOutcome>> operation) {
+        parseFlags(body, Set.of());
+        replica.getLoop()
+                .execute(() ->
+                        operation.accept(outcome -> exchange.getLoop().execute(() -> sendOutcome(exchange, outcome))));
+    }
+
+    private void sendOutcome(HttpExchange exchange, MigrationOutcome outcome) {
+        switch (outcome) {
+            case MigrationOutcome.Done() -> sendStatus(exchange);
+            case MigrationOutcome.Checked checked -> exchange.sendJson(200, StatusJson.renderDigests(checked));
+            case MigrationOutcome.Blocked(String reason) ->
+                exchange.sendError(new RequestException(ErrorCode.MIGRATION_BLOCKED, reason));
+            case MigrationOutcome.Unavailable(Refusal refusal, String reason) ->
+                exchange.sendError(
+                        new RequestException(Refusals.getError(refusal).getCode(), reason));
+        }
+    }
+
+    private void declareCurrent(HttpExchange exchange, byte[] body) {
+        if (!parseFlags(body, Set.of(ACCEPT_DATA_LOSS)).contains(ACCEPT_DATA_LOSS)) {
+            throw RequestErrors.createInvalid(ACCEPT_DATA_LOSS + " must be true: this node would count in quorums"
+                    + " although its disk may lack acknowledged writes. Those that no reachable node holds would be lost"
+                    + " permanently, and forgotten memories could return. First start every node that has its data.");
+        }
+        replica.getLoop().execute(() -> {
+            LOGGER.warn("An operator declared this node's disk current");
+            replica.declareCurrent();
+            sendStatus(exchange);
+        });
+    }
+
+    private static Set<String> parseFlags(byte[] body, Set<String> allowedNames) {
+        return body.length == 0 ? Set.of() : JsonRequestParser.parseFlags(body, allowedNames);
+    }
+
+    private void addResource(String path, String resourceName, String mediaType) {
+        String headers = "Content-Type: " + mediaType + "; charset=utf-8\r\n" + PAGE_POLICY;
+        try (InputStream input = OperatorEndpoints.class.getResourceAsStream(resourceName)) {
+            String content = new String(Objects.requireNonNull(input).readAllBytes(), StandardCharsets.UTF_8);
+            getHandlers.put(path, exchange -> exchange.sendResponse(200, headers, content));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package io.relaymem.server.loop;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultithreadEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.NetUtil;
+import io.relaymem.server.config.ConfigException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** Creates listening and outgoing sockets on {@link IoLoop}s: with epoll where it is available, otherwise with NIO. */
+public final class Sockets {
+    private static final boolean USE_EPOLL = Epoll.isAvailable();
+
+    private Sockets() {}
+
+    static IoHandlerFactory createIoHandlerFactory() {
+        return USE_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    }
+
+    public static Bootstrap createBootstrap(IoLoop loop) {
+        return new Bootstrap()
+                .group(loop.getEventLoop())
+                .channel(USE_EPOLL ? EpollSocketChannel.class : NioSocketChannel.class);
+    }
+
+    /** Resolves {@code host} now, so that no event loop waits for DNS. */
+    public static InetSocketAddress resolveAddress(String host, int port) {
+        try {
+            return new InetSocketAddress(InetAddress.getAllByName(host)[0], port);
+        } catch (UnknownHostException e) {
+            throw new ConfigException("cannot resolve host \"" + host + "\"", e);
+        }
+    }
+
+    /** Listens on {@code address} and distributes the connections among {@code loops} in turn. */
+    public static void bindListener(
+            String protocol, InetSocketAddress address, List<IoLoop> loops, Consumer<SocketChannel> initializer) {
+        ChannelFuture binding = new ServerBootstrap()
+                .group(loops.getFirst().getEventLoop(), createGroup(loops))
+                .channel(USE_EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel channel) {
+                        initializer.accept(channel);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            throw new ConfigException(
+                    "cannot listen for %s on %s: %s"
+                            .formatted(
+                                    protocol,
+                                    NetUtil.toSocketAddressString(address),
+                                    binding.cause().getMessage()),
+                    binding.cause());
+        }
+    }
+
+    private static EventLoopGroup createGroup(List<IoLoop> loops) {
+        Iterator<IoLoop> remainingLoops = loops.iterator();
+        return new MultithreadEventLoopGroup(loops.size(), (Executor) Runnable::run) {
+            @Override
+            protected EventLoop newChild(Executor executor, Object... arguments) {
+                return remainingLoops.next().getEventLoop();
+            }
+        };
+    }
+}

@@ -1,0 +1,66 @@
+package io.relaymem.server.peer;
+
+import io.relaymem.consensus.message.MessageCodec;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.UUID;
+
+/** The first frame in each direction of a peer connection. A random nonce follows these fields. */
+record PeerHello(UUID clusterId, int nodeCount, int dimension, int sender, int receiver, TrafficClass trafficClass) {
+    private static final int MAGIC = 0x524D_5052; // "RMPR"
+    private static final int TRANSPORT_VERSION = 1;
+    private static final int NONCE_BYTES = 16;
+    private static final int ENCODED_BYTES = 8 * Integer.BYTES + 2 * Long.BYTES + NONCE_BYTES;
+
+    byte[] encodeWithNonce(SecureRandom random) {
+        byte[] nonce = new byte[NONCE_BYTES];
+        random.nextBytes(nonce);
+        byte[] frame = new byte[ENCODED_BYTES];
+        ByteBuffer.wrap(frame)
+                .putInt(MAGIC)
+                .putInt(TRANSPORT_VERSION)
+                .putInt(MessageCodec.VERSION)
+                .putLong(clusterId.getMostSignificantBits())
+                .putLong(clusterId.getLeastSignificantBits())
+                .putInt(nodeCount)
+                .putInt(dimension)
+                .putInt(sender)
+                .putInt(receiver)
+                .putInt(trafficClass.ordinal())
+                .put(nonce);
+        return frame;
+    }
+
+    /** Throws {@link IllegalArgumentException} if {@code frame} is malformed or of another version. */
+    static PeerHello decodeFrame(byte[] frame) {
+        ByteBuffer input = ByteBuffer.wrap(frame);
+        if (frame.length < ENCODED_BYTES || input.getInt() != MAGIC) {
+            throw new IllegalArgumentException("the remote end does not use the peer protocol");
+        }
+        requireEqual("transport version", TRANSPORT_VERSION, input.getInt());
+        requireEqual("message format version", MessageCodec.VERSION, input.getInt());
+        return new PeerHello(
+                new UUID(input.getLong(), input.getLong()),
+                input.getInt(),
+                input.getInt(),
+                input.getInt(),
+                input.getInt(),
+                input.getInt() == 0 ? TrafficClass.CONTROL : TrafficClass.BULK);
+    }
+
+    /** Throws {@link IllegalArgumentException} unless {@code remote} is the counterpart of this hello. */
+    void checkCounterpart(PeerHello remote) {
+        requireEqual("cluster_id", clusterId, remote.clusterId);
+        requireEqual("node count", nodeCount, remote.nodeCount);
+        requireEqual("dimension", dimension, remote.dimension);
+        requireEqual("node_id", receiver, remote.sender);
+        requireEqual("id for this node", sender, remote.receiver);
+        requireEqual("traffic class", trafficClass, remote.trafficClass);
+    }
+
+    private static void requireEqual(String name, Object expected, Object actual) {
+        if (!expected.equals(actual)) {
+            throw new IllegalArgumentException("the peer's %s is %s, expected %s".formatted(name, actual, expected));
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package io.relaymem.server.peer;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.SocketChannel;
+import io.relaymem.consensus.message.Envelope;
+import io.relaymem.consensus.message.MessageCodec;
+import io.relaymem.server.loop.IoLoop;
+import io.relaymem.server.loop.Sockets;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one connection of a traffic class to one peer. The node with the higher id dials. A silent connection is
+ * replaced only once a new one is authenticated, so a paused peer never looks like a dead one, and a healed partition
+ * does not wait for TCP's retransmission backoff.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // addListener returns its receiver.
+final class PeerLink {
+    static final long TICK_MS = 500;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(PeerLink.class);
+    private static final int MAX_SILENT_TICKS = 3;
+    private static final int CONNECT_TIMEOUT_MS = 500;
+    private static final long MIN_REDIAL_DELAY_MS = 10;
+    private static final long MAX_REDIAL_DELAY_MS = 160;
+    private static final long REPLACED_CLOSE_DELAY_MS = 1_000;
+
+    private final PeerTransport transport;
+    private final IoLoop loop;
+    private final PeerHello hello;
+    private final InetSocketAddress address;
+    private @Nullable PeerConnection connection;
+    private boolean sentSinceTick;
+    private int silentTickCount;
+    private long redialDelayMs = MIN_REDIAL_DELAY_MS;
+
+    /** The outgoing channel that is connecting or in its handshake. */
+    private @Nullable Channel dialedChannel;
+
+    PeerLink(PeerTransport transport, PeerHello hello, InetSocketAddress address) {
+        this.transport = transport;
+        this.hello = hello;
+        this.address = address;
+        loop = transport.getLoop();
+    }
+
+    PeerHello getHello() {
+        return hello;
+    }
+
+    void sendMessage(Envelope envelope) {
+        if (connection != null) {
+            sentSinceTick = true;
+            connection.sendMessage(envelope);
+        }
+    }
+
+    void flush() {
+        if (connection != null) {
+            connection.flush();
+        }
+    }
+
+    /** Throws {@link IllegalArgumentException} if {@code frame} is malformed or names another sender. */
+    void receiveFrame(ByteBuffer frame) {
+        silentTickCount = 0;
+        if (!frame.hasRemaining()) {
+            return;
+        }
+        Envelope envelope = MessageCodec.decode(frame);
+        if (envelope.sender() != hello.receiver()) {
+            throw new IllegalArgumentException(
+                    "node %d sent a message as node %d".formatted(hello.receiver(), envelope.sender()));
+        }
+        loop.runGuarded(() -> transport.getListener().onMessage(envelope));
+    }
+
+    /** Silence is counted in ticks, so that a pause of this process does not count. */
+    void handleTick() {
+        if (connection == null) {
+            return;
+        }
+        if (!sentSinceTick) {
+            connection.sendKeepAlive();
+        }
+        sentSinceTick = false;
+        silentTickCount = Math.min(silentTickCount + 1, MAX_SILENT_TICKS);
+        dialIfNeeded();
+    }
+
+    void dialIfNeeded() {
+        boolean isHealthy = connection != null && silentTickCount < MAX_SILENT_TICKS;
+        if (isHealthy || dialedChannel != null || hello.sender() < hello.receiver()) {
+            return;
+        }
+        Channel channel = Sockets.createBootstrap(loop)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .disableResolver()
+                .handler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel socket) {
+                        socket.pipeline().addLast(new PeerConnection(transport, socket, PeerLink.this));
+                    }
+                })
+                .connect(address, transport.getSourceAddress())
+                .channel();
+        dialedChannel = channel;
+        channel.closeFuture().addListener(ignored -> loop.runGuarded(() -> scheduleRedial(channel)));
+    }
+
+    void adoptConnection(PeerConnection authenticated) {
+        if (connection != null) {
+            // The peer may not have switched yet, and would take an immediate close for the end of this process.
+            connection.flush();
+            loop.scheduleOnce(connection::close, REPLACED_CLOSE_DELAY_MS);
+        } else if (hello.trafficClass() == TrafficClass.CONTROL) {
+            LOGGER.info("Connected to node {}", hello.receiver());
+        }
+        connection = authenticated;
+        dialedChannel = null;
+        silentTickCount = 0;
+        redialDelayMs = MIN_REDIAL_DELAY_MS;
+    }
+
+    void onConnectionClosed(PeerConnection closed) {
+        if (!closed.equals(connection)) {
+            return;
+        }
+        connection = null;
+        if (hello.trafficClass() == TrafficClass.CONTROL) {
+            loop.runGuarded(() -> {
+                transport.getListener().onDisconnected(hello.receiver());
+                LOGGER.info("Lost the connection to node {}", hello.receiver());
+            });
+        }
+    }
+
+    private void scheduleRedial(Channel closed) {
+        loop.scheduleOnce(
+                () -> {
+                    if (closed.equals(dialedChannel)) {
+                        dialedChannel = null;
+                    }
+                    dialIfNeeded();
+                },
+                redialDelayMs);
+        redialDelayMs = Math.min(2 * redialDelayMs, MAX_REDIAL_DELAY_MS);
+    }
+}

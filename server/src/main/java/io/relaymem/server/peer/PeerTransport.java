@@ -1,0 +1,122 @@
+package io.relaymem.server.peer;
+
+import io.netty.channel.Channel;
+import io.relaymem.consensus.message.Envelope;
+import io.relaymem.consensus.port.Transport;
+import io.relaymem.server.config.NodeAddress;
+import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.loop.IoLoop;
+import io.relaymem.server.loop.Sockets;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Carries the replica's messages over authenticated TCP connections. It runs on the replica's loop. */
+public final class PeerTransport implements Transport {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PeerTransport.class);
+    private static final long REJECTION_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final IoLoop loop;
+    private final PeerListener listener;
+    private final ClusterSecret secret;
+    private final SecureRandom random = new SecureRandom();
+    private final InetSocketAddress listenAddress;
+    private final List<PeerLink> links = new ArrayList<>();
+    private long nextRejectionLogNanos = System.nanoTime();
+
+    public PeerTransport(NodeConfig config, IoLoop loop, PeerListener listener) {
+        this.loop = loop;
+        this.listener = listener;
+        secret = ClusterSecret.readSecret(config.secretFile());
+        NodeAddress local = config.getNode(config.nodeId());
+        listenAddress = Sockets.resolveAddress(local.host(), local.peerPort());
+        for (NodeAddress peer : config.nodes()) {
+            if (peer.id() != local.id()) {
+                addLinks(config, peer);
+            }
+        }
+    }
+
+    /** Listens and starts to dial. It blocks, so it must not be called on the loop. */
+    public void start() {
+        Sockets.bindListener(
+                "peers",
+                listenAddress,
+                List.of(loop),
+                channel -> channel.pipeline().addLast(new PeerConnection(this, channel, null)));
+        loop.execute(() -> links.forEach(PeerLink::dialIfNeeded));
+        loop.scheduleRepeatedly(() -> links.forEach(PeerLink::handleTick), PeerLink.TICK_MS);
+    }
+
+    @Override
+    public void send(int nodeId, Envelope envelope) {
+        getLink(nodeId, TrafficClass.classifyMessage(envelope.message())).sendMessage(envelope);
+    }
+
+    /** Writes the messages of this iteration, with one system call per connection. */
+    public void flush() {
+        for (PeerLink link : links) {
+            link.flush();
+        }
+    }
+
+    PeerLink getLink(int nodeId, TrafficClass trafficClass) {
+        for (PeerLink link : links) {
+            if (link.getHello().receiver() == nodeId && link.getHello().trafficClass() == trafficClass) {
+                return link;
+            }
+        }
+        throw new IllegalArgumentException("node id " + nodeId + " is not a peer of this node");
+    }
+
+    IoLoop getLoop() {
+        return loop;
+    }
+
+    PeerListener getListener() {
+        return listener;
+    }
+
+    ClusterSecret getSecret() {
+        return secret;
+    }
+
+    SecureRandom getRandom() {
+        return random;
+    }
+
+    InetSocketAddress getSourceAddress() {
+        return new InetSocketAddress(listenAddress.getAddress(), 0);
+    }
+
+    /** Rate-limited, because a misconfigured peer dials several times a second. */
+    void logRejection(Channel channel, String reason) {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - nextRejectionLogNanos >= 0) {
+            nextRejectionLogNanos = nowNanos + REJECTION_LOG_INTERVAL_NANOS;
+            LOGGER.warn("Closed the peer connection with {}: {}", channel.remoteAddress(), reason);
+        }
+    }
+
+    private void addLinks(NodeConfig config, NodeAddress peer) {
+        InetSocketAddress address = config.dialOverrides().stream()
+                .filter(override -> override.id() == peer.id())
+                .findFirst()
+                .map(override -> Sockets.resolveAddress(override.host(), override.port()))
+                .orElseGet(() -> Sockets.resolveAddress(peer.host(), peer.peerPort()));
+        for (TrafficClass trafficClass : TrafficClass.values()) {
+            PeerHello hello = new PeerHello(
+                    config.clusterId(),
+                    config.nodes().size(),
+                    config.settings().dimension(),
+                    config.nodeId(),
+                    peer.id(),
+                    trafficClass);
+            links.add(new PeerLink(this, hello, address));
+        }
+    }
+}

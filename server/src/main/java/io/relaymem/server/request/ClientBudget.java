@@ -1,0 +1,57 @@
+package io.relaymem.server.request;
+
+import io.relaymem.server.config.NodeSettings;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The node-wide limits on what clients occupy. All loops share one instance. */
+public final class ClientBudget {
+    private static final long MAX_BUDGET_BYTES = 256 << 20;
+
+    private final AtomicInteger connectionCount = new AtomicInteger();
+    private final AtomicLong bufferedBytes = new AtomicLong();
+    private final NodeSettings settings;
+
+    // The JVM's limit on direct memory defaults to that of the heap, so one figure serves both.
+    private final long budgetBytes =
+            Math.min(MAX_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 4);
+
+    public ClientBudget(NodeSettings settings) {
+        this.settings = settings;
+    }
+
+    public int getConnectionCount() {
+        return connectionCount.get();
+    }
+
+    /** Returns the size of all incomplete requests and unsent replies. */
+    public long getBufferedBytes() {
+        return bufferedBytes.get();
+    }
+
+    /** Counts a new connection, and returns whether it is within {@code max_connections}. */
+    boolean addConnection() {
+        return connectionCount.incrementAndGet() <= settings.maxConnections();
+    }
+
+    void removeConnection() {
+        connectionCount.decrementAndGet();
+    }
+
+    void addBufferedBytes(long byteCount) {
+        bufferedBytes.addAndGet(byteCount);
+    }
+
+    long getExcessBufferedBytes() {
+        return bufferedBytes.get() - budgetBytes;
+    }
+
+    boolean hasSpaceForLargeReply() {
+        return bufferedBytes.get() < budgetBytes / 2;
+    }
+
+    /** Returns the heap that the unfinished requests of one loop may occupy. */
+    long getRequestBytesPerLoop() {
+        return budgetBytes / settings.ioThreads();
+    }
+}

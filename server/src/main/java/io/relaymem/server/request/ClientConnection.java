@@ -1,0 +1,316 @@
+package io.relaymem.server.request;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.util.ReferenceCountUtil;
+import io.relaymem.api.ErrorCode;
+import io.relaymem.api.RequestException;
+import io.relaymem.api.parse.RequestErrors;
+import io.relaymem.server.loop.ChannelOutput;
+import io.relaymem.server.reply.ReplyBuffer;
+import io.relaymem.server.reply.ReplyFormat;
+import io.relaymem.server.reply.ReplyQueue;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What RESP and HTTP connections share: reply order, backpressure, timeouts and closing. A subclass parses the input.
+ * All methods run on the connection's loop.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a failed close.
+public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
+    private static final int MAX_OPEN_REPLIES = 2_048;
+    private static final long MAX_REQUEST_HEAP_BYTES = 16 << 20;
+
+    /** High, because many Redis clients send a whole pipeline before they read its first reply. */
+    private static final long MAX_REPLY_BYTES = 32 << 20;
+
+    private static final int STALL_TIMEOUT_SECONDS = 10;
+    private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(STALL_TIMEOUT_SECONDS);
+    private static final long LINGER_MS = 1_000;
+
+    final RequestProcessor processor;
+    final ReplyQueue replies;
+    final NamespaceOrder order = new NamespaceOrder();
+
+    // The state of RequestAdmission.
+    int inFlightCount;
+    long inFlightBytes;
+    long refuseUntilNanos;
+
+    private final SocketChannel channel;
+    private final ChannelOutput output;
+    private final List<PendingRecall> suspendedRecalls = new ArrayList<>();
+    private State state = State.OPEN;
+    private boolean flushScheduled;
+    private boolean inputPaused;
+    private boolean inputEnded;
+    private long bufferedBytes;
+    private long inputProgressNanos;
+    private long outputProgressNanos;
+    private long lastSentBytes;
+
+    private enum State {
+        OPEN,
+        /** Input is discarded, and the connection closes after its open replies. */
+        DRAINING,
+        /** All replies were passed to the channel. */
+        LINGERING,
+        CLOSED
+    }
+
+    protected ClientConnection(SocketChannel channel, RequestProcessor processor) {
+        this.channel = channel;
+        this.processor = processor;
+        output = new ChannelOutput(channel);
+        replies = new ReplyQueue(output);
+        refuseUntilNanos = processor.refreshTime();
+        inputProgressNanos = refuseUntilNanos;
+        outputProgressNanos = refuseUntilNanos;
+        // Few reads per iteration, so that a flooding client cannot delay the replica.
+        channel.config()
+                .setAllowHalfClosure(true)
+                .setKeepAlive(true)
+                .setRecvByteBufAllocator(
+                        new AdaptiveRecvByteBufAllocator(4 << 10, 8 << 10, 64 << 10).maxMessagesPerRead(2));
+    }
+
+    /** Consumes and releases one message from the pipeline. */
+    protected abstract void readInput(Object message);
+
+    /** Continues with the input that was left when {@link #acceptsRequests} became false. */
+    protected abstract void resumeInput();
+
+    /** Releases the buffered input. */
+    protected abstract void discardInput();
+
+    protected abstract long getBufferedInputBytes();
+
+    protected abstract boolean hasIncompleteRequest();
+
+    /** Returns the format of an error after which the connection closes. */
+    protected abstract ReplyFormat createFinalFormat();
+
+    /** Returns whether the subclass may parse another request. If not, {@link #resumeInput} follows. */
+    protected final boolean acceptsRequests() {
+        if (!inputPaused && isSaturated()) {
+            setInputPaused(true);
+        }
+        return state == State.OPEN && !inputPaused;
+    }
+
+    /** Restarts the timeout of the incomplete request. */
+    protected final void recordInputProgress() {
+        inputProgressNanos = processor.getNowNanos();
+    }
+
+    /** Reserves the position of a reply that {@link #completeReply} provides later. */
+    public final ReplyQueue.Slot reserveReply(ReplyFormat format) {
+        return replies.reserveSlot(format.isOrdered());
+    }
+
+    public final void completeReply(ReplyQueue.Slot slot, Consumer<ReplyBuffer> encoder) {
+        encoder.accept(processor.replyBuffer);
+        replies.fillSlot(slot, processor.replyBuffer);
+        scheduleFlush();
+    }
+
+    /** Answers a request that was not admitted. */
+    public final void sendError(ReplyFormat format, RequestException error) {
+        completeWithError(reserveReply(format), format, error);
+    }
+
+    public final void completeWithError(ReplyQueue.Slot slot, ReplyFormat format, RequestException error) {
+        processor.getCounters().countError(error.getCode());
+        processor.replyBuffer.clear();
+        completeReply(slot, buffer -> format.encodeError(buffer, error.getCode(), error.getMessage()));
+    }
+
+    /** Sends {@code error} after the open replies, and then closes the connection. */
+    protected final void failConnection(RequestException error) {
+        sendError(createFinalFormat(), error);
+        closeAfterReplies();
+    }
+
+    public final void closeAfterReplies() {
+        if (state == State.OPEN) {
+            state = State.DRAINING;
+            scheduleFlush();
+        }
+    }
+
+    protected final void closeNow() {
+        state = State.CLOSED;
+        channel.close();
+    }
+
+    @Override
+    public final void channelActive(ChannelHandlerContext context) {
+        if (!processor.connections.addConnection(this)) {
+            failConnection(new RequestException(ErrorCode.OVERLOADED, "this node has reached max_connections"));
+        }
+    }
+
+    @Override
+    public final void channelRead(ChannelHandlerContext context, Object message) {
+        if (state != State.OPEN) {
+            ReferenceCountUtil.release(message);
+            return;
+        }
+        processor.refreshTime();
+        readInput(message);
+        updateBufferedBytes();
+    }
+
+    @Override
+    public final void channelWritabilityChanged(ChannelHandlerContext context) {
+        scheduleFlush();
+    }
+
+    @Override
+    public final void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            inputEnded = true;
+            scheduleFlush();
+            if (channel.isOutputShutdown()) {
+                closeNow();
+            }
+        }
+    }
+
+    @Override
+    public final void channelInactive(ChannelHandlerContext context) {
+        state = State.CLOSED;
+        processor.connections.removeConnection(this);
+        discardInput();
+        replies.close();
+        scheduleFlush();
+    }
+
+    @Override
+    public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException)) {
+            LOGGER.error("Closing the client connection from {}", channel.remoteAddress(), cause);
+        }
+        closeNow();
+    }
+
+    final boolean isClosed() {
+        return state == State.CLOSED;
+    }
+
+    final boolean isInputPaused() {
+        return inputPaused;
+    }
+
+    final long getBufferedBytes() {
+        return bufferedBytes;
+    }
+
+    /** Held replies do not count against the recall that they wait for; that would be a deadlock. */
+    final boolean hasSpaceForReply(PendingRecall recall) {
+        long heldBytes = replies.isNext(recall.slot) ? 0 : replies.getHeldBytes();
+        return output.getQueuedBytes() + heldBytes < MAX_REPLY_BYTES;
+    }
+
+    /** Keeps {@code recall} until the client has read enough of the earlier replies. */
+    final void suspendRecall(PendingRecall recall) {
+        suspendedRecalls.add(recall);
+    }
+
+    final void scheduleFlush() {
+        if (!flushScheduled) {
+            flushScheduled = true;
+            processor.connections.scheduleFlush(this);
+        }
+    }
+
+    /** Sends this iteration's replies, and continues whatever waited for them. */
+    final void flushAndResume() {
+        output.flush();
+        flushScheduled = false;
+        if (!suspendedRecalls.isEmpty()) {
+            suspendedRecalls.removeIf(this::tryResumeRecall);
+        }
+        if (inputPaused && state == State.OPEN && !isSaturated()) {
+            inputPaused = false;
+            resumeInput();
+            setInputPaused(inputPaused);
+        }
+        if (inputEnded && !inputPaused) {
+            closeAfterReplies();
+        }
+        if (state == State.DRAINING && replies.getOpenSlotCount() == 0) {
+            state = State.LINGERING;
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ignored -> shutDownOutput());
+        }
+        updateBufferedBytes();
+    }
+
+    final void checkTimeouts(long nowNanos) {
+        if (inputPaused || !hasIncompleteRequest()) {
+            inputProgressNanos = nowNanos;
+        }
+        long sentBytes = output.getSentBytes();
+        if (sentBytes != lastSentBytes || (output.getQueuedBytes() == 0 && state != State.LINGERING)) {
+            lastSentBytes = sentBytes;
+            outputProgressNanos = nowNanos;
+        }
+        if (nowNanos - outputProgressNanos > STALL_TIMEOUT_NANOS) {
+            closeNow();
+        } else if (state == State.OPEN && nowNanos - inputProgressNanos > STALL_TIMEOUT_NANOS) {
+            failConnection(
+                    RequestErrors.createInvalid("the request is incomplete after " + STALL_TIMEOUT_SECONDS + " s"));
+        } else if (bufferedBytes > 0) {
+            scheduleFlush();
+        }
+    }
+
+    private boolean tryResumeRecall(PendingRecall recall) {
+        boolean hasSpace = hasSpaceForReply(recall);
+        if (hasSpace) {
+            processor.recalls.enqueueRecall(recall);
+        }
+        return hasSpace;
+    }
+
+    /** Closing a socket with unread input resets it, and the client could lose the last reply. */
+    private void shutDownOutput() {
+        if (inputEnded || !channel.isActive()) {
+            closeNow();
+            return;
+        }
+        setInputPaused(false);
+        channel.shutdownOutput();
+        processor.getLoop().scheduleOnce(this::closeNow, LINGER_MS);
+    }
+
+    private boolean isSaturated() {
+        return replies.getOpenSlotCount() >= MAX_OPEN_REPLIES
+                || inFlightBytes >= MAX_REQUEST_HEAP_BYTES
+                || output.getQueuedBytes() + replies.getHeldBytes() >= MAX_REPLY_BYTES;
+    }
+
+    private void setInputPaused(boolean paused) {
+        inputPaused = paused;
+        channel.config().setAutoRead(!paused);
+    }
+
+    private void updateBufferedBytes() {
+        long byteCount = isClosed() ? 0 : getBufferedInputBytes() + output.getQueuedBytes() + replies.getHeldBytes();
+        if (byteCount != bufferedBytes) {
+            processor.budget.addBufferedBytes(byteCount - bufferedBytes);
+            bufferedBytes = byteCount;
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package io.relaymem.server.request;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The client connections of one loop: flushes those that changed, and closes those that exceed a limit. */
+final class ConnectionSet {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionSet.class);
+
+    private final ClientBudget budget;
+    private final Set<ClientConnection> connections = new HashSet<>();
+    private final ArrayDeque<ClientConnection> flushQueue = new ArrayDeque<>();
+
+    ConnectionSet(ClientBudget budget) {
+        this.budget = budget;
+    }
+
+    /** Adds {@code connection}, and returns whether it is within the node's limit. */
+    boolean addConnection(ClientConnection connection) {
+        connections.add(connection);
+        return budget.addConnection();
+    }
+
+    void removeConnection(ClientConnection connection) {
+        if (connections.remove(connection)) {
+            budget.removeConnection();
+        }
+    }
+
+    void scheduleFlush(ClientConnection connection) {
+        flushQueue.add(connection);
+    }
+
+    boolean hasScheduledFlush() {
+        return !flushQueue.isEmpty();
+    }
+
+    /** Flushes each scheduled connection once. One that is scheduled again waits for the next iteration. */
+    void flushConnections() {
+        for (int remaining = flushQueue.size(); remaining > 0; remaining--) {
+            flushQueue.remove().flushAndResume();
+        }
+        if (budget.getExcessBufferedBytes() > 0) {
+            evictLargestConnection();
+        }
+    }
+
+    void checkTimeouts() {
+        long nowNanos = System.nanoTime();
+        List.copyOf(connections).forEach(connection -> connection.checkTimeouts(nowNanos));
+    }
+
+    /** One connection may take the node over its budget, so that the largest legal reply can always be sent. */
+    private void evictLargestConnection() {
+        connections.stream()
+                .filter(connection -> connection.getBufferedBytes() > 0)
+                .max(Comparator.comparingLong(ClientConnection::getBufferedBytes))
+                .filter(largest -> budget.getExcessBufferedBytes() > largest.getBufferedBytes())
+                .ifPresent(largest -> {
+                    LOGGER.warn(
+                            "Client buffers are full; closing a connection with {} buffered bytes",
+                            largest.getBufferedBytes());
+                    largest.closeNow();
+                });
+    }
+}

@@ -1,0 +1,44 @@
+package io.relaymem.server.request;
+
+import io.relaymem.api.RecallRequest;
+import io.relaymem.api.parse.RequestKind;
+import io.relaymem.consensus.request.ReadSubmission;
+import io.relaymem.consensus.request.Refusal;
+import io.relaymem.server.reply.ReplyFormat;
+import org.jspecify.annotations.Nullable;
+
+/** A recall that waits for its read barrier and then for its execution. */
+final class PendingRecall extends PendingRequest implements ReadSubmission {
+    final RecallRequest request;
+
+    @Nullable
+    Refusal refusal;
+
+    /** When the recall entered the execution queue. */
+    long queuedNanos;
+
+    /** Whether the recall has passed its barrier and waits only for the execution of its predecessor. */
+    boolean deferred;
+
+    PendingRecall(
+            ClientConnection connection, RequestKind kind, RecallRequest request, ReplyFormat format, int wireBytes) {
+        super(connection, kind, request, format, wireBytes);
+        this.request = request;
+    }
+
+    @Override
+    public long getMinIndex() {
+        return request.minIndex();
+    }
+
+    @Override
+    public void allow() {
+        connection.processor.addCompletion(this);
+    }
+
+    @Override
+    public void refuse(Refusal reason) {
+        refusal = reason;
+        connection.processor.addCompletion(this);
+    }
+}

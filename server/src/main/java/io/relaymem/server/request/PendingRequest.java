@@ -1,0 +1,56 @@
+package io.relaymem.server.request;
+
+import io.relaymem.api.NamespaceHash;
+import io.relaymem.api.Request;
+import io.relaymem.api.parse.RequestKind;
+import io.relaymem.server.reply.ReplyFormat;
+import io.relaymem.server.reply.ReplyQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An admitted data request that has no reply yet. It belongs to its connection's loop, except between its submission
+ * and its completion, when the replica's thread sets the outcome.
+ */
+abstract sealed class PendingRequest permits PendingWrite, PendingRecall {
+    /** Leaves 200 ms of the promised 2 s for the network and for scheduling. */
+    private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_800);
+
+    final ClientConnection connection;
+    final RequestKind kind;
+    final ReplyFormat format;
+    final ReplyQueue.Slot slot;
+    final long namespaceHash;
+    final long receivedNanos;
+
+    /** An estimate of the heap that the request occupies. */
+    final int heapBytes;
+
+    // The state of NamespaceOrder.
+    @Nullable
+    PendingRequest predecessor;
+
+    @Nullable
+    PendingRequest successor;
+
+    boolean started;
+    boolean followsUnknownOutcome;
+
+    PendingRequest(ClientConnection connection, RequestKind kind, Request request, ReplyFormat format, int wireBytes) {
+        this.connection = connection;
+        this.kind = kind;
+        this.format = format;
+        slot = connection.replies.reserveSlot(format.isOrdered());
+        namespaceHash = NamespaceHash.computeHash(request.namespace());
+        receivedNanos = connection.processor.getNowNanos();
+        heapBytes = 384 + 2 * wireBytes;
+    }
+
+    public final long getNamespaceHash() {
+        return namespaceHash;
+    }
+
+    public final long getDeadlineNanos() {
+        return receivedNanos + TIMEOUT_NANOS;
+    }
+}

@@ -1,0 +1,100 @@
+package io.relaymem.server.request;
+
+import io.relaymem.api.RequestException;
+import io.relaymem.engine.MemoryEngine;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+
+/** Executes one loop's recalls that have passed their read barrier, in time slices, or passes them to the workers. */
+final class RecallScheduler {
+    /** With the replica's 1 s limit on a barrier, this keeps a recall within its deadline in a FIFO queue. */
+    private static final long MAX_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+
+    /** More than the threads, so that a worker finds its next recall without waiting for the loop. */
+    private static final int MAX_WORKER_RECALLS = RecallWorkers.THREAD_COUNT + 1;
+
+    private final RequestProcessor processor;
+    private final ReplicaGateway replica;
+    private final RecallWorkers workers;
+    private final ArrayDeque<PendingRecall> loopQueue = new ArrayDeque<>();
+    private final ArrayDeque<PendingRecall> workerQueue = new ArrayDeque<>();
+    private int workerRecallCount;
+
+    RecallScheduler(RequestProcessor processor, ReplicaGateway replica, RecallWorkers workers) {
+        this.processor = processor;
+        this.replica = replica;
+        this.workers = workers;
+    }
+
+    void enqueueRecall(PendingRecall recall) {
+        recall.queuedNanos = processor.getNowNanos();
+        loopQueue.add(recall);
+    }
+
+    /** A deferred recall has been through the queue already, so it runs next. */
+    void resumeDeferredRecall(PendingRecall recall) {
+        recall.deferred = false;
+        recall.queuedNanos = processor.getNowNanos();
+        loopQueue.addFirst(recall);
+    }
+
+    boolean hasQueuedRecalls() {
+        return !loopQueue.isEmpty();
+    }
+
+    void executeRecalls(long timeSliceNanos) {
+        long endNanos = processor.refreshTime() + timeSliceNanos;
+        while (!loopQueue.isEmpty() && processor.getNowNanos() - endNanos < 0) {
+            PendingRecall recall = loopQueue.remove();
+            if (recall.predecessor != null) {
+                // Otherwise it could return an older state than the recall before it.
+                recall.deferred = true;
+            } else if (prepareExecution(recall)) {
+                executeOnLoop(recall);
+            }
+            processor.refreshTime();
+        }
+        while (!workerQueue.isEmpty() && (workerRecallCount < MAX_WORKER_RECALLS || isExpired(workerQueue.element()))) {
+            PendingRecall recall = workerQueue.remove();
+            if (prepareExecution(recall)) {
+                workerRecallCount++;
+                workers.submitRecall(replica.getEngine(), recall, () -> workerRecallCount--);
+            }
+        }
+    }
+
+    /** Returns true if {@code recall} can run now, and otherwise refuses or suspends it. */
+    private boolean prepareExecution(PendingRecall recall) {
+        if (recall.connection.isClosed() || isExpired(recall)) {
+            processor.failRequest(recall, Refusals.OVERLOADED);
+            return false;
+        }
+        if (!recall.connection.hasSpaceForReply(recall)) {
+            recall.connection.suspendRecall(recall);
+            return false;
+        }
+        return true;
+    }
+
+    private boolean isExpired(PendingRecall recall) {
+        long nowNanos = processor.getNowNanos();
+        return nowNanos - recall.queuedNanos > MAX_QUEUE_NANOS || nowNanos - recall.getDeadlineNanos() > 0;
+    }
+
+    private void executeOnLoop(PendingRecall recall) {
+        long nowNanos = processor.getNowNanos();
+        processor.admission.recordDelay(recall.kind, nowNanos - recall.queuedNanos, nowNanos);
+        MemoryEngine engine = replica.getEngine();
+        try {
+            if (!engine.isExpensive(recall.request)
+                    && BoundedRecall.tryExecute(
+                            engine, recall, processor.replyBuffer, BoundedRecall.LARGE_REPLY_BYTES)) {
+                processor.sendEncodedReply(recall);
+            } else {
+                workerQueue.add(recall);
+            }
+        } catch (RequestException e) {
+            processor.failRequest(recall, e);
+        }
+    }
+}

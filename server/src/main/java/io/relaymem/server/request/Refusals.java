@@ -1,0 +1,47 @@
+package io.relaymem.server.request;
+
+import io.relaymem.api.ErrorCode;
+import io.relaymem.api.RequestException;
+import io.relaymem.consensus.request.Refusal;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** The retryable errors. They are preallocated, so that refusing is much cheaper than serving. */
+@SuppressWarnings("StaticAssignmentOfThrowable") // A RequestException is immutable and has no stack trace.
+public final class Refusals {
+    public static final RequestException LOADING =
+            new RequestException(ErrorCode.RECOVERING, "this node is loading its data; use another node");
+
+    static final RequestException OVERLOADED =
+            new RequestException(ErrorCode.OVERLOADED, "this node has too many requests queued");
+    static final RequestException NO_REPLY_MEMORY = new RequestException(
+            ErrorCode.OVERLOADED, "this node has no buffer space for a reply of this size; lower limit or k, or retry");
+    static final RequestException PREDECESSOR_UNDECIDED = new RequestException(
+            ErrorCode.NO_QUORUM, "not executed, because an earlier request on this connection timed out");
+
+    private static final Map<Refusal, RequestException> BY_REFUSAL = new EnumMap<>(Refusal.class);
+
+    static {
+        for (Refusal refusal : Refusal.values()) {
+            BY_REFUSAL.put(refusal, new RequestException(ErrorCode.valueOf(refusal.name()), describeRefusal(refusal)));
+        }
+    }
+
+    private Refusals() {}
+
+    public static RequestException getError(Refusal refusal) {
+        return Objects.requireNonNull(BY_REFUSAL.get(refusal));
+    }
+
+    private static String describeRefusal(Refusal refusal) {
+        return switch (refusal) {
+            case NO_LEADER -> "no node accepts writes at the moment; the request was not applied";
+            case NO_QUORUM -> "this node cannot reach a quorum; the request was not applied";
+            case RECOVERING -> "this node is catching up after a restart; use another node";
+            case REPLICA_BEHIND -> "this node has not yet applied the index that the recall needs";
+            case OVERLOADED -> "the replica has too many requests queued";
+            case OUTCOME_UNKNOWN -> "the write may still commit; retry with the same request_id";
+        };
+    }
+}

@@ -1,0 +1,80 @@
+package io.relaymem.server.request;
+
+import io.relaymem.api.NamespaceHash;
+import io.relaymem.api.RequestException;
+import io.relaymem.api.parse.RequestKind;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Counts the unfinished requests of one loop, and decides whether to accept another. */
+final class RequestAdmission {
+    private static final long LONG_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+    private static final long BACKLOG_REFUSAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final AdmissionController writeController;
+    private final AdmissionController recallController;
+    private final long maxInFlightBytes;
+    private long inFlightBytes;
+    private int activeConnectionCount;
+
+    RequestAdmission(long maxInFlightBytes, long nowNanos) {
+        this.maxInFlightBytes = maxInFlightBytes;
+        writeController = new AdmissionController(nowNanos);
+        recallController = new AdmissionController(nowNanos);
+    }
+
+    @Nullable
+    RequestException findRefusal(ClientConnection connection, RequestKind kind, byte[] namespace, long nowNanos) {
+        if (nowNanos - connection.refuseUntilNanos < 0) {
+            return Refusals.PREDECESSOR_UNDECIDED;
+        }
+        // The last quarter of the memory is reserved for connections that have nothing in flight.
+        if (inFlightBytes >= (connection.inFlightCount == 0 ? maxInFlightBytes : maxInFlightBytes / 4 * 3)) {
+            return Refusals.OVERLOADED;
+        }
+        AdmissionController controller = getController(kind);
+        boolean admitted = !controller.isOverLimit(nowNanos)
+                || controller.admitRequest(
+                        NamespaceHash.computeHash(namespace),
+                        connection.inFlightCount,
+                        activeConnectionCount,
+                        nowNanos);
+        return admitted ? null : Refusals.OVERLOADED;
+    }
+
+    void addRequest(PendingRequest request) {
+        getController(request.kind).addRequest(request.namespaceHash);
+        inFlightBytes += request.heapBytes;
+        request.connection.inFlightBytes += request.heapBytes;
+        if (request.connection.inFlightCount++ == 0) {
+            activeConnectionCount++;
+        }
+    }
+
+    void removeRequest(PendingRequest request) {
+        getController(request.kind).removeRequest(request.namespaceHash);
+        inFlightBytes -= request.heapBytes;
+        request.connection.inFlightBytes -= request.heapBytes;
+        if (--request.connection.inFlightCount == 0) {
+            activeConnectionCount--;
+        }
+    }
+
+    void recordDelay(RequestKind kind, long delayNanos, long nowNanos) {
+        getController(kind).recordDelay(delayNanos, nowNanos);
+    }
+
+    /**
+     * Records that the replica refused {@code request}. If its connection is not being read, the requests in the socket
+     * have waited as long, so they are refused at once instead of getting a new deadline each.
+     */
+    void recordReplicaRefusal(PendingRequest request, long nowNanos) {
+        if (request.connection.isInputPaused() && nowNanos - request.receivedNanos >= LONG_WAIT_NANOS) {
+            request.connection.refuseUntilNanos = nowNanos + BACKLOG_REFUSAL_NANOS;
+        }
+    }
+
+    private AdmissionController getController(RequestKind kind) {
+        return kind.isWrite() ? writeController : recallController;
+    }
+}

@@ -1,0 +1,209 @@
+package io.relaymem.server.request;
+
+import io.relaymem.api.RecallRequest;
+import io.relaymem.api.Request;
+import io.relaymem.api.RequestException;
+import io.relaymem.api.WriteRequest;
+import io.relaymem.api.parse.RequestKind;
+import io.relaymem.consensus.request.Refusal;
+import io.relaymem.consensus.request.WriteOutcome;
+import io.relaymem.engine.WriteStatus;
+import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.loop.BatchQueue;
+import io.relaymem.server.loop.IoLoop;
+import io.relaymem.server.reply.ReplyBuffer;
+import io.relaymem.server.reply.ReplyFormat;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the data requests of one loop from admission to reply. Requests go to the replica and come back in batches,
+ * which cross no thread on the replica's own loop. Methods run on this loop unless they say otherwise.
+ */
+public final class RequestProcessor {
+    final ReplyBuffer replyBuffer = new ReplyBuffer();
+    final ClientBudget budget;
+    final ConnectionSet connections;
+    final RequestAdmission admission;
+    final RecallScheduler recalls;
+
+    private final IoLoop loop;
+    private final NodeConfig config;
+    private final ReplicaGateway replica;
+    private final RequestCounters counters = new RequestCounters();
+    private final ArrayDeque<PendingRequest> unblockedRequests = new ArrayDeque<>();
+    private final BatchQueue<PendingRequest> submissions;
+    private final BatchQueue<PendingRequest> completions;
+    private long nowNanos = System.nanoTime();
+
+    public RequestProcessor(
+            IoLoop loop, NodeConfig config, ReplicaGateway replica, ClientBudget budget, RecallWorkers workers) {
+        this.loop = loop;
+        this.config = config;
+        this.replica = replica;
+        this.budget = budget;
+        connections = new ConnectionSet(budget);
+        admission = new RequestAdmission(budget.getRequestBytesPerLoop(), nowNanos);
+        submissions = new BatchQueue<>(replica.getLoop(), this::submitToReplica);
+        completions = new BatchQueue<>(loop, this::handleCompletions);
+        recalls = new RecallScheduler(this, replica, workers);
+        loop.scheduleRepeatedly(connections::checkTimeouts, 1_000);
+    }
+
+    public IoLoop getLoop() {
+        return loop;
+    }
+
+    public RequestCounters getCounters() {
+        return counters;
+    }
+
+    /** Returns why a request must be refused, or null. It needs only the namespace, so the rest need not be parsed. */
+    public @Nullable RequestException findRefusal(ClientConnection connection, RequestKind kind, byte[] namespace) {
+        return replica.isLoaded() ? admission.findRefusal(connection, kind, namespace, nowNanos) : Refusals.LOADING;
+    }
+
+    /** Accepts a request of {@code wireBytes} for which {@link #findRefusal} returned null. */
+    public void acceptRequest(
+            ClientConnection connection, RequestKind kind, Request request, ReplyFormat format, int wireBytes) {
+        PendingRequest pending = switch (request) {
+            case WriteRequest write -> new PendingWrite(connection, kind, write, format, wireBytes);
+            case RecallRequest recall -> new PendingRecall(connection, kind, recall, format, wireBytes);
+        };
+        admission.addRequest(pending);
+        if (!format.isOrdered() || connection.order.addRequest(pending)) {
+            submissions.add(pending);
+        }
+    }
+
+    /** Passes this iteration's new requests to the replica. */
+    public void flushSubmissions() {
+        submissions.flush();
+    }
+
+    /** Returns the requests that the replica has decided to this loop. Runs on the replica's loop. */
+    public void flushCompletions() {
+        completions.flush();
+    }
+
+    /** Executes recalls for about {@code timeSliceNanos} and sends the replies. Returns whether work remains. */
+    public boolean processRequests(long timeSliceNanos) {
+        recalls.executeRecalls(timeSliceNanos);
+        startUnblockedRequests();
+        connections.flushConnections();
+        return recalls.hasQueuedRecalls() || !submissions.isEmpty() || connections.hasScheduledFlush();
+    }
+
+    /** Returns the time of the last {@link #refreshTime}. */
+    long getNowNanos() {
+        return nowNanos;
+    }
+
+    long refreshTime() {
+        nowNanos = System.nanoTime();
+        return nowNanos;
+    }
+
+    /** Runs on the replica's loop. */
+    void addCompletion(PendingRequest request) {
+        completions.add(request);
+    }
+
+    void failRequest(PendingRequest request, RequestException error) {
+        request.connection.completeWithError(request.slot, request.format, error);
+        finishRequest(request);
+    }
+
+    /** Answers {@code request} with the content of {@link #replyBuffer}. */
+    void sendEncodedReply(PendingRequest request) {
+        request.connection.replies.fillSlot(request.slot, replyBuffer);
+        finishRequest(request);
+    }
+
+    /** Releases what an answered request occupied, and unblocks its successors. */
+    void finishRequest(PendingRequest request) {
+        request.connection.scheduleFlush();
+        admission.removeRequest(request);
+        counters.countRequest(request.kind, nowNanos - request.receivedNanos);
+        if (request.format.isOrdered()) {
+            if (request.predecessor == null && request.successor instanceof PendingRecall next && next.deferred) {
+                recalls.resumeDeferredRecall(next);
+            }
+            request.connection.order.removeRequest(request, unblockedRequests);
+        }
+    }
+
+    private void startUnblockedRequests() {
+        for (PendingRequest request = unblockedRequests.poll(); request != null; request = unblockedRequests.poll()) {
+            if (request.followsUnknownOutcome) {
+                failRequest(request, Refusals.PREDECESSOR_UNDECIDED);
+            } else if (nowNanos - request.getDeadlineNanos() >= 0) {
+                failRequest(request, Refusals.OVERLOADED);
+            } else {
+                submissions.add(request);
+            }
+        }
+    }
+
+    private void submitToReplica(List<PendingRequest> requests) {
+        for (PendingRequest request : requests) {
+            switch (request) {
+                case PendingRecall recall -> replica.submitRead(recall);
+                case PendingWrite write -> replica.submitWrite(write);
+            }
+        }
+    }
+
+    private void handleCompletions(List<PendingRequest> requests) {
+        refreshTime();
+        for (PendingRequest request : requests) {
+            switch (request) {
+                case PendingRecall recall -> handleRecallDecision(recall);
+                case PendingWrite write -> handleWriteOutcome(write);
+            }
+        }
+    }
+
+    private void handleRecallDecision(PendingRecall recall) {
+        if (recall.refusal == null) {
+            recalls.enqueueRecall(recall);
+        } else {
+            handleRefusal(recall, recall.refusal);
+        }
+    }
+
+    private void handleWriteOutcome(PendingWrite write) {
+        switch (Objects.requireNonNull(write.outcome)) {
+            case WriteOutcome.Applied applied -> handleAppliedWrite(write, applied);
+            case WriteOutcome.Redirected(int leader) -> {
+                counters.countRedirect();
+                write.format.encodeRedirect(replyBuffer, write.request.namespace(), config.getNode(leader));
+                sendEncodedReply(write);
+            }
+            case WriteOutcome.Refused(Refusal refusal) -> {
+                if (refusal == Refusal.OUTCOME_UNKNOWN) {
+                    NamespaceOrder.markUnknownOutcome(write);
+                }
+                handleRefusal(write, refusal);
+            }
+        }
+    }
+
+    private void handleAppliedWrite(PendingWrite write, WriteOutcome.Applied applied) {
+        admission.recordDelay(write.kind, nowNanos - write.receivedNanos, nowNanos);
+        WriteStatus status = WriteStatus.fromCode(applied.status());
+        if (status == WriteStatus.OK) {
+            write.format.encodeWriteResult(replyBuffer, applied.epoch(), applied.index(), applied.count());
+            sendEncodedReply(write);
+        } else {
+            failRequest(write, status.toException(write.request, applied.count()));
+        }
+    }
+
+    private void handleRefusal(PendingRequest request, Refusal refusal) {
+        admission.recordReplicaRefusal(request, nowNanos);
+        failRequest(request, Refusals.getError(refusal));
+    }
+}

@@ -1,0 +1,178 @@
+package io.relaymem.server.resp;
+
+import io.relaymem.api.HashSlots;
+import io.relaymem.api.Limits;
+import io.relaymem.api.RequestException;
+import io.relaymem.api.parse.RequestErrors;
+import io.relaymem.server.status.StatusSource;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Executes one of the Redis commands that stock clients send to connect and to discover the cluster. */
+record ConnectionCommands(RespSession session, StatusSource statusSource, RespArguments arguments) {
+    /** The Redis version whose connection protocol is implemented. Clients select features by it. */
+    static final String REDIS_VERSION = "7.2.0";
+
+    /** Returns the writer of the reply, or throws {@link RequestException}. */
+    Consumer<RespWriter> executeCommand() {
+        return switch (getUpperCase(0)) {
+            case "PING" -> arguments.getCount() > 1 ? echoArgument() : writer -> writer.writeSimpleString("PONG");
+            case "ECHO" -> echoArgument();
+            // Clients are on loopback, where no token is needed.
+            case "AUTH", "READONLY", "READWRITE", "ASKING", "QUIT" -> RespWriter::writeOk;
+            case "SELECT" -> selectDatabase();
+            case "HELLO" -> negotiateProtocol();
+            case "CLIENT" -> executeClientCommand();
+            case "CLUSTER" -> executeClusterCommand();
+            case "COMMAND" -> describeCommands();
+            case "INFO" -> writer -> writer.writeStrings(readTopology().formatInfo());
+            case "CONFIG" -> getConfiguration();
+            // Clients match this text to detect optional features.
+            default -> throw RequestErrors.createInvalid("unknown command " + arguments.quoteText(0));
+        };
+    }
+
+    private Consumer<RespWriter> echoArgument() {
+        byte[] value = copyArgument(1);
+        return writer -> writer.writeBulk(value);
+    }
+
+    private Consumer<RespWriter> selectDatabase() {
+        if (!getUpperCase(1).equals("0")) {
+            throw RequestErrors.createMismatch("the database index", "0", arguments.quoteText(1));
+        }
+        return RespWriter::writeOk;
+    }
+
+    /** None of the Redis parameters exists here. */
+    private Consumer<RespWriter> getConfiguration() {
+        if (!getUpperCase(1).equals("GET")) {
+            throw createUnknownSubcommand();
+        }
+        return writer -> writer.writeMapHeader(0);
+    }
+
+    private Consumer<RespWriter> negotiateProtocol() {
+        if (arguments.getCount() > 1) {
+            boolean resp3 = arguments.matchesKeyword(1, "3");
+            if (!resp3 && !arguments.matchesKeyword(1, "2")) {
+                return writer -> writer.writeError("NOPROTO unsupported protocol version; use 2 or 3");
+            }
+            parseHelloOptions();
+            session.resp3 = resp3;
+        }
+        return writer -> {
+            writer.writeMapHeader(7);
+            writer.writeStrings("server", "relaymem", "version", REDIS_VERSION, "proto");
+            writer.writeInteger(session.resp3 ? 3 : 2);
+            writer.writeStrings("id");
+            writer.writeInteger(session.clientId);
+            writer.writeStrings("mode", "cluster", "role", readTopology().isMaster() ? "master" : "replica", "modules");
+            writer.writeArrayHeader(0);
+        };
+    }
+
+    private void parseHelloOptions() {
+        for (int index = 2; index < arguments.getCount(); index++) {
+            switch (getUpperCase(index)) {
+                case "AUTH" -> {
+                    index += 2;
+                    requireArgument(index);
+                }
+                case "SETNAME" -> setClientName(++index);
+                default -> throw RequestErrors.createInvalid("unknown option " + arguments.quoteText(index));
+            }
+        }
+    }
+
+    private Consumer<RespWriter> executeClientCommand() {
+        return switch (getUpperCase(1)) {
+            case "ID" -> writer -> writer.writeInteger(session.clientId);
+            case "GETNAME" -> writer -> writer.writeBulk(session.clientName);
+            case "SETINFO" -> RespWriter::writeOk;
+            case "SETNAME" -> {
+                setClientName(2);
+                yield RespWriter::writeOk;
+            }
+            case "UNORDERED" -> {
+                setUnordered(getUpperCase(2));
+                yield RespWriter::writeOk;
+            }
+            default -> throw createUnknownSubcommand();
+        };
+    }
+
+    private void setClientName(int index) {
+        byte[] name = copyArgument(index);
+        if (name.length > Limits.MAX_NAME_BYTES) {
+            throw RequestErrors.createTooLarge("the client name", Limits.MAX_NAME_BYTES, "bytes");
+        }
+        session.clientName = name;
+    }
+
+    private void setUnordered(String mode) {
+        if (mode.equals("ON")) {
+            session.enableUnordered();
+        } else if (!mode.equals("OFF")) {
+            throw RequestErrors.createMismatch("CLIENT UNORDERED", "ON or OFF", arguments.quoteText(2));
+        } else if (session.isUnordered()) {
+            throw RequestErrors.createInvalid("CLIENT UNORDERED cannot be turned off; open another connection");
+        }
+    }
+
+    private Consumer<RespWriter> executeClusterCommand() {
+        ClusterTopology topology = readTopology();
+        return switch (getUpperCase(1)) {
+            case "SLOTS" -> topology::writeSlots;
+            case "NODES" -> writer -> writer.writeStrings(topology.formatNodes());
+            case "INFO" -> writer -> writer.writeStrings(topology.formatClusterInfo());
+            case "MYID" ->
+                writer -> writer.writeStrings(
+                        topology.formatNodeId(topology.config().nodeId()));
+            case "KEYSLOT" -> {
+                int slot = HashSlots.computeSlot(copyArgument(2));
+                yield writer -> writer.writeInteger(slot);
+            }
+            default -> throw createUnknownSubcommand();
+        };
+    }
+
+    private Consumer<RespWriter> describeCommands() {
+        List<String> names = IntStream.range(2, arguments.getCount())
+                .mapToObj(arguments::getText)
+                .toList();
+        return switch (arguments.getCount() == 1 ? "INFO" : getUpperCase(1)) {
+            case "INFO" -> writer -> CommandTable.writeDescriptions(writer, names);
+            case "COUNT" -> writer -> writer.writeInteger(CommandTable.getCommandCount());
+            case "DOCS" -> writer -> writer.writeMapHeader(0);
+            default -> throw createUnknownSubcommand();
+        };
+    }
+
+    private ClusterTopology readTopology() {
+        return new ClusterTopology(statusSource.getConfig(), statusSource.getView());
+    }
+
+    private String getUpperCase(int index) {
+        requireArgument(index);
+        return arguments.getText(index).toUpperCase(Locale.ROOT);
+    }
+
+    private byte[] copyArgument(int index) {
+        requireArgument(index);
+        return arguments.copyBytes(index);
+    }
+
+    private void requireArgument(int index) {
+        if (index >= arguments.getCount()) {
+            throw RequestErrors.createInvalid("wrong number of arguments for " + arguments.quoteText(0));
+        }
+    }
+
+    private RequestException createUnknownSubcommand() {
+        return RequestErrors.createInvalid(
+                "unknown subcommand " + arguments.quoteText(1) + " of " + arguments.quoteText(0));
+    }
+}

@@ -1,0 +1,116 @@
+package io.relaymem.server.resp;
+
+import com.fasterxml.jackson.core.io.NumberInput;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.relaymem.api.parse.RequestErrors;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** The arguments of one command, as ranges of a borrowed buffer. Argument 0 is the command name. */
+final class RespArguments {
+    private static final int MAX_TEXT_BYTES = 400;
+
+    private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
+    private int[] offsets = new int[16];
+    private int[] lengths = new int[16];
+    private int count;
+
+    void reset(ByteBuf source) {
+        buffer = source;
+        count = 0;
+    }
+
+    void addRange(int offset, int length) {
+        if (count == offsets.length) {
+            offsets = Arrays.copyOf(offsets, 2 * count);
+            lengths = Arrays.copyOf(lengths, 2 * count);
+        }
+        offsets[count] = offset;
+        lengths[count++] = length;
+    }
+
+    int getCount() {
+        return count;
+    }
+
+    int getLength(int index) {
+        return lengths[index];
+    }
+
+    byte[] copyBytes(int index) {
+        byte[] bytes = new byte[lengths[index]];
+        buffer.getBytes(offsets[index], bytes);
+        return bytes;
+    }
+
+    /** Returns the start of the argument, which is enough for any name or number. */
+    String getText(int index) {
+        return buffer.toString(offsets[index], Math.min(lengths[index], MAX_TEXT_BYTES), StandardCharsets.UTF_8);
+    }
+
+    String quoteText(int index) {
+        return RequestErrors.quoteValue(getText(index));
+    }
+
+    /** Returns whether the argument exists and equals the upper-case {@code keyword}, ignoring case. */
+    boolean matchesKeyword(int index, String keyword) {
+        if (index >= count || lengths[index] != keyword.length()) {
+            return false;
+        }
+        // Backwards, because all data commands share a prefix.
+        for (int position = keyword.length() - 1; position >= 0; position--) {
+            int value = buffer.getByte(offsets[index] + position);
+            if ((value >= 'a' && value <= 'z' ? value - 'a' + 'A' : value) != keyword.charAt(position)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    long parseLong(int index, String field) {
+        try {
+            return Long.parseLong(getNumberText(index));
+        } catch (NumberFormatException e) {
+            throw RequestErrors.createMismatch(field, "a 64-bit integer", quoteText(index));
+        }
+    }
+
+    float parseFloat(int index, String field) {
+        try {
+            return NumberInput.parseFloat(getNumberText(index), true);
+        } catch (NumberFormatException e) {
+            throw RequestErrors.createMismatch(field, "a finite number", quoteText(index));
+        }
+    }
+
+    double parseDouble(int index, String field) {
+        try {
+            return NumberInput.parseDouble(getNumberText(index), true);
+        } catch (NumberFormatException e) {
+            throw RequestErrors.createMismatch(field, "a finite number", quoteText(index));
+        }
+    }
+
+    /** Returns the little-endian float32 values of the argument. */
+    float[] copyFloats(int index) {
+        float[] values = new float[lengths[index] / Float.BYTES];
+        buffer.nioBuffer(offsets[index], lengths[index])
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asFloatBuffer()
+                .get(values);
+        return values;
+    }
+
+    /** Excludes what Java's parsers accept beyond decimal numbers, such as {@code 1f} and {@code 0x1p3}. */
+    private String getNumberText(int index) {
+        boolean isDecimal = lengths[index] <= MAX_TEXT_BYTES
+                && buffer.forEachByte(offsets[index], lengths[index], value -> "0123456789.-+eE".indexOf(value) >= 0)
+                        < 0;
+        if (!isDecimal) {
+            throw new NumberFormatException();
+        }
+        return getText(index);
+    }
+}

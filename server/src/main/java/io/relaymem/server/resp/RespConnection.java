@@ -1,0 +1,156 @@
+package io.relaymem.server.resp;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.relaymem.api.Limits;
+import io.relaymem.api.Request;
+import io.relaymem.api.RequestException;
+import io.relaymem.api.parse.RequestErrors;
+import io.relaymem.api.parse.RequestKind;
+import io.relaymem.server.reply.ReplyFormat;
+import io.relaymem.server.reply.ReplyQueue;
+import io.relaymem.server.request.ClientConnection;
+import io.relaymem.server.request.RequestProcessor;
+import io.relaymem.server.status.StatusJson;
+import io.relaymem.server.status.StatusSource;
+import java.util.function.Consumer;
+
+/** One client connection on the RESP port: buffers its input and dispatches its commands. */
+public final class RespConnection extends ClientConnection {
+    private final RequestProcessor processor;
+    private final StatusSource statusSource;
+    private final int dimension;
+    private final RespDecoder decoder = new RespDecoder();
+    private final RespSession session = new RespSession();
+    private ByteBuf input = Unpooled.EMPTY_BUFFER;
+
+    public RespConnection(SocketChannel channel, RequestProcessor processor, StatusSource statusSource) {
+        super(channel, processor);
+        this.processor = processor;
+        this.statusSource = statusSource;
+        dimension = statusSource.getConfig().settings().dimension();
+    }
+
+    @Override
+    protected void readInput(Object message) {
+        input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(ByteBufAllocator.DEFAULT, input, (ByteBuf) message);
+        resumeInput();
+    }
+
+    @Override
+    protected void resumeInput() {
+        try {
+            decodeCommands();
+        } catch (RequestException e) {
+            failConnection(e);
+        }
+        if (input.isReadable()) {
+            input.discardSomeReadBytes();
+        } else {
+            discardInput();
+        }
+    }
+
+    @Override
+    protected void discardInput() {
+        input.release();
+        input = Unpooled.EMPTY_BUFFER;
+    }
+
+    @Override
+    protected long getBufferedInputBytes() {
+        return input.readableBytes();
+    }
+
+    @Override
+    protected boolean hasIncompleteRequest() {
+        return input.isReadable() || decoder.isDiscarding();
+    }
+
+    @Override
+    protected ReplyFormat createFinalFormat() {
+        return session.createFormat();
+    }
+
+    private void decodeCommands() {
+        while (acceptsRequests()) {
+            int startIndex = input.readerIndex();
+            switch (decoder.decodeCommand(input)) {
+                case COMMAND -> dispatchCommand(decoder.getArguments(), input.readerIndex() - startIndex);
+                case TOO_LARGE ->
+                    sendError(
+                            session.createFormat(),
+                            RequestErrors.createTooLarge(
+                                    "the request",
+                                    Limits.MAX_REQUEST_BYTES,
+                                    "bytes or " + RespDecoder.MAX_ARGUMENT_COUNT + " arguments"));
+                case INCOMPLETE -> {
+                    return;
+                }
+            }
+            recordInputProgress();
+        }
+    }
+
+    private void dispatchCommand(RespArguments arguments, int wireBytes) {
+        if (arguments.getCount() == 0) {
+            return;
+        }
+        RespFormat format = session.createFormat();
+        try {
+            RequestKind kind = RespRequestParser.findKind(arguments);
+            if (kind != null) {
+                executeDataCommand(kind, arguments, format, wireBytes);
+            } else if (isHttpRequest(arguments)) {
+                // A web page can post to this port, and the lines of its body would be inline commands.
+                failConnection(
+                        RequestErrors.createInvalid("this is the RESP port; send HTTP requests to the HTTP port"));
+            } else if (arguments.matchesKeyword(0, "MEM.STATUS")) {
+                sendStatus(format);
+            } else {
+                executeConnectionCommand(arguments, format.sequenceNumber());
+            }
+        } catch (RequestException e) {
+            sendError(format, e);
+        }
+    }
+
+    private void executeDataCommand(RequestKind kind, RespArguments arguments, RespFormat format, int wireBytes) {
+        byte[] namespace = RespRequestParser.copyNamespace(arguments);
+        RequestException refusal = processor.findRefusal(this, kind, namespace);
+        if (refusal != null) {
+            sendError(format, refusal);
+            return;
+        }
+        Request request = RespRequestParser.parseRequest(kind, namespace, arguments, dimension);
+        processor.acceptRequest(this, kind, request, format, wireBytes);
+    }
+
+    private void executeConnectionCommand(RespArguments arguments, long sequenceNumber) {
+        Consumer<RespWriter> reply = new ConnectionCommands(session, statusSource, arguments).executeCommand();
+        // HELLO is answered in the protocol version that it has just selected.
+        RespFormat format = new RespFormat(session.resp3, sequenceNumber);
+        completeReply(reserveReply(format), buffer -> reply.accept(format.beginReply(buffer)));
+        if (arguments.matchesKeyword(0, "QUIT")) {
+            closeAfterReplies();
+        }
+    }
+
+    private void sendStatus(RespFormat format) {
+        ReplyQueue.Slot slot = reserveReply(format);
+        statusSource.collectReport(
+                processor.getLoop(),
+                report -> completeReply(
+                        slot, buffer -> format.beginReply(buffer).writeStrings(StatusJson.renderStatus(report))));
+    }
+
+    private static boolean isHttpRequest(RespArguments arguments) {
+        return arguments.matchesKeyword(0, "POST")
+                || arguments.matchesKeyword(0, "HOST:")
+                || (arguments.matchesKeyword(2, "HTTP/1.1")
+                        && arguments.getText(1).startsWith("/"));
+    }
+}

@@ -1,0 +1,81 @@
+package io.relaymem.server.resp;
+
+import io.relaymem.engine.ByteView;
+import io.relaymem.engine.MemoryView;
+import io.relaymem.server.reply.ReplyBuffer;
+import io.relaymem.server.reply.ReplyFormat;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes a recall's result as {@code [index, cursor, [memory, ...]]}. */
+record RespRecallEncoder(RespWriter writer, boolean withVector) implements ReplyFormat.RecallEncoder {
+    private static final int SCORE_DECIMALS = 7;
+    private static final long SCORE_SCALE = 10_000_000;
+
+    @Override
+    public void onHeader(long index, byte @Nullable [] cursor, int memoryCount) {
+        writer.writeArrayHeader(3);
+        writer.writeInteger(index);
+        writer.writeBulk(cursor);
+        writer.writeArrayHeader(memoryCount);
+    }
+
+    @Override
+    public void onMemory(MemoryView memory) {
+        writer.writeArrayHeader(withVector ? 10 : 6);
+        writer.writeBulk(memory.getId());
+        writer.writeInteger(memory.getVersion());
+        writer.writeBulk(memory.getText());
+        int tagCount = memory.getTagCount();
+        writer.writeArrayHeader(tagCount);
+        for (int index = 0; index < tagCount; index++) {
+            writer.writeBulk(memory.getTag(index));
+        }
+        writeOptional(memory.hasMetadata() ? memory.getMetadata() : null);
+        if (memory.hasScore()) {
+            writeScore(memory.getScore());
+        } else {
+            writer.writeNull();
+        }
+        if (withVector) {
+            writeFullFields(memory);
+        }
+    }
+
+    @Override
+    public void finishReply() {
+        // RESP arrays have no terminator.
+    }
+
+    private void writeFullFields(MemoryView memory) {
+        writeOptional(memory.hasVector() ? memory.getVector() : null);
+        writer.writeInteger(memory.getCreatedAtMs());
+        writer.writeInteger(memory.getUpdatedAtMs());
+        if (memory.hasExpiry()) {
+            writer.writeInteger(memory.getExpiresAtMs());
+        } else {
+            writer.writeNull();
+        }
+    }
+
+    private void writeOptional(@Nullable ByteView bytes) {
+        if (bytes == null) {
+            writer.writeNull();
+        } else {
+            writer.writeBulk(bytes);
+        }
+    }
+
+    /** The engine's scores are multiples of 1e-7 from -1 to 1, so fixed point is exact and needs no string. */
+    private void writeScore(double score) {
+        long scaled = Math.round(score * SCORE_SCALE);
+        ReplyBuffer buffer = writer.buffer();
+        writer.writeBulkHeader(SCORE_DECIMALS + (scaled < 0 ? 3 : 2));
+        if (scaled < 0) {
+            buffer.write('-');
+        }
+        buffer.writeDecimal(Math.abs(scaled) / SCORE_SCALE, 1);
+        buffer.write('.');
+        buffer.writeDecimal(Math.abs(scaled) % SCORE_SCALE, SCORE_DECIMALS);
+        buffer.writeLineEnd();
+    }
+}

@@ -1,0 +1,28 @@
+package io.relaymem.server.resp;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** The state that connection commands change. */
+final class RespSession {
+    private static final AtomicLong LAST_CLIENT_ID = new AtomicLong();
+
+    final long clientId = LAST_CLIENT_ID.incrementAndGet();
+    boolean resp3;
+    byte @Nullable [] clientName;
+
+    private long nextSequenceNumber = RespFormat.ORDERED;
+
+    /** Returns the format of the next command's reply. */
+    RespFormat createFormat() {
+        return new RespFormat(resp3, isUnordered() ? nextSequenceNumber++ : RespFormat.ORDERED);
+    }
+
+    boolean isUnordered() {
+        return nextSequenceNumber != RespFormat.ORDERED;
+    }
+
+    void enableUnordered() {
+        nextSequenceNumber = Math.max(nextSequenceNumber, 0);
+    }
+}

@@ -1,0 +1,187 @@
+package io.relaymem.server.status;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.relaymem.api.ErrorCode;
+import io.relaymem.api.parse.RequestKind;
+import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.consensus.view.ReplicaProgress;
+import io.relaymem.engine.EngineStatistics;
+import io.relaymem.server.request.ClientBudget;
+import io.relaymem.server.request.RequestCounters;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+
+/**
+ * Renders the Prometheus metrics. They are built from one {@link NodeReport} per scrape instead of from registered
+ * gauges, so that all values of the view belong to one version.
+ */
+public final class NodeMetrics {
+    public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+
+    private static final String PREFIX = "relaymem_";
+
+    private final List<RequestCounters> loopCounters;
+    private final ClientBudget budget;
+    private final EventCounters events;
+
+    public NodeMetrics(List<RequestCounters> loopCounters, ClientBudget budget, EventCounters events) {
+        this.loopCounters = loopCounters;
+        this.budget = budget;
+        this.events = events;
+    }
+
+    public String renderMetrics(NodeReport report) {
+        List<MetricSnapshot> metrics = new ArrayList<>();
+        metrics.addAll(createViewMetrics(report.view()));
+        metrics.addAll(createProgressMetrics(report.progress()));
+        metrics.addAll(createMemoryMetrics(report.engine()));
+        metrics.addAll(createRequestMetrics());
+        metrics.addAll(createEventMetrics());
+        return PrometheusTextFormatWriter.create().toDebugString(new MetricSnapshots(metrics));
+    }
+
+    private static List<MetricSnapshot> createViewMetrics(ClusterView view) {
+        return List.of(
+                createGauge("view_version", "Version of the cluster view", view.version()),
+                createStateGauge("phase", "1 for the current migration phase", view.phase()),
+                createStateGauge("owner", "1 for the layer that owns writes", view.owner()),
+                createGauge("epoch", "Epoch of the write authority", view.epoch()),
+                createGauge("leader", "Node id of the write authority, or 0", view.leader()),
+                createGauge("accepts_writes", "1 if this node accepts writes", view.acceptsWrites() ? 1 : 0),
+                createGauge("serves_recalls", "1 if this node serves recalls", view.servesRecalls() ? 1 : 0));
+    }
+
+    private static List<MetricSnapshot> createProgressMetrics(ReplicaProgress progress) {
+        long highestIndex = progress.peers().stream()
+                .mapToLong(ReplicaProgress.Peer::appliedIndex)
+                .reduce(progress.commitIndex(), Math::max);
+        long reachableCount = progress.peers().stream()
+                .filter(ReplicaProgress.Peer::reachable)
+                .count();
+        return List.of(
+                createGauge("commit_index", "Highest index known to be committed", progress.commitIndex()),
+                createGauge("applied_index", "Highest applied index", progress.appliedIndex()),
+                createGauge(
+                        "lag_entries",
+                        "Committed entries not applied here",
+                        Math.max(0, highestIndex - progress.appliedIndex())),
+                createGauge("snapshot_index", "Index of the latest snapshot", progress.snapshotIndex()),
+                createGauge("log_bytes", "Size of the log in memory", progress.logBytes()),
+                createGauge("reachable_peers", "Peers with a recent report", reachableCount));
+    }
+
+    private static List<MetricSnapshot> createMemoryMetrics(EngineStatistics engine) {
+        return List.of(
+                createGauge("memories", "Stored memories", engine.memoryCount()),
+                createGauge("namespaces", "Namespaces with memories", engine.namespaceCount()),
+                createGauge("memory_logical_bytes", "Bytes that count against max-memory", engine.logicalBytes()),
+                createGauge("memory_max_bytes", "The max-memory setting", engine.maxMemoryBytes()),
+                createGauge("memory_off_heap_bytes", "Native memory of the engine", engine.offHeapBytes()),
+                createGauge("request_ids", "Entries in the request id table", engine.requestIdCount()),
+                createGauge("request_id_bytes", "Size of the request id table", engine.requestIdBytes()));
+    }
+
+    private List<MetricSnapshot> createRequestMetrics() {
+        HistogramSnapshot.Builder durations = HistogramSnapshot.builder()
+                .name(PREFIX + "request_duration_seconds")
+                .help("Time from parsing an admitted request to its reply");
+        Map<String, Long> requestCounts = new HashMap<>();
+        for (RequestKind kind : RequestKind.values()) {
+            HistogramDataPointSnapshot histogram = createDurationHistogram(kind);
+            durations.dataPoint(histogram);
+            requestCounts.put(kind.getLabel(), histogram.getCount());
+        }
+        Map<String, Long> errorCounts = Arrays.stream(ErrorCode.values())
+                .collect(Collectors.toMap(
+                        ErrorCode::name, code -> sumCounters(counters -> counters.getErrorCount(code))));
+        return List.of(
+                durations.build(),
+                createCounters("requests", "Admitted data requests that were answered", "operation", requestCounts),
+                createCounters("errors", "Error replies", "code", errorCounts),
+                createCounter("redirects", "MOVED replies", (double) sumCounters(RequestCounters::getRedirectCount)),
+                createGauge("client_connections", "Open client connections", budget.getConnectionCount()),
+                createGauge(
+                        "client_buffer_bytes", "Incomplete requests and unsent replies", budget.getBufferedBytes()));
+    }
+
+    private List<MetricSnapshot> createEventMetrics() {
+        return List.of(
+                createCounters(
+                        "replica_events",
+                        "Elections, snapshots and other transitions",
+                        "event",
+                        events.copyEventCounts()),
+                createCounter("wal_syncs", "WAL batches written and fsynced", (double) events.getSyncCount()),
+                createCounter("wal_sync_seconds", "Time spent on WAL batches", (double) events.getSyncNanos() / 1e9));
+    }
+
+    private HistogramDataPointSnapshot createDurationHistogram(RequestKind kind) {
+        double[] upperBounds = new double[RequestCounters.BUCKET_COUNT];
+        long[] counts = new long[RequestCounters.BUCKET_COUNT];
+        Arrays.setAll(upperBounds, RequestCounters::getUpperBoundSeconds);
+        Arrays.setAll(counts, bucket -> sumCounters(counters -> counters.getRequestCount(kind, bucket)));
+        return HistogramDataPointSnapshot.builder()
+                .labels(Labels.of("operation", kind.getLabel()))
+                .classicHistogramBuckets(ClassicHistogramBuckets.of(upperBounds, counts))
+                .sum((double) sumCounters(counters -> counters.getTotalNanos(kind)) / 1e9)
+                .build();
+    }
+
+    private long sumCounters(ToLongFunction<RequestCounters> getter) {
+        return loopCounters.stream().mapToLong(getter).sum();
+    }
+
+    private static MetricSnapshot createGauge(String name, String help, long value) {
+        return GaugeSnapshot.builder()
+                .name(PREFIX + name)
+                .help(help)
+                .dataPoint(
+                        GaugeDataPointSnapshot.builder().value((double) value).build())
+                .build();
+    }
+
+    private static <E extends Enum<E>> MetricSnapshot createStateGauge(String name, String help, E current) {
+        GaugeSnapshot.Builder gauge =
+                GaugeSnapshot.builder().name(PREFIX + name).help(help);
+        for (E state : current.getDeclaringClass().getEnumConstants()) {
+            gauge.dataPoint(GaugeDataPointSnapshot.builder()
+                    .labels(Labels.of(name, StatusJson.formatName(state)))
+                    .value(state == current ? 1 : 0)
+                    .build());
+        }
+        return gauge.build();
+    }
+
+    private static MetricSnapshot createCounter(String name, String help, double value) {
+        return CounterSnapshot.builder()
+                .name(PREFIX + name)
+                .help(help)
+                .dataPoint(CounterDataPointSnapshot.builder().value(value).build())
+                .build();
+    }
+
+    private static MetricSnapshot createCounters(String name, String help, String label, Map<String, Long> counts) {
+        CounterSnapshot.Builder counter =
+                CounterSnapshot.builder().name(PREFIX + name).help(help);
+        counts.forEach((labelValue, count) -> counter.dataPoint(CounterDataPointSnapshot.builder()
+                .labels(Labels.of(label, labelValue))
+                .value(count.doubleValue())
+                .build()));
+        return counter.build();
+    }
+}

@@ -1,0 +1,115 @@
+package io.relaymem.server.status;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.relaymem.consensus.request.MigrationOutcome;
+import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.consensus.view.ReplicaProgress;
+import io.relaymem.engine.EngineStatistics;
+import java.util.HexFormat;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Renders the JSON documents of status, health and the digest check. */
+public final class StatusJson {
+    private StatusJson() {}
+
+    public static String renderHealth(ClusterView view) {
+        return putView(JsonNodeFactory.instance.objectNode(), view).toString();
+    }
+
+    public static String renderStatus(NodeReport report) {
+        ObjectNode status = JsonNodeFactory.instance
+                .objectNode()
+                .put("cluster", report.config().clusterName())
+                .put("node", report.config().nodeId());
+        putView(status, report.view())
+                .put("commit_index", report.progress().commitIndex())
+                .put("applied_index", report.progress().appliedIndex());
+        putFenceAndLayers(status, report.view());
+        status.put("snapshot_index", report.progress().snapshotIndex())
+                .put("log_bytes", report.progress().logBytes());
+        putRecovery(status.putObject("recovery"), report);
+        ArrayNode peers = status.putArray("peers");
+        for (ReplicaProgress.Peer peer : report.progress().peers()) {
+            peers.addObject()
+                    .put("id", peer.nodeId())
+                    .put("reachable", peer.reachable())
+                    .put("disk", formatName(peer.status()))
+                    .put("applied_index", peer.appliedIndex());
+        }
+        putEngineStatistics(status, report.engine());
+        return status.toString();
+    }
+
+    public static String renderDigests(MigrationOutcome.Checked checked) {
+        ObjectNode result = JsonNodeFactory.instance.objectNode().put("index", checked.index());
+        ArrayNode nodes = result.putArray("nodes");
+        for (MigrationOutcome.NodeDigest node : checked.nodes()) {
+            boolean isUnverified = node.comparison() == MigrationOutcome.Comparison.UNVERIFIED;
+            nodes.addObject()
+                    .put("id", node.nodeId())
+                    .put("result", formatName(node.comparison()))
+                    .put("digest", isUnverified ? null : HexFormat.of().toHexDigits(node.digest()));
+        }
+        return result.toString();
+    }
+
+    static String formatName(Enum<?> value) {
+        return value.name().toLowerCase(Locale.ROOT);
+    }
+
+    private static ObjectNode putView(ObjectNode target, ClusterView view) {
+        return target.put("view_version", view.version())
+                .put("phase", formatName(view.phase()))
+                .put("owner", formatName(view.owner()))
+                .put("epoch", view.epoch())
+                .put("leader", toNullableId(view.leader()))
+                .put("accepts_writes", view.acceptsWrites())
+                .put("serves_recalls", view.servesRecalls());
+    }
+
+    private static void putFenceAndLayers(ObjectNode status, ClusterView view) {
+        ClusterView.FenceView fence = view.fence();
+        if (fence == null) {
+            status.putNull("fence");
+        } else {
+            status.putObject("fence").put("epoch", fence.epoch()).put("index", fence.index());
+        }
+        ObjectNode layers = status.putObject("layers");
+        layers.putObject("legacy")
+                .put("leader", toNullableId(view.layers().legacyLeader()))
+                .put("sealed", view.layers().sealed());
+        layers.putObject("raft").put("leader", toNullableId(view.layers().raftLeader()));
+    }
+
+    private static void putRecovery(ObjectNode recovery, NodeReport report) {
+        ClusterView.Layers layers = report.view().layers();
+        recovery.put("loading", report.loading());
+        recovery.putObject("disk")
+                .put("legacy", formatName(layers.legacyStatus()))
+                .put("raft", formatName(layers.raftStatus()));
+        recovery.put("diagnosis", report.diagnosis())
+                .put("downloaded_bytes", report.progress().downloadedBytes())
+                .put("download_total_bytes", report.progress().downloadTotalBytes())
+                .put("quorum_problem", report.view().quorumProblem());
+    }
+
+    private static void putEngineStatistics(ObjectNode status, EngineStatistics engine) {
+        status.putObject("memory")
+                .put("memories", engine.memoryCount())
+                .put("namespaces", engine.namespaceCount())
+                .put("logical_bytes", engine.logicalBytes())
+                .put("max_bytes", engine.maxMemoryBytes())
+                .put("off_heap_bytes", engine.offHeapBytes());
+        status.putObject("request_ids")
+                .put("count", engine.requestIdCount())
+                .put("bytes", engine.requestIdBytes())
+                .put("oldest_age_ms", engine.requestIdAgeMs());
+    }
+
+    private static @Nullable Integer toNullableId(int nodeId) {
+        return nodeId == ClusterView.NO_NODE ? null : nodeId;
+    }
+}

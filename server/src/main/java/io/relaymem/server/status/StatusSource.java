@@ -1,0 +1,17 @@
+package io.relaymem.server.status;
+
+import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.server.config.NodeConfig;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** Provides what status, health, metrics and topology replies show. Any thread may use it, also during loading. */
+public interface StatusSource {
+    NodeConfig getConfig();
+
+    /** Returns the view as of now. */
+    ClusterView getView();
+
+    /** Reads a report on the replica's thread, and passes it to {@code callback} on {@code executor}. */
+    void collectReport(Executor executor, Consumer<NodeReport> callback);
+}
