@@ -78,6 +78,16 @@ public final class SimulatedDisk implements Disk {
         nextSyncFails = true;
     }
 
+    public boolean isSyncFailurePending() {
+        return nextSyncFails;
+    }
+
+    /** Cancels a scheduled crash and a scheduled fsync failure. */
+    public void cancelPendingFaults() {
+        nextSyncFails = false;
+        lastPermittedOperation = Long.MAX_VALUE;
+    }
+
     /** While {@code full}, a write that grows a file on the device fails. */
     public void setFull(boolean full) {
         this.full = full;

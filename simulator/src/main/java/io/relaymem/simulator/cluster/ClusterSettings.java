@@ -1,0 +1,70 @@
+package io.relaymem.simulator.cluster;
+
+import io.relaymem.consensus.config.LogLimits;
+import io.relaymem.consensus.config.Timeouts;
+import io.relaymem.engine.EngineOptions;
+import io.relaymem.simulator.event.EventQueue;
+
+/**
+ * The configuration of all nodes of a simulated cluster.
+ *
+ * @param requestTimeoutNanos the time from a request's submission to its deadline
+ * @param walLatencyNanos the mean duration of a WAL write with its fsync
+ * @param backgroundLatencyNanos the mean duration of one step of snapshot or housekeeping work
+ * @param inputDelayNanos the mean time for which a replica collects inputs into one batch; 0 handles each at once
+ */
+public record ClusterSettings(
+        int nodeCount,
+        Timeouts timeouts,
+        LogLimits logLimits,
+        EngineOptions engine,
+        long requestTimeoutNanos,
+        long walLatencyNanos,
+        long backgroundLatencyNanos,
+        long inputDelayNanos) {
+    public static final int DIMENSION = 3;
+
+    /** Five nodes with the production timeouts, and limits under which a short scenario takes no snapshot. */
+    public static final ClusterSettings DEFAULT = new ClusterSettings(
+            5,
+            Timeouts.createDefault(1_000),
+            new LogLimits(4096, 4096, 1 << 16, 1 << 20, 64, 1 << 20, 1 << 20, EventQueue.SECOND),
+            EngineOptions.of(DIMENSION, 1 << 20),
+            2 * EventQueue.SECOND,
+            500 * EventQueue.MICROSECOND,
+            200 * EventQueue.MICROSECOND,
+            0);
+
+    public ClusterSettings withNodeCount(int value) {
+        return withReplica(value, timeouts, logLimits, engine);
+    }
+
+    public ClusterSettings withTimeouts(Timeouts value) {
+        return withReplica(nodeCount, value, logLimits, engine);
+    }
+
+    public ClusterSettings withLogLimits(LogLimits value) {
+        return withReplica(nodeCount, timeouts, value, engine);
+    }
+
+    public ClusterSettings withEngine(EngineOptions value) {
+        return withReplica(nodeCount, timeouts, logLimits, value);
+    }
+
+    public int getMajority() {
+        return nodeCount / 2 + 1;
+    }
+
+    private ClusterSettings withReplica(
+            int newNodeCount, Timeouts newTimeouts, LogLimits newLimits, EngineOptions newEngine) {
+        return new ClusterSettings(
+                newNodeCount,
+                newTimeouts,
+                newLimits,
+                newEngine,
+                requestTimeoutNanos,
+                walLatencyNanos,
+                backgroundLatencyNanos,
+                inputDelayNanos);
+    }
+}

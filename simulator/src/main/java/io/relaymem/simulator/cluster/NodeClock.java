@@ -1,0 +1,61 @@
+package io.relaymem.simulator.cluster;
+
+import io.relaymem.consensus.port.Clock;
+import io.relaymem.simulator.event.EventQueue;
+
+/** One machine's clocks. The monotonic clock can drift or freeze, and the wall clock can jump. */
+public final class NodeClock implements Clock {
+    private static final long START_WALL_CLOCK_MS = 1_800_000_000_000L;
+
+    private final EventQueue events;
+    private long rateChangeNanos;
+    private long valueAtRateChangeNanos;
+    private int ratePercent = 100;
+    private boolean frozen;
+    private long wallClockOffsetMs;
+
+    NodeClock(EventQueue events, long originNanos) {
+        this.events = events;
+        this.valueAtRateChangeNanos = originNanos;
+    }
+
+    /** Returns the time of a correct wall clock. */
+    public static long getTrueWallClockMs(EventQueue events) {
+        return START_WALL_CLOCK_MS + events.getNowNanos() / EventQueue.MILLISECOND;
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+        return valueAtRateChangeNanos + (frozen ? 0 : (events.getNowNanos() - rateChangeNanos) * ratePercent / 100);
+    }
+
+    @Override
+    public long getWallClockMs() {
+        return getTrueWallClockMs(events) + wallClockOffsetMs;
+    }
+
+    public void setWallClockOffsetMs(long offsetMs) {
+        wallClockOffsetMs = offsetMs;
+    }
+
+    /** Sets the speed of the monotonic clock; 100 is correct. */
+    public void setRatePercent(int newRatePercent) {
+        recordRateChange();
+        ratePercent = newRatePercent;
+    }
+
+    void setFrozen(boolean newFrozen) {
+        recordRateChange();
+        frozen = newFrozen;
+    }
+
+    /** Returns the simulated time in which the running clock advances by at least {@code localNanos}. */
+    long toSimulatedNanos(long localNanos) {
+        return Math.ceilDiv(localNanos * 100, ratePercent);
+    }
+
+    private void recordRateChange() {
+        valueAtRateChangeNanos = getMonotonicNanos();
+        rateChangeNanos = events.getNowNanos();
+    }
+}

@@ -1,0 +1,117 @@
+package io.relaymem.simulator.cluster;
+
+import io.relaymem.simulator.disk.DiskImage;
+import io.relaymem.simulator.disk.SimulatedDisk;
+import java.util.function.Consumer;
+
+/** Injects faults into one node's disk, and remembers them until a process start has recovered from them. */
+public final class NodeDisk {
+    private final SimulatedNode node;
+    private final SimulatedDisk device;
+    private boolean full;
+    private boolean errorInjected;
+    private boolean wiped;
+    private boolean altered;
+    private boolean witnessRemoved;
+
+    NodeDisk(SimulatedNode node, long seed) {
+        this.node = node;
+        this.device = new SimulatedDisk(seed);
+    }
+
+    public DiskImage copyImage() {
+        return device.copyImage();
+    }
+
+    /** Kills the process and replaces the data with an old copy. The witness stays. */
+    public void restoreImage(DiskImage image) {
+        node.crashProcess(CrashKind.PROCESS);
+        node.reportAction("old disk restored");
+        device.restoreImage(image);
+        wiped = false;
+        altered = true;
+    }
+
+    /** Kills the process and deletes the data. The witness stays. */
+    public void wipeData() {
+        node.crashProcess(CrashKind.PROCESS);
+        node.reportAction("disk wiped");
+        device.wipe();
+        wiped = true;
+        altered = false;
+    }
+
+    /** Flips one durable bit, also under a running process. */
+    public void flipRandomBit() {
+        node.reportAction("bit flipped");
+        altered |= device.flipRandomBit();
+    }
+
+    /** Lets {@code damage} change the files directly. */
+    public void alterFiles(Consumer<SimulatedDisk> damage) {
+        node.reportAction("files altered");
+        damage.accept(device);
+        altered = true;
+    }
+
+    public void failNextSync() {
+        node.reportAction("next fsync fails");
+        device.failNextSync();
+        errorInjected = true;
+    }
+
+    public void setFull(boolean newFull) {
+        if (full != newFull) {
+            node.reportAction(newFull ? "disk full" : "disk has space");
+            device.setFull(newFull);
+            full = newFull;
+            errorInjected = true;
+        }
+    }
+
+    /** Frees space, and cancels a scheduled crash or fsync failure. */
+    public void cancelPendingFaults() {
+        setFull(false);
+        device.cancelPendingFaults();
+    }
+
+    /** Returns whether the disk was wiped since the last start. */
+    public boolean isWiped() {
+        return wiped;
+    }
+
+    /** Returns whether the data was corrupted or replaced with an old copy since the last start. */
+    public boolean isAltered() {
+        return altered;
+    }
+
+    /** Returns whether the machine rebooted since the last start. */
+    public boolean isWitnessRemoved() {
+        return witnessRemoved;
+    }
+
+    /** Returns whether an injected fault can explain a storage failure. */
+    public boolean canFail() {
+        return errorInjected || altered;
+    }
+
+    SimulatedDisk getDevice() {
+        return device;
+    }
+
+    void applyCrash(CrashKind kind) {
+        switch (kind) {
+            case PROCESS -> device.crashProcess();
+            case DEVICE_POWER_LOSS -> device.losePowerKeepingWitness();
+            case REBOOT -> device.losePower();
+        }
+        witnessRemoved |= kind == CrashKind.REBOOT;
+    }
+
+    void onRecovered() {
+        errorInjected = full || device.isSyncFailurePending();
+        wiped = false;
+        altered = false;
+        witnessRemoved = false;
+    }
+}

@@ -1,0 +1,73 @@
+package io.relaymem.simulator.cluster;
+
+import io.relaymem.consensus.log.Entry;
+import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.port.StateMachine;
+import io.relaymem.consensus.request.WriteOutcome;
+import io.relaymem.consensus.state.AppliedState;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Passes every entry to the engine and reports it to the cluster. */
+record ObservedStateMachine(SimulatedNode node, StateMachine engine) implements StateMachine {
+    @Override
+    public WriteOutcome.Applied applyWrite(
+            long epoch, long index, long timestampMs, ByteBuffer buffer, int offset, int length) {
+        int commandLength = length - WriteAttempt.TRAILER_BYTES;
+        WriteOutcome.Applied result = engine.applyWrite(epoch, index, timestampMs, buffer, offset, commandLength);
+        WriteAttempt attempt = node.getCluster().getWriteAttempt(buffer.getInt(offset + commandLength));
+        reportEntry(index, new AppliedEntry.Write(attempt, result));
+        return result;
+    }
+
+    @Override
+    public void applyExpiry(long index, long timestampMs) {
+        engine.applyExpiry(index, timestampMs);
+        reportEntry(index, null);
+    }
+
+    @Override
+    public void applySettings(long index, ByteBuffer buffer, int offset, int length) {
+        engine.applySettings(index, buffer, offset, length);
+        reportEntry(index, null);
+    }
+
+    @Override
+    public void applyControl(long index) {
+        engine.applyControl(index);
+        reportEntry(index, null);
+    }
+
+    @Override
+    public byte[] encodeSettings() {
+        return engine.encodeSettings();
+    }
+
+    @Override
+    public long getNextExpiryMs() {
+        return engine.getNextExpiryMs();
+    }
+
+    @Override
+    public long getDigest() {
+        return engine.getDigest();
+    }
+
+    private void reportEntry(long index, AppliedEntry.@Nullable Write write) {
+        AppliedState applied = node.getState().getApplied();
+        Position position = applied.getPosition();
+        Entry entry = node.getState().getLog(position.layer()).getEntry(position.index());
+        node.getCluster()
+                .recordApplied(
+                        node,
+                        new AppliedEntry(
+                                index,
+                                applied.getClientEpoch(),
+                                position,
+                                entry.getType(),
+                                entry.getKey(),
+                                applied.getTimestampMs(),
+                                write,
+                                engine.getDigest()));
+    }
+}

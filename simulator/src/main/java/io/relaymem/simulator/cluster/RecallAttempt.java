@@ -1,0 +1,87 @@
+package io.relaymem.simulator.cluster;
+
+import io.relaymem.api.NamespaceHash;
+import io.relaymem.api.RecallRequest;
+import io.relaymem.consensus.Replica;
+import io.relaymem.consensus.request.ReadSubmission;
+import io.relaymem.consensus.request.Refusal;
+import io.relaymem.engine.MemoryView;
+import io.relaymem.engine.RecallSink;
+import io.relaymem.simulator.model.Memory;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt of a recall. It reads the engine at the earliest permitted moment, when stale state is most likely. */
+public final class RecallAttempt extends Attempt<RecallAttempt.Outcome> implements ReadSubmission {
+    /** The answer to a recall. */
+    public sealed interface Outcome {}
+
+    /** The memories in the state at {@code index}. */
+    public record Served(long index, List<Memory> memories) implements Outcome {}
+
+    /** A retryable failure. */
+    public record Refused(Refusal refusal) implements Outcome {}
+
+    private static final class Collector implements RecallSink {
+        final List<Memory> memories = new ArrayList<>();
+        long stateIndex;
+
+        @Override
+        public void onHeader(long index, byte @Nullable [] cursor, int memoryCount) {
+            stateIndex = index;
+        }
+
+        @Override
+        public void onMemory(MemoryView memory) {
+            memories.add(Memory.copyOf(memory));
+        }
+    }
+
+    private final RecallRequest request;
+
+    RecallAttempt(int id, SimulatedNode node, RecallRequest request) {
+        super(id, node);
+        this.request = request;
+    }
+
+    public RecallRequest getRequest() {
+        return request;
+    }
+
+    public boolean isServed() {
+        return getOutcome() instanceof Served;
+    }
+
+    @Override
+    public long getNamespaceHash() {
+        return NamespaceHash.computeHash(request.namespace());
+    }
+
+    @Override
+    public long getMinIndex() {
+        return request.minIndex();
+    }
+
+    @Override
+    public void allow() {
+        Collector collector = new Collector();
+        getNode().getEngine().recall(request, collector);
+        recordOutcome(new Served(collector.stateIndex, collector.memories));
+    }
+
+    @Override
+    public void refuse(Refusal refusal) {
+        recordOutcome(new Refused(refusal));
+    }
+
+    @Override
+    String describeRequest() {
+        return "recall of " + Memory.toText(request.namespace()) + " with minIndex=" + request.minIndex();
+    }
+
+    @Override
+    void passToReplica(Replica replica) {
+        replica.submitRead(this);
+    }
+}

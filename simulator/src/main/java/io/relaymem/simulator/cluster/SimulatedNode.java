@@ -1,0 +1,251 @@
+package io.relaymem.simulator.cluster;
+
+import io.relaymem.consensus.Replica;
+import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.port.HardState;
+import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.engine.MemoryEngine;
+import io.relaymem.server.core.NodeCore;
+import io.relaymem.simulator.disk.SimulatedCrash;
+import io.relaymem.simulator.disk.SimulatedDisk;
+import io.relaymem.simulator.event.EventQueue;
+import io.relaymem.simulator.network.Packet;
+import io.relaymem.storage.NodeStorage;
+import io.relaymem.storage.StorageConfig;
+import io.relaymem.storage.StorageException;
+import io.relaymem.storage.StorageLimits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One machine: its clock, its disk and at most one process. */
+public final class SimulatedNode {
+    private final SimulatedCluster cluster;
+    private final int id;
+    private final NodeClock clock;
+    private final NodeDisk disk;
+    private final StorageConfig storageConfig;
+    private final List<Attempt<?>> pendingAttempts = new ArrayList<>();
+    private @Nullable NodeProcess process;
+    private CrashKind scheduledCrashKind = CrashKind.PROCESS;
+    private boolean paused;
+    private boolean diskStalled;
+
+    SimulatedNode(SimulatedCluster cluster, int id) {
+        this.cluster = cluster;
+        this.id = id;
+        // As with System.nanoTime, the origin is arbitrary and can be negative.
+        this.clock = new NodeClock(cluster.getEvents(), cluster.getRandom().nextLong(-1000, 1000) * EventQueue.SECOND);
+        this.disk = new NodeDisk(this, cluster.getRandom().nextLong());
+        this.storageConfig = SimulatedDisk.createConfig(id, StorageLimits.TINY);
+        NodeStorage.format(disk.getDevice(), storageConfig);
+    }
+
+    public int getId() {
+        return id;
+    }
+
+    public NodeClock getClock() {
+        return clock;
+    }
+
+    public NodeDisk getDisk() {
+        return disk;
+    }
+
+    public StorageConfig getStorageConfig() {
+        return storageConfig;
+    }
+
+    /** Returns whether a process exists, paused or not. The state, view and engine exist only then. */
+    public boolean isRunning() {
+        return process != null;
+    }
+
+    public boolean isPaused() {
+        return paused;
+    }
+
+    /** Returns whether the node runs and considers itself the leader of {@code layer}. */
+    public boolean isLeader(Layer layer) {
+        return isRunning() && getState().isLeader(layer);
+    }
+
+    /** Returns the replica, for inspection. Use {@link #callReplica} to change it. */
+    public Replica getReplica() {
+        return getCore().getReplica();
+    }
+
+    public ReplicaState getState() {
+        return getReplica().getState();
+    }
+
+    /** Returns the view as an endpoint would read it now. */
+    public ClusterView getView() {
+        return getReplica().getView().resolveAt(clock.getMonotonicNanos());
+    }
+
+    public MemoryEngine getEngine() {
+        return getCore().getEngine();
+    }
+
+    /** Returns the lower of the two layers' recorded statuses. */
+    public DiskStatus getLowestStatus() {
+        HardState hardState = getState().getHardState();
+        return DiskStatus.min(hardState.legacyStatus(), hardState.raftStatus());
+    }
+
+    /** Returns the unanswered attempts, oldest first. */
+    public List<Attempt<?>> getPendingAttempts() {
+        return pendingAttempts;
+    }
+
+    /** Runs {@code call} on the replica's thread, in a later event. Without a process, nothing happens. */
+    public void callReplica(Consumer<Replica> call) {
+        if (process != null) {
+            process.enqueueInput(() -> call.accept(getReplica()));
+        }
+    }
+
+    /** Starts a process unless one exists. An injected disk fault can make the start fail. */
+    public void startProcess() {
+        if (process != null) {
+            return;
+        }
+        NodeProcess started = new NodeProcess(this);
+        process = started;
+        runProcessCode(() -> {
+            started.openCore();
+            cluster.notifyObservers(
+                    observer -> observer.onStarted(this, getCore().getDiagnosis()));
+            disk.onRecovered();
+        });
+    }
+
+    /** Ends the process, if any, and applies {@code kind} to the disk. The peers are not told. */
+    public void crashProcess(CrashKind kind) {
+        reportAction("crash: " + kind);
+        disk.applyCrash(kind);
+        if (process != null) {
+            process.endProcess();
+            process = null;
+            paused = false;
+            clock.setFrozen(false);
+            List.copyOf(pendingAttempts).forEach(Attempt::markFinished);
+            cluster.notifyObservers(observer -> observer.onStopped(this));
+        }
+    }
+
+    public void restartProcess(CrashKind kind) {
+        crashProcess(kind);
+        startProcess();
+    }
+
+    /** Crashes inside the disk operation after the next {@code operationCount}, which may be part of a start. */
+    public void crashAfterDiskOperations(int operationCount, CrashKind kind) {
+        reportAction("crashes after " + operationCount + " disk operations");
+        scheduledCrashKind = kind;
+        disk.getDevice().crashAfterOperations(operationCount);
+    }
+
+    /** Tells each peer that this node can reach that their connection closed. */
+    public void closeConnections() {
+        reportAction("connections closed");
+        for (SimulatedNode peer : cluster.getNodes()) {
+            if (peer.id != id && !cluster.getNetwork().isBlocked(id, peer.id)) {
+                peer.callReplica(replica -> replica.onPeerDisconnected(id));
+            }
+        }
+    }
+
+    /** Stops all threads while the clock runs, as SIGSTOP does. Messages and requests wait in the sockets. */
+    public void pauseProcess() {
+        if (process != null && !paused) {
+            reportAction("paused");
+            paused = true;
+        }
+    }
+
+    /** Stops all threads and the monotonic clock, as the suspension of a virtual machine does. */
+    public void freezeProcess() {
+        if (process != null && !paused) {
+            reportAction("frozen");
+            paused = true;
+            clock.setFrozen(true);
+        }
+    }
+
+    public void resumeProcess() {
+        if (process != null && paused) {
+            reportAction("resumed");
+            paused = false;
+            clock.setFrozen(false);
+            process.resumeThreads();
+        }
+    }
+
+    /** While {@code stalled}, no storage task finishes. */
+    public void setDiskStalled(boolean stalled) {
+        if (diskStalled != stalled) {
+            reportAction(stalled ? "disk stalled" : "disk responds");
+            diskStalled = stalled;
+            if (process != null) {
+                process.resumeThreads();
+            }
+        }
+    }
+
+    public void reportAction(String description) {
+        cluster.notifyObservers(observer -> observer.onAction(id, description));
+    }
+
+    @Override
+    public String toString() {
+        return "node " + id;
+    }
+
+    SimulatedCluster getCluster() {
+        return cluster;
+    }
+
+    boolean isDiskStalled() {
+        return diskStalled;
+    }
+
+    void receivePacket(Packet packet) {
+        if (process != null) {
+            cluster.notifyDelivered(packet);
+            process.receiveMessage(packet.envelope());
+        }
+    }
+
+    /** Runs code that uses the disk, where an injected fault can end the process. */
+    void runProcessCode(Runnable code) {
+        try {
+            code.run();
+        } catch (SimulatedCrash crash) {
+            crashProcess(scheduledCrashKind);
+        } catch (StorageException error) {
+            onStorageFailure(error);
+        }
+    }
+
+    void onStorageFailure(StorageException error) {
+        if (!disk.canFail()) {
+            throw new IllegalStateException(
+                    "the storage of " + this + " failed without an injected fault: " + error.getMessage(), error);
+        }
+        reportAction("storage failed: " + error.getMessage());
+        crashProcess(CrashKind.PROCESS);
+    }
+
+    private NodeCore getCore() {
+        if (process == null) {
+            throw new IllegalStateException(this + " is not running");
+        }
+        return process.getCore();
+    }
+}

@@ -1,0 +1,84 @@
+package io.relaymem.simulator.cluster;
+
+import io.relaymem.api.NamespaceHash;
+import io.relaymem.api.WriteRequest;
+import io.relaymem.consensus.Replica;
+import io.relaymem.consensus.request.WriteOutcome;
+import io.relaymem.consensus.request.WriteSubmission;
+import io.relaymem.engine.WriteCodec;
+import io.relaymem.simulator.model.Memory;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One attempt of a write. Its command ends with the attempt's id, which {@link ObservedStateMachine} removes, so that
+ * the history shows exactly which of several equal retries committed.
+ */
+public final class WriteAttempt extends Attempt<WriteOutcome> implements WriteSubmission {
+    static final int TRAILER_BYTES = Integer.BYTES;
+
+    private final WriteRequest request;
+    private final boolean forwardable;
+    private final byte[] command;
+    private final List<AppliedEntry> committedEntries = new ArrayList<>(1);
+
+    WriteAttempt(int id, SimulatedNode node, WriteRequest request, boolean forwardable) {
+        super(id, node);
+        this.request = request;
+        this.forwardable = forwardable;
+        byte[] encoded = WriteCodec.encode(request);
+        this.command = new byte[encoded.length + TRAILER_BYTES];
+        ByteBuffer.wrap(command).order(ByteOrder.LITTLE_ENDIAN).put(encoded).putInt(id);
+    }
+
+    public WriteRequest getRequest() {
+        return request;
+    }
+
+    /** Returns this attempt's entries in the history. A forwarded write can have several. */
+    public List<AppliedEntry> getCommittedEntries() {
+        return committedEntries;
+    }
+
+    public boolean isCommitted() {
+        return !committedEntries.isEmpty();
+    }
+
+    /** Returns whether the client received the engine's result. */
+    public boolean isAcknowledged() {
+        return getOutcome() instanceof WriteOutcome.Applied;
+    }
+
+    @Override
+    public long getNamespaceHash() {
+        return NamespaceHash.computeHash(request.namespace());
+    }
+
+    @Override
+    public byte[] getCommand() {
+        return command;
+    }
+
+    @Override
+    public boolean isForwardable() {
+        return forwardable;
+    }
+
+    @Override
+    public void complete(WriteOutcome outcome) {
+        recordOutcome(outcome);
+    }
+
+    @Override
+    String describeRequest() {
+        return (forwardable ? "forwardable write " : "write ") + Memory.toText(request.requestId()) + " to "
+                + Memory.toText(request.namespace());
+    }
+
+    @Override
+    void passToReplica(Replica replica) {
+        replica.submitWrite(this);
+    }
+}

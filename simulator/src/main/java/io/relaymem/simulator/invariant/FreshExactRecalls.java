@@ -1,0 +1,55 @@
+package io.relaymem.simulator.invariant;
+
+import io.relaymem.api.RecallRequest;
+import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.simulator.cluster.Attempt;
+import io.relaymem.simulator.cluster.RecallAttempt;
+import io.relaymem.simulator.model.Memory;
+import io.relaymem.simulator.model.MemoryModel;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * A recall returns exactly the namespace's state at its index, from a current node. That index is at least {@code
+ * min_index} or, for a linearizable recall, at least the last change that any node had applied at its submission.
+ */
+final class FreshExactRecalls extends Invariant {
+    private final MemoryModel model;
+    private final Map<Integer, Long> requiredIndexByAttemptId = new HashMap<>();
+
+    FreshExactRecalls(MemoryModel model) {
+        this.model = model;
+    }
+
+    @Override
+    public void onSubmitted(Attempt<?> attempt) {
+        if (attempt instanceof RecallAttempt recall) {
+            requiredIndexByAttemptId.put(
+                    recall.getId(),
+                    recall.getMinIndex() == RecallRequest.LINEARIZABLE
+                            ? model.getLastChangeIndex(recall.getRequest().namespace())
+                            : recall.getMinIndex());
+        }
+    }
+
+    @Override
+    public void onAnswered(Attempt<?> attempt) {
+        if (!(attempt instanceof RecallAttempt recall && recall.getOutcome() instanceof RecallAttempt.Served served)) {
+            return;
+        }
+        long requiredIndex = Objects.requireNonNull(requiredIndexByAttemptId.remove(recall.getId()));
+        if (served.index() < requiredIndex) {
+            throw createViolation(
+                    recall + " returned index " + served.index() + ", expected at least " + requiredIndex);
+        }
+        List<Memory> expected = model.answerRecall(recall.getRequest(), served.index());
+        if (!served.memories().equals(expected)) {
+            throw createViolation(recall + " returned " + served + ", expected " + expected);
+        }
+        if (recall.getNode().getState().getHardState().legacyStatus() != DiskStatus.CURRENT) {
+            throw createViolation(recall + " was served by a node that is not current");
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package io.relaymem.simulator.invariant;
+
+import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.simulator.cluster.AppliedEntry;
+import io.relaymem.simulator.cluster.SimulatedCluster;
+import io.relaymem.simulator.cluster.SimulatedNode;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Once a later epoch has committed, a leader stops claiming writes within the contact timeout on its own clock. */
+final class ReplacedLeaderYields extends Invariant {
+    private final SimulatedCluster cluster;
+
+    /** For each epoch in the history, every node's monotonic time when its first entry was applied. */
+    private final TreeMap<Long, long[]> startNanosByEpoch = new TreeMap<>();
+
+    ReplacedLeaderYields(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    @Override
+    public void onCommitted(AppliedEntry entry) {
+        startNanosByEpoch.computeIfAbsent(
+                entry.epoch(),
+                _ -> cluster.getNodes().stream()
+                        .mapToLong(node -> node.getClock().getMonotonicNanos())
+                        .toArray());
+    }
+
+    @Override
+    public void onPolled(SimulatedNode node) {
+        ClusterView view = node.getReplica().getView();
+        Map.Entry<Long, long[]> successor = view.acceptsWrites() ? startNanosByEpoch.higherEntry(view.epoch()) : null;
+        if (successor == null) {
+            return;
+        }
+        long overlapNanos = view.deadlineNanos() - successor.getValue()[node.getId() - 1];
+        if (overlapNanos > cluster.getSettings().timeouts().getContactNanos()) {
+            throw createViolation(node + " accepts writes in epoch " + view.epoch() + " until " + overlapNanos
+                    + " ns after epoch " + successor.getKey() + " began");
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package io.relaymem.simulator.model;
+
+import io.relaymem.api.RecallRequest;
+import io.relaymem.api.WriteRequest;
+import io.relaymem.engine.WriteStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** A plain model of the memories, which keeps every state of every namespace. It shares no code with the engine. */
+public final class MemoryModel {
+    /** The result of a write. For a failed condition, {@code count} is the index of the failing operation. */
+    public record Result(WriteStatus status, int count) {}
+
+    private record DueMemory(String namespace, Memory memory) {}
+
+    /** Namespace to the index of a change to the memories, by id, after that change. */
+    private final Map<String, NavigableMap<Long, Map<String, Memory>>> states = new TreeMap<>();
+
+    public Result applyWrite(long index, long timestampMs, WriteRequest request) {
+        String namespace = Memory.toText(request.namespace());
+        ModelTransaction transaction =
+                new ModelTransaction(new TreeMap<>(getMemories(namespace, index)), index, timestampMs);
+        Result result = transaction.applyOperations(request.operations());
+        if (result.status() == WriteStatus.OK) {
+            getStates(namespace).put(index, transaction.memories());
+        }
+        return result;
+    }
+
+    /** Removes the {@code maxCount} memories that expired first. */
+    public void applyExpiry(long index, long timestampMs, int maxCount) {
+        List<DueMemory> dueMemories = new ArrayList<>();
+        for (String namespace : states.keySet()) {
+            for (Memory memory : getMemories(namespace, index).values()) {
+                if (memory.expiresAtMs() <= timestampMs) {
+                    dueMemories.add(new DueMemory(namespace, memory));
+                }
+            }
+        }
+        dueMemories.sort(Comparator.comparing(
+                DueMemory::memory, Comparator.comparingLong(Memory::expiresAtMs).thenComparingLong(Memory::version)));
+        for (DueMemory due : dueMemories.subList(0, Math.min(maxCount, dueMemories.size()))) {
+            Map<String, Memory> memories = new TreeMap<>(getMemories(due.namespace, index));
+            memories.remove(due.memory.id());
+            getStates(due.namespace).put(index, memories);
+        }
+    }
+
+    /** Returns the index of the last entry that changed {@code namespace}, or 0. */
+    public long getLastChangeIndex(byte[] namespace) {
+        return getStates(Memory.toText(namespace)).lastKey();
+    }
+
+    /** Returns the answer to {@code request} in the state at {@code index}. A list has no cursor. */
+    public List<Memory> answerRecall(RecallRequest request, long index) {
+        Map<String, Memory> memories = getMemories(Memory.toText(request.namespace()), index);
+        return switch (request) {
+            case RecallRequest.Get get ->
+                Stream.ofNullable(memories.get(Memory.toText(get.id()))).toList();
+            case RecallRequest.ListByTags list ->
+                selectTagged(memories, list.tags())
+                        .sorted(Comparator.comparingLong(Memory::version).reversed())
+                        .limit(list.limit())
+                        .toList();
+            case RecallRequest.Search search ->
+                selectTagged(memories, search.tags())
+                        .filter(memory -> !memory.vector().isEmpty())
+                        .sorted(Comparator.comparingLong(memory -> -computeScaledScore(search.vector(), memory)))
+                        .limit(search.k())
+                        .toList();
+        };
+    }
+
+    /** Yields the memories in order of id, which a stable sort keeps among ties. */
+    private static Stream<Memory> selectTagged(Map<String, Memory> memories, List<byte[]> tags) {
+        Set<String> requiredTags = Memory.toTexts(tags);
+        return memories.values().stream().filter(memory -> memory.tags().containsAll(requiredTags));
+    }
+
+    /** Returns the cosine similarity in units of 1e-7, the resolution at which results are ranked. */
+    private static long computeScaledScore(float[] query, Memory memory) {
+        List<Float> left = Memory.toList(query);
+        List<Float> right = memory.vector();
+        return Math.round(computeDotProduct(left, right)
+                / Math.sqrt(computeDotProduct(left, left) * computeDotProduct(right, right))
+                * 1e7);
+    }
+
+    private static double computeDotProduct(List<Float> left, List<Float> right) {
+        double sum = 0;
+        for (int i = 0; i < left.size(); i++) {
+            sum += (double) left.get(i) * right.get(i);
+        }
+        return sum;
+    }
+
+    private Map<String, Memory> getMemories(String namespace, long index) {
+        return Objects.requireNonNull(getStates(namespace).floorEntry(index)).getValue();
+    }
+
+    private NavigableMap<Long, Map<String, Memory>> getStates(String namespace) {
+        return states.computeIfAbsent(namespace, _ -> new TreeMap<>(Map.of(0L, Map.of())));
+    }
+}

@@ -1,0 +1,32 @@
+package io.relaymem.simulator.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.relaymem.api.Limits;
+import io.relaymem.api.Operation;
+import io.relaymem.api.RecallRequest;
+import io.relaymem.api.WriteRequest;
+import java.util.List;
+
+/** Creates simple requests from text. */
+public final class Requests {
+    private Requests() {}
+
+    public static byte[] toBytes(String text) {
+        return text.getBytes(UTF_8);
+    }
+
+    public static WriteRequest createWrite(String namespace, String requestId, Operation... operations) {
+        return new WriteRequest(toBytes(namespace), toBytes(requestId), List.of(operations));
+    }
+
+    public static Operation createRemember(String id, String text, long ttlMs) {
+        return new Operation.Remember(toBytes(id), toBytes(text), List.of(), null, null, ttlMs, Operation.ANY_VERSION);
+    }
+
+    /** Returns a recall of the whole namespace. */
+    public static RecallRequest createList(String namespace, long minIndex) {
+        return new RecallRequest.ListByTags(
+                toBytes(namespace), List.of(), Limits.MAX_RESULT_COUNT, null, minIndex, true);
+    }
+}

@@ -1,0 +1,152 @@
+package io.relaymem.simulator.network;
+
+import io.relaymem.consensus.message.Envelope;
+import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.message.MessageCodec;
+import io.relaymem.simulator.event.EventQueue;
+import io.relaymem.simulator.event.SeededRandom;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Carries messages between the nodes through the production codec. Links are judged when a packet arrives. */
+public final class Network {
+    private static final int MAX_LATE_PACKET_COUNT = 100;
+
+    private final EventQueue events;
+    private final SeededRandom random;
+    private final Consumer<Packet> receiver;
+    private final List<Interceptor> interceptors = new ArrayList<>();
+    private final List<Packet> latePackets = new ArrayList<>();
+
+    /** For each sender, the mask of the nodes that it cannot reach. */
+    private final int[] blockedReceivers;
+
+    private final long[][] lastArrivalNanos;
+    private NetworkFaults faults = NetworkFaults.NONE;
+
+    public Network(int nodeCount, EventQueue events, SeededRandom random, Consumer<Packet> receiver) {
+        this.events = events;
+        this.random = random;
+        this.receiver = receiver;
+        this.blockedReceivers = new int[nodeCount + 1];
+        this.lastArrivalNanos = new long[nodeCount + 1][nodeCount + 1];
+    }
+
+    public void setFaults(NetworkFaults newFaults) {
+        faults = newFaults;
+    }
+
+    /** Holds the packets that match {@code filter}, also those on a blocked link. */
+    public Interceptor interceptMessages(MessageFilter filter) {
+        interceptors.add(new Interceptor(this, filter));
+        return interceptors.getLast();
+    }
+
+    public void removeInterceptors() {
+        interceptors.clear();
+    }
+
+    /** Blocks one direction of one link. */
+    public void blockLink(int senderId, int receiverId) {
+        blockedReceivers[senderId] |= 1 << receiverId;
+    }
+
+    /** Also blocks all links between {@code nodeIds} and the other nodes. */
+    public void isolateNodes(int... nodeIds) {
+        int mask = NodeMasks.toMask(nodeIds);
+        for (int senderId = 1; senderId < blockedReceivers.length; senderId++) {
+            blockedReceivers[senderId] |= NodeMasks.containsNode(mask, senderId) ? ~mask : mask;
+        }
+    }
+
+    public void unblockLinks() {
+        Arrays.fill(blockedReceivers, 0);
+    }
+
+    public boolean isBlocked(int senderId, int receiverId) {
+        return NodeMasks.containsNode(blockedReceivers[senderId], receiverId);
+    }
+
+    public void sendMessage(int receiverId, Envelope envelope) {
+        ByteBuffer bytes =
+                ByteBuffer.allocate(MessageCodec.getMaxEncodedSize(envelope)).order(ByteOrder.LITTLE_ENDIAN);
+        MessageCodec.encode(envelope, bytes);
+        Packet packet = new Packet(receiverId, MessageCodec.decode(bytes.flip()), Arrays.hashCode(bytes.array()));
+        if (random.drawEvent(faults.lateRates().getOrDefault(packet.message().getClass(), 0))) {
+            keepLatePacket(packet);
+        } else if (!random.drawEvent(faults.lossRate())) {
+            scheduleArrival(packet);
+        }
+        if (random.drawEvent(faults.duplicateRate())) {
+            if (random.nextBoolean()) {
+                keepLatePacket(packet);
+            } else {
+                scheduleArrival(packet);
+            }
+        }
+    }
+
+    /** Delivers up to {@code maxCount} random late packets, which can be many epochs and restarts old. */
+    public void deliverLatePackets(int maxCount) {
+        for (int count = Math.min(maxCount, latePackets.size()); count > 0; count--) {
+            deliverPacket(latePackets.remove(random.nextInt(latePackets.size())));
+        }
+    }
+
+    /** Delivers {@code packet} as the next event, regardless of links and interceptors. */
+    public void deliverPacket(Packet packet) {
+        events.scheduleEvent(0, () -> receiver.accept(packet));
+    }
+
+    void removeInterceptor(Interceptor interceptor) {
+        interceptors.remove(interceptor);
+    }
+
+    private void scheduleArrival(Packet packet) {
+        long delayNanos;
+        if (random.drawEvent(faults.reorderRate())) {
+            delayNanos = random.drawDuration(faults.reorderNanos());
+        } else {
+            long[] arrivals = lastArrivalNanos[packet.sender()];
+            delayNanos = Math.max(
+                    faults.latencyNanos() / 2 + random.drawDuration(faults.latencyNanos() / 2),
+                    arrivals[packet.receiver()] - events.getNowNanos());
+            arrivals[packet.receiver()] = events.getNowNanos() + delayNanos;
+        }
+        events.scheduleEvent(delayNanos, () -> onArrival(packet));
+    }
+
+    private void onArrival(Packet packet) {
+        for (Interceptor interceptor : interceptors) {
+            if (interceptor.interceptPacket(packet)) {
+                return;
+            }
+        }
+        if (!isBlocked(packet.sender(), packet.receiver())) {
+            receiver.accept(packet);
+        } else if (random.drawEvent(isPeriodic(packet) ? faults.blockedLateRate() / 20 : faults.blockedLateRate())) {
+            keepLatePacket(packet);
+        }
+    }
+
+    /** Periodic messages would displace all others from the late packets. */
+    private static boolean isPeriodic(Packet packet) {
+        return switch (packet.message()) {
+            case Message.Append append -> append.entries().entryCount() == 0;
+            case Message.PeerReport _, Message.PreVote _, Message.Barrier _ -> true;
+            default -> false;
+        };
+    }
+
+    private void keepLatePacket(Packet packet) {
+        if (latePackets.size() < MAX_LATE_PACKET_COUNT) {
+            latePackets.add(packet);
+        } else {
+            latePackets.set(random.nextInt(MAX_LATE_PACKET_COUNT), packet);
+        }
+    }
+}

@@ -1,0 +1,178 @@
+package io.relaymem.simulator.script;
+
+import io.relaymem.api.WriteRequest;
+import io.relaymem.consensus.config.Timeouts;
+import io.relaymem.consensus.request.MigrationOutcome;
+import io.relaymem.consensus.request.MigrationStep;
+import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.consensus.view.Phase;
+import io.relaymem.simulator.cluster.Attempt;
+import io.relaymem.simulator.cluster.CrashKind;
+import io.relaymem.simulator.cluster.MigrationAttempt;
+import io.relaymem.simulator.cluster.RecallAttempt;
+import io.relaymem.simulator.cluster.SimulatedCluster;
+import io.relaymem.simulator.cluster.SimulatedNode;
+import io.relaymem.simulator.cluster.WriteAttempt;
+import io.relaymem.simulator.event.EventQueue;
+import io.relaymem.simulator.network.NetworkFaults;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Ends all faults and requires progress: recalls on every node without any new write, then writes through every node,
+ * current statuses, the end of a begun handoff, and equal digests.
+ */
+public final class LivenessCheck {
+    /** The time allowed for each requirement, in election timeouts, in addition to the lease and the unverified delay. */
+    private static final int TIMEOUT_IN_ELECTIONS = 100;
+
+    private final Script script;
+    private final SimulatedCluster cluster;
+    private final Timeouts timeouts;
+
+    public LivenessCheck(Script script) {
+        this.script = script;
+        this.cluster = script.getCluster();
+        this.timeouts = cluster.getSettings().timeouts();
+    }
+
+    /** Repairs the network, the disks and the clocks, starts and resumes all nodes, and allows elections. */
+    public LivenessCheck endFaults() {
+        cluster.reportAction("faults end");
+        script.setStepListener(() -> {});
+        script.getNetwork().removeInterceptors();
+        script.getNetwork().setFaults(NetworkFaults.NONE);
+        for (SimulatedNode node : cluster.getNodes()) {
+            node.setDiskStalled(false);
+            node.getDisk().cancelPendingFaults();
+            node.getClock().setRatePercent(100);
+            node.getClock().setWallClockOffsetMs(0);
+            // A restart reveals latent damage and failed storage now, so that the statuses are final.
+            if (node.getDisk().canFail()) {
+                node.crashProcess(CrashKind.PROCESS);
+            }
+        }
+        cluster.startNodes();
+        script.requireStep(
+                "all nodes have started",
+                getRunningNodes().size() == cluster.getNodes().size());
+        script.runAll();
+        return this;
+    }
+
+    /** Returns whether {@code nodes} include a current majority, or a majority plus one that are not stale. */
+    public boolean hasQualifiedQuorum(List<SimulatedNode> nodes) {
+        int majority = cluster.getSettings().getMajority();
+        return nodes.stream()
+                                .filter(node -> node.getLowestStatus() == DiskStatus.CURRENT)
+                                .count()
+                        >= majority
+                || nodes.stream()
+                                .filter(node -> node.getLowestStatus() != DiskStatus.STALE)
+                                .count()
+                        > majority;
+    }
+
+    /** Throws {@link StepFailedException} unless the running nodes make every kind of progress. */
+    public void requireProgress() {
+        List<SimulatedNode> nodes = getRunningNodes();
+        for (SimulatedNode node : nodes) {
+            retryUntil(node + " serves a recall", () -> script.submitRecall(node.getId()), RecallAttempt::isServed);
+        }
+        for (SimulatedNode node : nodes) {
+            WriteRequest request = script.createWrite(Script.NAMESPACE);
+            retryUntil(
+                    node + " acknowledges a write",
+                    () -> cluster.submitWrite(node.getId(), request, true),
+                    WriteAttempt::isAcknowledged);
+        }
+        for (SimulatedNode node : nodes) {
+            waitUntil(node + " is current", () -> node.getLowestStatus() == DiskStatus.CURRENT);
+        }
+        waitUntil(
+                "all nodes have applied the history and agree on the phase and the leader", () -> haveConverged(nodes));
+        retryUntil(
+                "a digest check finds " + nodes.size() + " equal digests",
+                () -> cluster.submitMigration(nodes.getFirst().getId(), null),
+                check -> countEqualDigests(check) == nodes.size());
+    }
+
+    /** Requires that the operator can complete the migration from the present phase, through any running node. */
+    public void requireCompleteMigration() {
+        retryUntil(
+                "the handoff is done",
+                this::submitNextHandoffStep,
+                command -> command.getStep() == MigrationStep.HANDOFF && command.isDone());
+        retryUntil(
+                "the migration is finalized",
+                () -> cluster.submitMigration(drawRunningNode().getId(), MigrationStep.FINALIZE),
+                MigrationAttempt::isDone);
+    }
+
+    private MigrationAttempt submitNextHandoffStep() {
+        SimulatedNode node = drawRunningNode();
+        return cluster.submitMigration(
+                node.getId(), node.getView().phase() == Phase.LEGACY ? MigrationStep.START : MigrationStep.HANDOFF);
+    }
+
+    private SimulatedNode drawRunningNode() {
+        return cluster.getRandom().drawElement(getRunningNodes());
+    }
+
+    private List<SimulatedNode> getRunningNodes() {
+        return cluster.getNodes().stream().filter(SimulatedNode::isRunning).toList();
+    }
+
+    private boolean haveConverged(List<SimulatedNode> nodes) {
+        ClusterView expected = nodes.getFirst().getView();
+        for (SimulatedNode node : nodes) {
+            ClusterView view = node.getView();
+            if (view.leader() == ClusterView.NO_NODE
+                    || view.leader() != expected.leader()
+                    || view.phase() != expected.phase()
+                    || !view.servesRecalls()
+                    || view.quorumProblem() != null
+                    || node.getEngine().getAppliedIndex()
+                            != cluster.getHistory().size()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static long countEqualDigests(MigrationAttempt check) {
+        return check.getOutcome() instanceof MigrationOutcome.Checked result
+                ? result.nodes().stream()
+                        .filter(node -> node.comparison() == MigrationOutcome.Comparison.EQUAL)
+                        .count()
+                : 0;
+    }
+
+    private <A extends Attempt<?>> void retryUntil(String description, Supplier<A> submission, Predicate<A> isSuccess) {
+        EventQueue events = cluster.getEvents();
+        long endNanos = events.getNowNanos() + getTimeoutNanos();
+        while (true) {
+            A attempt = submission.get();
+            waitUntil(description, attempt::isFinished);
+            if (isSuccess.test(attempt)) {
+                return;
+            }
+            script.requireStep(
+                    description + "; the last outcome is " + attempt.getOutcome(), events.getNowNanos() < endNanos);
+            events.runFor(timeouts.heartbeatNanos());
+        }
+    }
+
+    private void waitUntil(String description, BooleanSupplier condition) {
+        script.requireStep(description, cluster.getEvents().runUntil(condition, getTimeoutNanos()));
+    }
+
+    private long getTimeoutNanos() {
+        return TIMEOUT_IN_ELECTIONS * timeouts.electionNanos()
+                + timeouts.leaseNanos()
+                + timeouts.unverifiedDelayNanos();
+    }
+}
