@@ -3,7 +3,7 @@ package io.relaymem.bench;
 import io.relaymem.bench.relaymem.ClientProtocol;
 import io.relaymem.bench.relaymem.ClusterTarget;
 import io.relaymem.bench.relaymem.EndpointTarget;
-import io.relaymem.bench.target.Target;
+import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Workload;
 import io.relaymem.client.core.Addresses;
 import java.net.InetSocketAddress;

@@ -7,7 +7,7 @@ import io.relaymem.bench.report.RunReport;
 import io.relaymem.bench.run.Benchmark;
 import io.relaymem.bench.run.RateSearch;
 import io.relaymem.bench.run.RunSettings;
-import io.relaymem.bench.target.TargetFactory;
+import io.relaymem.bench.spi.TargetFactory;
 import io.relaymem.bench.workload.Workload;
 import io.relaymem.bench.workload.Workloads;
 import java.io.PrintWriter;

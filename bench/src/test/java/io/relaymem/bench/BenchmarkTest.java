@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.relaymem.bench.InMemoryTarget.Defect;
-import io.relaymem.bench.target.Target;
+import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Action;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -1,6 +1,6 @@
 package io.relaymem.bench.check;
 
-import static io.relaymem.bench.target.Completion.NO_INDEX;
+import static io.relaymem.bench.spi.Completion.NO_INDEX;
 
 import io.relaymem.bench.check.HistoryEntry.Sample;
 import io.relaymem.bench.check.HistoryEntry.SupersededRead;

@@ -5,7 +5,7 @@ import io.relaymem.bench.check.AnswerChecker;
 import io.relaymem.bench.data.Dataset;
 import io.relaymem.bench.data.GeneratedRequest;
 import io.relaymem.bench.data.RequestFactory;
-import io.relaymem.bench.target.Driver;
+import io.relaymem.bench.spi.Driver;
 import java.util.Deque;
 import java.util.SplittableRandom;
 

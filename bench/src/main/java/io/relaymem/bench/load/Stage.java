@@ -3,7 +3,7 @@ package io.relaymem.bench.load;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.bench.data.GeneratedRequest;
 import io.relaymem.bench.data.RequestKind;
-import io.relaymem.bench.target.Completion;
+import io.relaymem.bench.spi.Completion;
 import io.relaymem.client.core.RecallReply;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -2,8 +2,8 @@ package io.relaymem.bench.relaymem;
 
 import io.netty.channel.EventLoop;
 import io.relaymem.bench.BenchException;
-import io.relaymem.bench.target.Driver;
-import io.relaymem.bench.target.Target;
+import io.relaymem.bench.spi.Driver;
+import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Action;
 import io.relaymem.client.Change;
 import io.relaymem.client.ClientOptions;

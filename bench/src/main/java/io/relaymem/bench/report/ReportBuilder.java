@@ -9,7 +9,7 @@ import io.relaymem.bench.measure.RunData.AppliedEvent;
 import io.relaymem.bench.report.RunReport.EventReport;
 import io.relaymem.bench.report.RunReport.ResourceReport;
 import io.relaymem.bench.report.RunReport.SecondReport;
-import io.relaymem.bench.target.ReplicaComparison;
+import io.relaymem.bench.spi.ReplicaComparison;
 import io.relaymem.bench.workload.Workload.Burst;
 import java.util.ArrayList;
 import java.util.Comparator;

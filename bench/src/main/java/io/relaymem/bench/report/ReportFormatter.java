@@ -8,7 +8,7 @@ import io.relaymem.bench.load.Traffic;
 import io.relaymem.bench.measure.LatencySummary;
 import io.relaymem.bench.report.RunReport.EventReport;
 import io.relaymem.bench.report.RunReport.ResourceReport;
-import io.relaymem.bench.target.ReplicaComparison;
+import io.relaymem.bench.spi.ReplicaComparison;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

@@ -1,7 +1,7 @@
 package io.relaymem.bench.report;
 
 import io.relaymem.bench.check.CheckResult;
-import io.relaymem.bench.target.ReplicaComparison;
+import io.relaymem.bench.spi.ReplicaComparison;
 import io.relaymem.bench.workload.Workload;
 import java.util.List;
 import java.util.Map;

@@ -11,7 +11,7 @@ import io.relaymem.bench.report.IntervalReport;
 import io.relaymem.bench.report.ReportBuilder;
 import io.relaymem.bench.report.ReportFormatter;
 import io.relaymem.bench.report.RunReport;
-import io.relaymem.bench.target.Target;
+import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Action;
 import io.relaymem.bench.workload.Workload;
 import io.relaymem.bench.workload.Workload.Event;

@@ -1,6 +1,6 @@
 package io.relaymem.bench.run;
 
-import io.relaymem.bench.target.TargetFactory;
+import io.relaymem.bench.spi.TargetFactory;
 import io.relaymem.bench.workload.Workload;
 import java.util.function.Consumer;
 

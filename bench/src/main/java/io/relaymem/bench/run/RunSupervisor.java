@@ -4,7 +4,7 @@ import io.relaymem.bench.BenchException;
 import io.relaymem.bench.measure.ResourceMonitor;
 import io.relaymem.bench.measure.ResourceUsage;
 import io.relaymem.bench.measure.RunData.AppliedEvent;
-import io.relaymem.bench.target.Target;
+import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Workload.Event;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,0 +1,42 @@
+package io.relaymem.bench.spi;
+
+import io.netty.channel.EventLoop;
+import io.relaymem.bench.workload.Action;
+import java.util.List;
+import java.util.Optional;
+
+/** A running system under test. */
+public interface Target extends AutoCloseable {
+    String getName();
+
+    /** Returns the ids of the system's running processes, whose CPU time and memory are sampled. Any thread may call it. */
+    List<Long> getProcessIds();
+
+    /**
+     * Opens the driver of one generator thread. It is called on the main thread and may block.
+     *
+     * @param loop the thread's epoll event loop
+     * @param connectionCount the thread's share of the connections
+     * @param pipelineDepth the maximum number of unanswered requests on one connection
+     */
+    Driver openDriver(EventLoop loop, int connectionCount, int pipelineDepth);
+
+    /** Performs {@code action}, blocking, and returns a description such as "killed node 2". */
+    String applyAction(Action action);
+
+    /** Returns the leader's epoch or term, which shows whether a run had an election. */
+    default Optional<Long> findEpoch() {
+        return Optional.empty();
+    }
+
+    /** Compares the state of all replicas, after the load has ended. */
+    default ReplicaComparison compareReplicas() {
+        return ReplicaComparison.NOT_SUPPORTED;
+    }
+
+    /** Deletes the benchmark's data before {@link #close}. Only a system that outlives the benchmark needs to. */
+    default void deleteNamespaces(List<String> namespaces) {}
+
+    @Override
+    void close();
+}
