@@ -1,6 +1,10 @@
 package io.relaymem.cli;
 
 import io.relaymem.bench.BenchCommand;
+import io.relaymem.verification.chaos.ChaosCommand;
+import io.relaymem.verification.check.CheckHistoryCommand;
+import io.relaymem.verification.demo.DemoCommand;
+import io.relaymem.verification.powerloss.PowerLossCommand;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -11,7 +15,17 @@ import picocli.CommandLine.Model.CommandSpec;
         name = "relaymem",
         description = "A replicated memory database for assistant agents.",
         footer = "%nIn a checkout, `./relaymem test` checks the format, lints and runs all tests.",
-        subcommands = {ClusterCommand.class, MigrateCommand.class, RecoverCommand.class, BenchCommand.class})
+        subcommands = {
+            DemoCommand.class,
+            NodeCommand.class,
+            ClusterCommand.class,
+            MigrateCommand.class,
+            RecoverCommand.class,
+            BenchCommand.class,
+            ChaosCommand.class,
+            PowerLossCommand.class,
+            CheckHistoryCommand.class
+        })
 public final class Main {
     private Main() {}
 

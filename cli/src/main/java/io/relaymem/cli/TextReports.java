@@ -46,11 +46,11 @@ final class TextReports {
                 .path("nodes")
                 .valueStream()
                 .map(node -> List.of(
-                        node.path("node").asText(),
-                        node.path("comparison").asText(),
+                        node.path("id").asText(),
+                        node.path("result").asText(),
                         node.path("digest").asText("")));
         return "state digests at index " + report.json().path("index") + "\n"
-                + formatTable(List.of("NODE", "COMPARISON", "DIGEST"), rows);
+                + formatTable(List.of("NODE", "RESULT", "DIGEST"), rows);
     }
 
     private static List<String> formatMember(ClusterStatus.Member member) {

@@ -1,9 +1,7 @@
 package io.relaymem.cluster;
 
-import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
 import io.relaymem.storage.StorageConfig;
-import io.relaymem.storage.StorageLimits;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -70,9 +68,7 @@ record ClusterDirectory(Path root) {
     }
 
     StorageConfig readStorageConfig(int nodeId) {
-        NodeConfig config = NodeConfigFile.readConfig(getConfigFile(nodeId));
-        return new StorageConfig(
-                config.dataDir(), config.witnessDir(), config.clusterId().toString(), nodeId, StorageLimits.DEFAULT);
+        return NodeConfigFile.readConfig(getConfigFile(nodeId)).toStorageConfig();
     }
 
     /** Returns what the creation of a cluster adds to the directory, which may also hold other files. */

@@ -14,6 +14,6 @@ public record DigestReport(JsonNode json) {
     }
 
     private int countNodes(String comparison) {
-        return Collections.frequency(json.path("nodes").findValuesAsText("comparison"), comparison);
+        return Collections.frequency(json.path("nodes").findValuesAsText("result"), comparison);
     }
 }

@@ -1,8 +1,10 @@
 package io.relaymem.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.Owner;
 import io.relaymem.consensus.view.Phase;
+import java.util.Comparator;
 import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -44,11 +46,15 @@ public record NodeStatus(
 
     /** Returns why too few nodes qualify for a quorum, if they do. */
     public Optional<String> findQuorumProblem() {
-        return Optional.ofNullable(json.path("quorum_problem").textValue());
+        return Optional.ofNullable(json.at("/recovery/quorum_problem").textValue());
     }
 
-    /** Returns {@code current}, {@code unverified} or {@code stale}. */
+    /** Returns the lower status of the two layers: {@code stale}, {@code unverified} or {@code current}. */
     public String getDiskStatus() {
-        return json.path("disk_status").asText();
+        return json.at("/recovery/disk")
+                .valueStream()
+                .map(JsonNode::asText)
+                .min(Comparator.comparing(name -> DiskStatus.valueOf(name.toUpperCase(Locale.ROOT))))
+                .orElseThrow();
     }
 }
