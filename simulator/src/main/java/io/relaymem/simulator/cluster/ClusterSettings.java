@@ -1,5 +1,6 @@
 package io.relaymem.simulator.cluster;
 
+import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.config.LogLimits;
 import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.engine.EngineOptions;
@@ -49,6 +50,10 @@ public record ClusterSettings(
 
     public ClusterSettings withEngine(EngineOptions value) {
         return withReplica(nodeCount, timeouts, logLimits, value);
+    }
+
+    public ReplicaConfig createReplicaConfig(int nodeId) {
+        return new ReplicaConfig(nodeId, nodeCount, timeouts, logLimits);
     }
 
     public int getMajority() {

@@ -61,7 +61,7 @@ final class NodeProcess implements StateMachineHook {
     void openCore() {
         ClusterSettings settings = cluster.getSettings();
         NodeCoreConfig config = new NodeCoreConfig(
-                new ReplicaConfig(node.getId(), settings.nodeCount(), settings.timeouts(), settings.logLimits()),
+                settings.createReplicaConfig(node.getId()),
                 node.getStorageConfig(),
                 settings.engine().withHashSeed(cluster.getRandom().nextLong()));
         NodePorts ports = new NodePorts(

@@ -1,0 +1,167 @@
+package io.relaymem.simulator.coverage;
+
+import io.relaymem.consensus.log.EntryType;
+import io.relaymem.consensus.log.Fence;
+import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.message.RoundKind;
+import io.relaymem.consensus.port.ReplicaListener;
+import io.relaymem.consensus.port.SnapshotMetadata;
+import io.relaymem.consensus.request.MigrationOutcome;
+import io.relaymem.consensus.request.MigrationStep;
+import io.relaymem.consensus.request.Refusal;
+import io.relaymem.consensus.request.WriteOutcome;
+import io.relaymem.consensus.state.LayerState;
+import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.consensus.view.Owner;
+import io.relaymem.consensus.view.Phase;
+import io.relaymem.engine.WriteStatus;
+import io.relaymem.simulator.cluster.AppliedEntry;
+import io.relaymem.simulator.cluster.Attempt;
+import io.relaymem.simulator.cluster.ClusterObserver;
+import io.relaymem.simulator.cluster.MigrationAttempt;
+import io.relaymem.simulator.cluster.RecallAttempt;
+import io.relaymem.simulator.cluster.SimulatedCluster;
+import io.relaymem.simulator.cluster.SimulatedNode;
+import io.relaymem.simulator.cluster.WriteAttempt;
+import io.relaymem.simulator.network.Packet;
+import io.relaymem.storage.RecoveryDiagnosis;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Recognizes the {@link RareState}s in a run. */
+public final class CoverageRecorder implements ClusterObserver {
+    private final SimulatedCluster cluster;
+    private final Coverage coverage;
+    private final boolean[] isStarted;
+    private final boolean[] hasAppliedFence;
+    private @Nullable Fence lastAppendedFence;
+
+    public CoverageRecorder(SimulatedCluster cluster, Coverage coverage) {
+        this.cluster = cluster;
+        this.coverage = coverage;
+        this.isStarted = new boolean[cluster.getSettings().nodeCount() + 1];
+        this.hasAppliedFence = new boolean[isStarted.length];
+    }
+
+    @Override
+    public void onDelivered(Packet packet) {
+        if (packet.message() instanceof Message.Fetch fetch) {
+            coverage.recordState(fetch.kind() == RoundKind.SEAL ? RareState.FETCH_FOR_FENCE : RareState.FETCH_FOR_LEASE);
+        }
+        recordIf(packet.message() instanceof Message.FetchSnapshot, RareState.FETCH_ANSWERED_WITH_SNAPSHOT);
+        recordIf(packet.message() instanceof Message.Resignation, RareState.LEADERSHIP_TRANSFERRED);
+    }
+
+    @Override
+    public void onStarted(SimulatedNode node, RecoveryDiagnosis diagnosis) {
+        isStarted[node.getId()] = true;
+        recordIf(diagnosis.detectedStatus() == DiskStatus.STALE, RareState.STARTED_STALE);
+        recordIf(diagnosis.quarantineDirectory() != null, RareState.DISK_QUARANTINED);
+        recordIf(diagnosis.detectedStatus() == DiskStatus.UNVERIFIED && node.getDisk().isAltered(), RareState.UNDETECTED_OLD_DISK);
+        recordIf(node.getState().getFence() != null && !node.getState().getApplied().hasFence(), RareState.STARTED_WITH_UNAPPLIED_FENCE);
+        recordIf(
+                cluster.getNodes().stream().allMatch(peer -> peer.isRunning() && peer.getLowestStatus() == DiskStatus.UNVERIFIED),
+                RareState.ALL_NODES_UNVERIFIED);
+    }
+
+    @Override
+    public void onStopped(SimulatedNode node) {
+        isStarted[node.getId()] = false;
+        hasAppliedFence[node.getId()] = false;
+    }
+
+    @Override
+    public void onSnapshotLoaded(SimulatedNode node, SnapshotMetadata snapshot, long digest) {
+        boolean isDownload = isStarted[node.getId()];
+        coverage.recordState(isDownload ? RareState.SNAPSHOT_INSTALLED : RareState.STARTED_FROM_SNAPSHOT);
+        recordIf(isDownload && snapshot.fence() != null && !hasAppliedFence[node.getId()], RareState.SNAPSHOT_INSTALLED_ACROSS_FENCE);
+        hasAppliedFence[node.getId()] = snapshot.fence() != null;
+    }
+
+    @Override
+    public void onReplicaEvent(SimulatedNode node, ReplicaListener.Event event, String detail) {
+        switch (event) {
+            case FENCE_APPENDED -> onFenceAppended(Objects.requireNonNull(node.getState().getFence()));
+            case FENCE_TRUNCATED -> coverage.recordState(RareState.FENCE_TRUNCATED);
+            case LOG_TRUNCATED -> coverage.recordState(RareState.LOG_TRUNCATED);
+            case COPY_STARTED -> coverage.recordState(RareState.LEGACY_LOG_COPIED);
+            case SNAPSHOT_FAILED -> coverage.recordState(RareState.SNAPSHOT_FAILED);
+            case WAL_RELEASED -> coverage.recordState(RareState.WAL_RELEASED);
+            case BECAME_LEADER -> {
+                for (Layer layer : Layer.values()) {
+                    recordIf(node.isLeader(layer) && node.getState().getStatus(layer) == DiskStatus.UNVERIFIED, RareState.UNVERIFIED_LEADER);
+                }
+            }
+            default -> {}
+        }
+    }
+
+    @Override
+    public void onApplied(SimulatedNode node, AppliedEntry entry) {
+        LayerState legacy = node.getState().getLayer(Layer.LEGACY);
+        recordIf(
+                entry.index() > cluster.getHistory().size() && entry.position().layer() == Layer.LEGACY && entry.index() > legacy.getCommitIndex(),
+                RareState.LEGACY_ENTRY_COMMITTED_BY_FENCE);
+        if (entry.type() == EntryType.FENCE) {
+            hasAppliedFence[node.getId()] = true;
+            coverage.recordState(RareState.FENCE_COMMITTED);
+            recordIf(legacy.getLog().getLastIndex() >= entry.index(), RareState.LEGACY_ENTRY_DISCARDED_BY_FENCE);
+            recordIf(!Objects.equals(lastAppendedFence, node.getState().getFence()), RareState.EARLIER_FENCE_COMMITTED_AFTER_SECOND);
+        }
+    }
+
+    @Override
+    public void onCommitted(AppliedEntry entry) {
+        recordIf(entry.type() == EntryType.EXPIRE, RareState.MEMORY_EXPIRED);
+        AppliedEntry.Write write = entry.write();
+        if (write == null) {
+            return;
+        }
+        AppliedEntry fence = cluster.getFenceEntry();
+        recordIf(write.result().index() < entry.index(), RareState.REPEAT_RETURNED_FIRST_RESULT);
+        recordIf(fence != null && write.result().index() < fence.index(), RareState.REPEAT_ACROSS_FENCE);
+        recordIf(write.attempt().getOutcome() instanceof WriteOutcome.Refused, RareState.WRITE_COMMITTED_AFTER_OUTCOME_UNKNOWN);
+        recordIf(write.getStatus() == WriteStatus.REQUEST_ID_EXPIRED, RareState.REQUEST_ID_EXPIRED);
+        recordIf(write.getStatus() == WriteStatus.OVERLOADED, RareState.REQUEST_ID_TABLE_FULL);
+        recordIf(write.getStatus() == WriteStatus.MEMORY_FULL, RareState.MEMORY_FULL);
+    }
+
+    @Override
+    public void onSubmitted(Attempt<?> attempt) {
+        ClusterView view = attempt.getNode().getView();
+        recordIf(
+                attempt instanceof WriteAttempt && cluster.getFenceEntry() != null && view.acceptsWrites() && view.owner() == Owner.LEGACY,
+                RareState.LEASE_HOLDER_ACCEPTS_WRITES_AFTER_FENCE);
+    }
+
+    @Override
+    public void onAnswered(Attempt<?> attempt) {
+        if (attempt instanceof WriteAttempt write && write.isAcknowledged()) {
+            coverage.countAcknowledgedWrite();
+        } else if (attempt instanceof RecallAttempt recall && recall.isServed()) {
+            coverage.countServedRecall();
+            recordIf(recall.getNode().getView().phase() == Phase.SEALING, RareState.RECALL_SERVED_WHILE_SEALING);
+        } else if (attempt.getOutcome() instanceof RecallAttempt.Refused(Refusal refusal)) {
+            recordIf(refusal == Refusal.REPLICA_BEHIND, RareState.RECALL_REFUSED_AS_BEHIND);
+        } else if (attempt instanceof MigrationAttempt command) {
+            recordIf(command.getStep() == MigrationStep.ABORT && command.isDone(), RareState.MIGRATION_ABORTED);
+            recordIf(command.getStep() == MigrationStep.HANDOFF && command.getOutcome() instanceof MigrationOutcome.Blocked, RareState.HANDOFF_BLOCKED);
+        }
+    }
+
+    private void onFenceAppended(Fence fence) {
+        if (lastAppendedFence != null) {
+            coverage.recordState(RareState.SECOND_FENCE_APPENDED);
+            recordIf(!fence.lastLegacy().equals(lastAppendedFence.lastLegacy()), RareState.SECOND_FENCE_WITH_OTHER_LAST_LEGACY_ENTRY);
+        }
+        lastAppendedFence = fence;
+    }
+
+    private void recordIf(boolean reached, RareState state) {
+        if (reached) {
+            coverage.recordState(state);
+        }
+    }
+}

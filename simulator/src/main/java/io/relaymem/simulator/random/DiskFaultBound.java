@@ -1,0 +1,85 @@
+package io.relaymem.simulator.random;
+
+import io.relaymem.consensus.state.Quorum;
+import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.simulator.cluster.ClusterObserver;
+import io.relaymem.simulator.cluster.ClusterSettings;
+import io.relaymem.simulator.cluster.NodeDisk;
+import io.relaymem.simulator.cluster.SimulatedCluster;
+import io.relaymem.simulator.cluster.SimulatedNode;
+import io.relaymem.storage.RecoveryDiagnosis;
+import java.util.Arrays;
+import java.util.stream.Stream;
+
+/**
+ * Keeps disk faults within what the protocol tolerates: a minority of stale nodes and one undetected old disk at a time.
+ * A node counts until its current status is durable, and an altered disk counts as both until a start has judged it.
+ */
+final class DiskFaultBound implements ClusterObserver {
+    private final SimulatedCluster cluster;
+    private final DiskStatus[] durableStatuses;
+    private final boolean[] hasOldDisk;
+    private final boolean[] isRecovering;
+
+    DiskFaultBound(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.durableStatuses = new DiskStatus[cluster.getSettings().nodeCount() + 1];
+        this.hasOldDisk = new boolean[durableStatuses.length];
+        this.isRecovering = new boolean[durableStatuses.length];
+        Arrays.fill(durableStatuses, DiskStatus.CURRENT);
+    }
+
+    @Override
+    public void onStarted(SimulatedNode node, RecoveryDiagnosis diagnosis) {
+        int nodeId = node.getId();
+        durableStatuses[nodeId] = node.getLowestStatus();
+        isRecovering[nodeId] = true;
+        hasOldDisk[nodeId] |= node.getDisk().isAltered()
+                && node.getDisk().isWitnessRemoved()
+                && diagnosis.detectedStatus() != DiskStatus.STALE;
+    }
+
+    @Override
+    public void onPolled(SimulatedNode node) {
+        int nodeId = node.getId();
+        if (isRecovering[nodeId] && node.getLowestStatus() == DiskStatus.CURRENT) {
+            isRecovering[nodeId] = false;
+            node.getState().getSyncQueue().runWhenDurable(() -> {
+                durableStatuses[nodeId] = DiskStatus.CURRENT;
+                hasOldDisk[nodeId] = false;
+            });
+        }
+    }
+
+    boolean permitsWipe(SimulatedNode target) {
+        ClusterSettings settings = cluster.getSettings();
+        return getOtherNodes(target).filter(node -> getWorstStatus(node) == DiskStatus.STALE).count()
+                < settings.nodeCount() - settings.getMajority();
+    }
+
+    /** Returns whether the disk may be corrupted or replaced with an old copy, which a reboot can make undetectable. */
+    boolean permitsAlteration(SimulatedNode target) {
+        return permitsWipe(target)
+                && getOtherNodes(target).noneMatch(node -> hasOldDisk[node.getId()] || node.getDisk().isAltered());
+    }
+
+    /** Returns whether a quorum would still qualify if {@code target} fell to {@code status}. Safety does not need it. */
+    boolean keepsQuorum(SimulatedNode target, DiskStatus status) {
+        Quorum quorum = new Quorum(cluster.getSettings().createReplicaConfig(target.getId()));
+        getOtherNodes(target).forEach(node -> quorum.add(node.getId(), getWorstStatus(node)));
+        quorum.add(target.getId(), DiskStatus.min(status, getWorstStatus(target)));
+        return quorum.isReached();
+    }
+
+    private Stream<SimulatedNode> getOtherNodes(SimulatedNode target) {
+        return cluster.getNodes().stream().filter(node -> node.getId() != target.getId());
+    }
+
+    private DiskStatus getWorstStatus(SimulatedNode node) {
+        NodeDisk disk = node.getDisk();
+        if (disk.isWiped() || disk.isAltered()) {
+            return DiskStatus.STALE;
+        }
+        return DiskStatus.min(durableStatuses[node.getId()], disk.isWitnessRemoved() ? DiskStatus.UNVERIFIED : DiskStatus.CURRENT);
+    }
+}

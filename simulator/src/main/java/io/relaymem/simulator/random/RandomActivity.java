@@ -1,0 +1,116 @@
+package io.relaymem.simulator.random;
+
+import io.relaymem.consensus.log.Layer;
+import io.relaymem.simulator.cluster.CrashKind;
+import io.relaymem.simulator.cluster.SimulatedCluster;
+import io.relaymem.simulator.cluster.SimulatedNode;
+import io.relaymem.simulator.event.SeededRandom;
+import io.relaymem.simulator.script.LivenessCheck;
+import io.relaymem.simulator.script.Script;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Random requests and faults on a scripted cluster. Create it before the first fault, which it must see to keep the bound. */
+public final class RandomActivity {
+    private final Script script;
+    private final SimulatedCluster cluster;
+    private final SeededRandom random;
+    private final Schedule schedule;
+    private final Workload workload;
+    private final Faults faults;
+    private final AimedFaults aimedFaults;
+    private final CoarseSteps coarseSteps;
+
+    public RandomActivity(Script script) {
+        this.script = script;
+        this.cluster = script.getCluster();
+        this.random = cluster.getRandom();
+        this.schedule = new Schedule(cluster);
+        this.workload = new Workload(cluster, schedule);
+        this.faults = new Faults(cluster, schedule);
+        this.aimedFaults = new AimedFaults(cluster, schedule, faults);
+        this.coarseSteps = new CoarseSteps(script, schedule, workload);
+        cluster.addObserver(faults);
+        cluster.addObserver(aimedFaults);
+    }
+
+    /** Runs an election or requests among a random group of nodes. It causes no crash and no disk fault. */
+    public void runCoarseStep() {
+        coarseSteps.runStep();
+    }
+
+    /** Runs {@code stepCount} coarse steps with crashes and disk faults between them. */
+    public void runCoarseFaults(int stepCount) {
+        int faultRate = random.drawChoice(0, 50, 150, 400);
+        cluster.getNodes().forEach(faults::saveDiskImage);
+        for (int step = 0; step < stepCount; step++) {
+            if (random.drawEvent(faultRate)) {
+                faults.saveDiskImage(schedule.drawNode());
+                faults.injectStorageFault(schedule.drawNode());
+            }
+            runCoarseStep();
+        }
+    }
+
+    /** Runs all nodes for {@code durationNanos} under load, with faults at random times and at protocol steps. */
+    public void runTimedFaults(long durationNanos) {
+        cluster.getNodes().forEach(faults::saveDiskImage);
+        cluster.getNetwork().setFaults(RandomSettings.drawNetworkFaults(random));
+        script.runAll().allowElections();
+        aimedFaults.setEnabled(true);
+        schedule.runRepeatedly(durationNanos / random.drawChoice(5, 20, 50), () -> workload.submitWrites(drawTarget()));
+        schedule.runRepeatedly(durationNanos / random.drawChoice(5, 30), () -> workload.submitRecall(schedule.drawNode()));
+        schedule.runRepeatedly(durationNanos / random.drawChoice(3, 8, 20), () -> workload.submitMigrationCommand(schedule.drawNode()));
+        schedule.runRepeatedly(durationNanos / random.drawChoice(2, 8, 25), () -> faults.injectFault(drawTarget()));
+        schedule.runRepeatedly(durationNanos / 30, () -> cluster.getNetwork().deliverLatePackets(2));
+        schedule.runRepeatedly(durationNanos / 6, () -> faults.saveDiskImage(schedule.drawNode()));
+        script.runFor(durationNanos);
+        aimedFaults.setEnabled(false);
+    }
+
+    /**
+     * Ends the faults and requires progress, in some runs first with a minority stopped.
+     *
+     * @return false if too few nodes qualify for a quorum, so that no progress was required
+     */
+    public boolean checkLiveness() {
+        schedule.cancelActions();
+        LivenessCheck check = new LivenessCheck(script).endFaults();
+        if (!check.hasQualifiedQuorum(cluster.getNodes())) {
+            script.runFor(5 * cluster.getSettings().timeouts().electionNanos());
+            return false;
+        }
+        if (random.drawEvent(400)) {
+            stopMinority(check);
+            check.requireProgress();
+        }
+        if (random.drawEvent(300)) {
+            check.requireCompleteMigration();
+        }
+        cluster.startNodes();
+        check.requireProgress();
+        return true;
+    }
+
+    void runRandomPrefix() {
+        new Prefixes(script, schedule).runRandomPrefix();
+    }
+
+    private void stopMinority(LivenessCheck check) {
+        List<SimulatedNode> remaining = new ArrayList<>(cluster.getNodes());
+        SimulatedNode node = remaining.remove(random.nextInt(remaining.size()));
+        while (check.hasQualifiedQuorum(remaining)) {
+            node.crashProcess(CrashKind.PROCESS);
+            node = remaining.remove(random.nextInt(remaining.size()));
+        }
+        schedule.cancelActions();
+    }
+
+    private SimulatedNode drawTarget() {
+        return switch (random.nextInt(5)) {
+            case 0, 1 -> schedule.drawWriteAuthority();
+            case 2 -> schedule.drawLeader(Layer.RAFT);
+            default -> schedule.drawNode();
+        };
+    }
+}

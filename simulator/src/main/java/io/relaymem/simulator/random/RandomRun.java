@@ -1,0 +1,69 @@
+package io.relaymem.simulator.random;
+
+import io.relaymem.simulator.cluster.SimulatedCluster;
+import io.relaymem.simulator.coverage.Coverage;
+import io.relaymem.simulator.coverage.CoverageRecorder;
+import io.relaymem.simulator.coverage.RareState;
+import io.relaymem.simulator.event.EventQueue;
+import io.relaymem.simulator.event.SeededRandom;
+import io.relaymem.simulator.script.Script;
+import io.relaymem.simulator.trace.TraceHash;
+import io.relaymem.simulator.trace.TracePrinter;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The run of one seed: random settings, a scripted prefix, coarse or timed faults or both, and the liveness check. */
+public final class RandomRun {
+    /** What a run did. {@code failure} is null if it passed. */
+    public record Result(
+            long seed, @Nullable Throwable failure, long traceHash, long eventCount, long simulatedNanos, Coverage coverage) {}
+
+    private RandomRun() {}
+
+    public static Result runSeed(long seed) {
+        return runSeed(seed, null);
+    }
+
+    /** Runs {@code seed}. {@code traceOutput}, if given, receives each line of the trace and does not change the run. */
+    public static Result runSeed(long seed, @Nullable Consumer<String> traceOutput) {
+        SeededRandom random = new SeededRandom(seed);
+        try (SimulatedCluster cluster = new SimulatedCluster(RandomSettings.drawSettings(random), random)) {
+            if (traceOutput != null) {
+                traceOutput.accept(cluster.getSettings().toString());
+                cluster.addObserver(new TracePrinter(cluster, traceOutput));
+            }
+            TraceHash traceHash = new TraceHash(cluster);
+            Coverage coverage = new Coverage();
+            cluster.addObserver(traceHash);
+            cluster.addObserver(new CoverageRecorder(cluster, coverage));
+            Throwable failure = null;
+            try {
+                boolean hadQuorum = runSchedule(new Script(cluster));
+                coverage.recordState(hadQuorum ? RareState.LIVENESS_CHECKED : RareState.NO_QUORUM_LEFT);
+            } catch (RuntimeException | AssertionError error) {
+                failure = error;
+            }
+            EventQueue events = cluster.getEvents();
+            return new Result(seed, failure, traceHash.getValue(), events.getEventCount(), events.getNowNanos(), coverage);
+        }
+    }
+
+    private static boolean runSchedule(Script script) {
+        SeededRandom random = script.getCluster().getRandom();
+        long electionNanos = script.getCluster().getSettings().timeouts().electionNanos();
+        RandomActivity activity = new RandomActivity(script);
+        activity.runRandomPrefix();
+        int coarsePercent = random.drawChoice(0, 0, 50, 100, 100);
+        int lengthFactor = random.drawEvent(20) ? 5 : 1;
+        if (coarsePercent > 0) {
+            if (random.nextBoolean()) {
+                script.getNetwork().setFaults(RandomSettings.drawNetworkFaults(random));
+            }
+            activity.runCoarseFaults(lengthFactor * 40 * coarsePercent / 100);
+        }
+        if (coarsePercent < 100) {
+            activity.runTimedFaults(electionNanos * lengthFactor * 20 * (100 - coarsePercent) / 100);
+        }
+        return activity.checkLiveness();
+    }
+}

@@ -1,0 +1,70 @@
+package io.relaymem.simulator.random;
+
+import io.relaymem.consensus.log.Layer;
+import io.relaymem.simulator.cluster.SimulatedCluster;
+import io.relaymem.simulator.cluster.SimulatedNode;
+import io.relaymem.simulator.event.SeededRandom;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Chooses where and when random actions happen, and cancels the pending ones when a part of the run ends. */
+final class Schedule {
+    private final SimulatedCluster cluster;
+    private final SeededRandom random;
+    private int generation;
+
+    Schedule(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.random = cluster.getRandom();
+    }
+
+    void runLater(long delayNanos, Runnable action) {
+        int scheduledGeneration = generation;
+        cluster.getEvents().scheduleEvent(delayNanos, () -> {
+            if (generation == scheduledGeneration) {
+                action.run();
+            }
+        });
+    }
+
+    void runRepeatedly(long meanIntervalNanos, Runnable action) {
+        runLater(random.drawDuration(meanIntervalNanos), () -> {
+            action.run();
+            runRepeatedly(meanIntervalNanos, action);
+        });
+    }
+
+    /** Runs {@code action} after a time that can be far below or well above the election timeout. */
+    void runAfterFaultDuration(Runnable action) {
+        long electionNanos = cluster.getSettings().timeouts().electionNanos();
+        runLater(random.drawDuration(electionNanos * random.drawChoice(1, 20, 100, 200, 400) / 100), action);
+    }
+
+    void cancelActions() {
+        generation++;
+    }
+
+    SimulatedNode drawNode() {
+        return random.drawElement(cluster.getNodes());
+    }
+
+    /** Returns a node that considers itself the leader of {@code layer}, or any node if there is none. */
+    SimulatedNode drawLeader(Layer layer) {
+        return drawPreferredNode(node -> node.isLeader(layer));
+    }
+
+    /** Returns a node whose view accepts writes, or any node if there is none. */
+    SimulatedNode drawWriteAuthority() {
+        return drawPreferredNode(node -> node.isRunning() && node.getView().acceptsWrites());
+    }
+
+    /** Returns {@code size} distinct node ids that include {@code member}. */
+    int[] drawGroup(SimulatedNode member, int size) {
+        return random.drawNodeIds(cluster.getSettings().nodeCount(), member.getId(), size);
+    }
+
+    private SimulatedNode drawPreferredNode(Predicate<SimulatedNode> isPreferred) {
+        List<SimulatedNode> preferred = cluster.getNodes().stream().filter(isPreferred).toList();
+        return preferred.isEmpty() ? drawNode() : random.drawElement(preferred);
+    }
+}
