@@ -3,8 +3,8 @@ package io.relaymem.simulator;
 import io.relaymem.simulator.random.RandomRun;
 import java.io.PrintWriter;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -12,7 +12,9 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** The command {@code relaymem simulate}. */
-@Command(name = "simulate", description = "Runs the production code under seeded faults, and checks every invariant after each event.")
+@Command(
+        name = "simulate",
+        description = "Runs the production code under seeded faults, and checks every invariant after each event.")
 @SuppressWarnings("NullAway.Init")
 public final class SimulateCommand implements Callable<Integer> {
     private static final long DEFAULT_SEED_COUNT = 1_000;
@@ -24,16 +26,24 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--seed", paramLabel = "N", description = "The first seed (default: 1).")
     private @Nullable Long firstSeed;
 
-    @Option(names = "--seeds", paramLabel = "COUNT", description = "The number of consecutive seeds (default: 1 with --seed or --trace, otherwise 1000).")
+    @Option(
+            names = "--seeds",
+            paramLabel = "COUNT",
+            description = "The number of consecutive seeds (default: 1 with --seed or --trace, otherwise 1000).")
     private @Nullable Long seedCount;
 
-    @Option(names = "--threads", paramLabel = "COUNT", description = "The seeds that run at once (default: one per core).")
+    @Option(
+            names = "--threads",
+            paramLabel = "COUNT",
+            description = "The seeds that run at once (default: one per core).")
     private int threadCount = Runtime.getRuntime().availableProcessors();
 
     @Option(names = "--trace", description = "Prints every message, fault and state change of one seed.")
     private boolean trace;
 
-    @Option(names = "--json", description = "Prints the report as one JSON object; a trace then goes to standard error.")
+    @Option(
+            names = "--json",
+            description = "Prints the report as one JSON object; a trace then goes to standard error.")
     private boolean json;
 
     @Override
@@ -42,7 +52,9 @@ public final class SimulateCommand implements Callable<Integer> {
         long count = Objects.requireNonNullElse(seedCount, firstSeed == null && !trace ? DEFAULT_SEED_COUNT : 1);
         requireOption(count >= 1, "--seeds is " + count + ", expected at least 1");
         requireOption(count == 1 || !trace, "--trace needs a single seed, but --seeds is " + count);
-        requireOption(threadCount >= 1 && threadCount <= MAX_THREAD_COUNT, "--threads is " + threadCount + ", expected 1 to " + MAX_THREAD_COUNT);
+        requireOption(
+                threadCount >= 1 && threadCount <= MAX_THREAD_COUNT,
+                "--threads is " + threadCount + ", expected 1 to " + MAX_THREAD_COUNT);
         PrintWriter output = command.commandLine().getOut();
         PrintWriter errorOutput = command.commandLine().getErr();
         SimulationReport report = trace

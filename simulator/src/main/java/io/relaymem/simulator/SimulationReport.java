@@ -1,5 +1,7 @@
 package io.relaymem.simulator;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.simulator.coverage.RareState;
 import io.relaymem.simulator.event.EventQueue;
 import io.relaymem.simulator.random.RandomRun;
@@ -7,8 +9,6 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 
 /** The totals, the coverage and the failures of many runs. Thread-safe. */
 public final class SimulationReport {
@@ -56,11 +56,17 @@ public final class SimulationReport {
         return String.format(
                 Locale.ROOT,
                 "%,d seeds, %,d failed; %,d events in %,d simulated seconds; %,d acknowledged writes and %,d served recalls checked",
-                seedCount, failureCount, eventCount, simulatedNanos / EventQueue.SECOND, acknowledgedWriteCount, servedRecallCount);
+                seedCount,
+                failureCount,
+                eventCount,
+                simulatedNanos / EventQueue.SECOND,
+                acknowledgedWriteCount,
+                servedRecallCount);
     }
 
     synchronized String formatJson() {
-        ObjectNode json = new ObjectMapper().createObjectNode()
+        ObjectNode json = new ObjectMapper()
+                .createObjectNode()
                 .put("seeds", seedCount)
                 .put("failed_seeds", failureCount)
                 .put("events", eventCount)
@@ -70,8 +76,10 @@ public final class SimulationReport {
         ObjectNode coverage = json.putObject("coverage");
         seedCountByState.forEach((state, count) -> coverage.put(getName(state), count));
         var failures = json.putArray("failures");
-        failureBySeed.forEach((seed, failure) ->
-                failures.addObject().put("seed", seed).put("message", failure.toString()).put("replay", getReplayCommand(seed)));
+        failureBySeed.forEach((seed, failure) -> failures.addObject()
+                .put("seed", seed)
+                .put("message", failure.toString())
+                .put("replay", getReplayCommand(seed)));
         return json.toString();
     }
 

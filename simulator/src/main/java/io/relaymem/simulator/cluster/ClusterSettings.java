@@ -1,7 +1,7 @@
 package io.relaymem.simulator.cluster;
 
-import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.config.LogLimits;
+import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.engine.EngineOptions;
 import io.relaymem.simulator.event.EventQueue;

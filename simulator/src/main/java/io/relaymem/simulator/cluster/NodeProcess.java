@@ -1,6 +1,5 @@
 package io.relaymem.simulator.cluster;
 
-import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.consensus.port.StateMachine;

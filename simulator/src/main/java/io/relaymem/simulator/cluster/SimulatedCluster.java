@@ -1,5 +1,7 @@
 package io.relaymem.simulator.cluster;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.RequestIds;
 import io.relaymem.api.WriteRequest;
@@ -9,16 +11,23 @@ import io.relaymem.simulator.event.EventQueue;
 import io.relaymem.simulator.event.SeededRandom;
 import io.relaymem.simulator.network.Network;
 import io.relaymem.simulator.network.Packet;
+import io.relaymem.storage.NodeStorage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Nodes that run the production consensus, storage and engine code on one thread, with a simulated network, disks and
  * clocks. The seed and the calls to this object determine everything that happens.
  */
 public final class SimulatedCluster implements AutoCloseable {
+    static {
+        // Storage logs each injected I/O error with the real time. The trace has the same facts in simulated time.
+        ((Logger) LoggerFactory.getLogger(NodeStorage.class.getPackageName())).setLevel(Level.OFF);
+    }
+
     private final ClusterSettings settings;
     private final SeededRandom random;
     private final EventQueue events = new EventQueue();

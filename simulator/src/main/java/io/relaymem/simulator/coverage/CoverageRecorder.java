@@ -48,7 +48,8 @@ public final class CoverageRecorder implements ClusterObserver {
     @Override
     public void onDelivered(Packet packet) {
         if (packet.message() instanceof Message.Fetch fetch) {
-            coverage.recordState(fetch.kind() == RoundKind.SEAL ? RareState.FETCH_FOR_FENCE : RareState.FETCH_FOR_LEASE);
+            coverage.recordState(
+                    fetch.kind() == RoundKind.SEAL ? RareState.FETCH_FOR_FENCE : RareState.FETCH_FOR_LEASE);
         }
         recordIf(packet.message() instanceof Message.FetchSnapshot, RareState.FETCH_ANSWERED_WITH_SNAPSHOT);
         recordIf(packet.message() instanceof Message.Resignation, RareState.LEADERSHIP_TRANSFERRED);
@@ -59,10 +60,17 @@ public final class CoverageRecorder implements ClusterObserver {
         isStarted[node.getId()] = true;
         recordIf(diagnosis.detectedStatus() == DiskStatus.STALE, RareState.STARTED_STALE);
         recordIf(diagnosis.quarantineDirectory() != null, RareState.DISK_QUARANTINED);
-        recordIf(diagnosis.detectedStatus() == DiskStatus.UNVERIFIED && node.getDisk().isAltered(), RareState.UNDETECTED_OLD_DISK);
-        recordIf(node.getState().getFence() != null && !node.getState().getApplied().hasFence(), RareState.STARTED_WITH_UNAPPLIED_FENCE);
         recordIf(
-                cluster.getNodes().stream().allMatch(peer -> peer.isRunning() && peer.getLowestStatus() == DiskStatus.UNVERIFIED),
+                diagnosis.detectedStatus() == DiskStatus.UNVERIFIED
+                        && node.getDisk().isAltered(),
+                RareState.UNDETECTED_OLD_DISK);
+        recordIf(
+                node.getState().getFence() != null
+                        && !node.getState().getApplied().hasFence(),
+                RareState.STARTED_WITH_UNAPPLIED_FENCE);
+        recordIf(
+                cluster.getNodes().stream()
+                        .allMatch(peer -> peer.isRunning() && peer.getLowestStatus() == DiskStatus.UNVERIFIED),
                 RareState.ALL_NODES_UNVERIFIED);
     }
 
@@ -76,14 +84,17 @@ public final class CoverageRecorder implements ClusterObserver {
     public void onSnapshotLoaded(SimulatedNode node, SnapshotMetadata snapshot, long digest) {
         boolean isDownload = isStarted[node.getId()];
         coverage.recordState(isDownload ? RareState.SNAPSHOT_INSTALLED : RareState.STARTED_FROM_SNAPSHOT);
-        recordIf(isDownload && snapshot.fence() != null && !hasAppliedFence[node.getId()], RareState.SNAPSHOT_INSTALLED_ACROSS_FENCE);
+        recordIf(
+                isDownload && snapshot.fence() != null && !hasAppliedFence[node.getId()],
+                RareState.SNAPSHOT_INSTALLED_ACROSS_FENCE);
         hasAppliedFence[node.getId()] = snapshot.fence() != null;
     }
 
     @Override
     public void onReplicaEvent(SimulatedNode node, ReplicaListener.Event event, String detail) {
         switch (event) {
-            case FENCE_APPENDED -> onFenceAppended(Objects.requireNonNull(node.getState().getFence()));
+            case FENCE_APPENDED ->
+                onFenceAppended(Objects.requireNonNull(node.getState().getFence()));
             case FENCE_TRUNCATED -> coverage.recordState(RareState.FENCE_TRUNCATED);
             case LOG_TRUNCATED -> coverage.recordState(RareState.LOG_TRUNCATED);
             case COPY_STARTED -> coverage.recordState(RareState.LEGACY_LOG_COPIED);
@@ -91,7 +102,9 @@ public final class CoverageRecorder implements ClusterObserver {
             case WAL_RELEASED -> coverage.recordState(RareState.WAL_RELEASED);
             case BECAME_LEADER -> {
                 for (Layer layer : Layer.values()) {
-                    recordIf(node.isLeader(layer) && node.getState().getStatus(layer) == DiskStatus.UNVERIFIED, RareState.UNVERIFIED_LEADER);
+                    recordIf(
+                            node.isLeader(layer) && node.getState().getStatus(layer) == DiskStatus.UNVERIFIED,
+                            RareState.UNVERIFIED_LEADER);
                 }
             }
             default -> {}
@@ -102,13 +115,17 @@ public final class CoverageRecorder implements ClusterObserver {
     public void onApplied(SimulatedNode node, AppliedEntry entry) {
         LayerState legacy = node.getState().getLayer(Layer.LEGACY);
         recordIf(
-                entry.index() > cluster.getHistory().size() && entry.position().layer() == Layer.LEGACY && entry.index() > legacy.getCommitIndex(),
+                entry.index() > cluster.getHistory().size()
+                        && entry.position().layer() == Layer.LEGACY
+                        && entry.index() > legacy.getCommitIndex(),
                 RareState.LEGACY_ENTRY_COMMITTED_BY_FENCE);
         if (entry.type() == EntryType.FENCE) {
             hasAppliedFence[node.getId()] = true;
             coverage.recordState(RareState.FENCE_COMMITTED);
             recordIf(legacy.getLog().getLastIndex() >= entry.index(), RareState.LEGACY_ENTRY_DISCARDED_BY_FENCE);
-            recordIf(!Objects.equals(lastAppendedFence, node.getState().getFence()), RareState.EARLIER_FENCE_COMMITTED_AFTER_SECOND);
+            recordIf(
+                    !Objects.equals(lastAppendedFence, node.getState().getFence()),
+                    RareState.EARLIER_FENCE_COMMITTED_AFTER_SECOND);
         }
     }
 
@@ -122,7 +139,9 @@ public final class CoverageRecorder implements ClusterObserver {
         AppliedEntry fence = cluster.getFenceEntry();
         recordIf(write.result().index() < entry.index(), RareState.REPEAT_RETURNED_FIRST_RESULT);
         recordIf(fence != null && write.result().index() < fence.index(), RareState.REPEAT_ACROSS_FENCE);
-        recordIf(write.attempt().getOutcome() instanceof WriteOutcome.Refused, RareState.WRITE_COMMITTED_AFTER_OUTCOME_UNKNOWN);
+        recordIf(
+                write.attempt().getOutcome() instanceof WriteOutcome.Refused,
+                RareState.WRITE_COMMITTED_AFTER_OUTCOME_UNKNOWN);
         recordIf(write.getStatus() == WriteStatus.REQUEST_ID_EXPIRED, RareState.REQUEST_ID_EXPIRED);
         recordIf(write.getStatus() == WriteStatus.OVERLOADED, RareState.REQUEST_ID_TABLE_FULL);
         recordIf(write.getStatus() == WriteStatus.MEMORY_FULL, RareState.MEMORY_FULL);
@@ -132,7 +151,10 @@ public final class CoverageRecorder implements ClusterObserver {
     public void onSubmitted(Attempt<?> attempt) {
         ClusterView view = attempt.getNode().getView();
         recordIf(
-                attempt instanceof WriteAttempt && cluster.getFenceEntry() != null && view.acceptsWrites() && view.owner() == Owner.LEGACY,
+                attempt instanceof WriteAttempt
+                        && cluster.getFenceEntry() != null
+                        && view.acceptsWrites()
+                        && view.owner() == Owner.LEGACY,
                 RareState.LEASE_HOLDER_ACCEPTS_WRITES_AFTER_FENCE);
     }
 
@@ -147,14 +169,19 @@ public final class CoverageRecorder implements ClusterObserver {
             recordIf(refusal == Refusal.REPLICA_BEHIND, RareState.RECALL_REFUSED_AS_BEHIND);
         } else if (attempt instanceof MigrationAttempt command) {
             recordIf(command.getStep() == MigrationStep.ABORT && command.isDone(), RareState.MIGRATION_ABORTED);
-            recordIf(command.getStep() == MigrationStep.HANDOFF && command.getOutcome() instanceof MigrationOutcome.Blocked, RareState.HANDOFF_BLOCKED);
+            recordIf(
+                    command.getStep() == MigrationStep.HANDOFF
+                            && command.getOutcome() instanceof MigrationOutcome.Blocked,
+                    RareState.HANDOFF_BLOCKED);
         }
     }
 
     private void onFenceAppended(Fence fence) {
         if (lastAppendedFence != null) {
             coverage.recordState(RareState.SECOND_FENCE_APPENDED);
-            recordIf(!fence.lastLegacy().equals(lastAppendedFence.lastLegacy()), RareState.SECOND_FENCE_WITH_OTHER_LAST_LEGACY_ENTRY);
+            recordIf(
+                    !fence.lastLegacy().equals(lastAppendedFence.lastLegacy()),
+                    RareState.SECOND_FENCE_WITH_OTHER_LAST_LEGACY_ENTRY);
         }
         lastAppendedFence = fence;
     }

@@ -16,8 +16,15 @@ final class AimedFaults implements ClusterObserver {
     private static final int MAX_FAULT_COUNT = 10;
 
     private static final List<Class<?>> MESSAGE_TYPES = List.of(
-            Message.RoundRequest.class, Message.RoundReply.class, Message.ConfirmReply.class, Message.FetchReply.class,
-            Message.FetchSnapshot.class, Message.Copy.class, Message.ChunkReply.class, Message.Forward.class, Message.Resignation.class);
+            Message.RoundRequest.class,
+            Message.RoundReply.class,
+            Message.ConfirmReply.class,
+            Message.FetchReply.class,
+            Message.FetchSnapshot.class,
+            Message.Copy.class,
+            Message.ChunkReply.class,
+            Message.Forward.class,
+            Message.Resignation.class);
 
     private final SimulatedCluster cluster;
     private final SeededRandom random;
@@ -62,7 +69,8 @@ final class AimedFaults implements ClusterObserver {
             return;
         }
         remainingCount--;
-        long delayNanos = random.nextInt(2) * random.drawDuration(cluster.getSettings().walLatencyNanos());
+        long delayNanos =
+                random.nextInt(2) * random.drawDuration(cluster.getSettings().walLatencyNanos());
         schedule.runLater(delayNanos, () -> {
             if (random.drawEvent(350)) {
                 faults.partitionNetwork(node);

@@ -20,9 +20,17 @@ import java.util.List;
 final class CoarseSteps {
     private static final int MAX_HELD_GROUP_COUNT = 8;
     private static final List<Class<?>> HELD_TYPES = List.of(
-            Message.Append.class, Message.Append.class, Message.AppendReply.class, Message.Copy.class, Message.Fetch.class,
-            Message.FetchReply.class, Message.RoundRequest.class, Message.RoundReply.class, Message.ConfirmReply.class,
-            Message.BarrierReply.class, Message.ChunkReply.class);
+            Message.Append.class,
+            Message.Append.class,
+            Message.AppendReply.class,
+            Message.Copy.class,
+            Message.Fetch.class,
+            Message.FetchReply.class,
+            Message.RoundRequest.class,
+            Message.RoundReply.class,
+            Message.ConfirmReply.class,
+            Message.BarrierReply.class,
+            Message.ChunkReply.class);
 
     private final Script script;
     private final SimulatedCluster cluster;
@@ -44,8 +52,9 @@ final class CoarseSteps {
     void runStep() {
         Layer layer = drawLayer();
         SimulatedNode leader = schedule.drawLeader(layer);
-        Interceptor held = cluster.getNetwork().interceptMessages(
-                random.drawEvent(300) ? MessageFilter.ofType(random.drawElement(HELD_TYPES)) : _ -> false);
+        Interceptor held = cluster.getNetwork()
+                .interceptMessages(
+                        random.drawEvent(300) ? MessageFilter.ofType(random.drawElement(HELD_TYPES)) : _ -> false);
         if (!heldGroups.isEmpty() && random.drawEvent(150)) {
             releaseHeldGroup();
         } else if (!leader.isLeader(layer) || random.drawEvent(electionRate)) {
@@ -95,7 +104,8 @@ final class CoarseSteps {
 
     private void releaseHeldGroup() {
         Interceptor held = heldGroups.remove(random.nextInt(heldGroups.size()));
-        SimulatedNode receiver = cluster.getNode(random.drawElement(held.getPackets()).receiver());
+        SimulatedNode receiver =
+                cluster.getNode(random.drawElement(held.getPackets()).receiver());
         selectGroup(receiver, random.drawChoice(-1, 0, 1));
         held.releasePackets();
         runGroup(receiver);

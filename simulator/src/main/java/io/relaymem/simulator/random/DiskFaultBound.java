@@ -53,14 +53,18 @@ final class DiskFaultBound implements ClusterObserver {
 
     boolean permitsWipe(SimulatedNode target) {
         ClusterSettings settings = cluster.getSettings();
-        return getOtherNodes(target).filter(node -> getWorstStatus(node) == DiskStatus.STALE).count()
+        return getOtherNodes(target)
+                        .filter(node -> getWorstStatus(node) == DiskStatus.STALE)
+                        .count()
                 < settings.nodeCount() - settings.getMajority();
     }
 
     /** Returns whether the disk may be corrupted or replaced with an old copy, which a reboot can make undetectable. */
     boolean permitsAlteration(SimulatedNode target) {
         return permitsWipe(target)
-                && getOtherNodes(target).noneMatch(node -> hasOldDisk[node.getId()] || node.getDisk().isAltered());
+                && getOtherNodes(target)
+                        .noneMatch(node ->
+                                hasOldDisk[node.getId()] || node.getDisk().isAltered());
     }
 
     /** Returns whether a quorum would still qualify if {@code target} fell to {@code status}. Safety does not need it. */
@@ -80,6 +84,7 @@ final class DiskFaultBound implements ClusterObserver {
         if (disk.isWiped() || disk.isAltered()) {
             return DiskStatus.STALE;
         }
-        return DiskStatus.min(durableStatuses[node.getId()], disk.isWitnessRemoved() ? DiskStatus.UNVERIFIED : DiskStatus.CURRENT);
+        return DiskStatus.min(
+                durableStatuses[node.getId()], disk.isWitnessRemoved() ? DiskStatus.UNVERIFIED : DiskStatus.CURRENT);
     }
 }

@@ -42,16 +42,38 @@ final class Faults implements ClusterObserver {
         this.schedule = schedule;
         this.bound = new DiskFaultBound(cluster);
         cluster.addObserver(bound);
-        addWithRandomWeights(storageFaults, List.of(
-                this::crashNode, this::crashInsideDiskOperation, this::crashInsideStart, this::wipeDisk, this::restoreOldDisk), 6);
-        addWithRandomWeights(storageFaults, List.of(
-                _ -> crashAllNodes(), node -> node.getDisk().failNextSync(), this::fillDisk, this::flipBit, this::stallDisk), 2);
+        addWithRandomWeights(
+                storageFaults,
+                List.of(
+                        this::crashNode,
+                        this::crashInsideDiskOperation,
+                        this::crashInsideStart,
+                        this::wipeDisk,
+                        this::restoreOldDisk),
+                6);
+        addWithRandomWeights(
+                storageFaults,
+                List.of(
+                        _ -> crashAllNodes(),
+                        node -> node.getDisk().failNextSync(),
+                        this::fillDisk,
+                        this::flipBit,
+                        this::stallDisk),
+                2);
         storageFaults.add(this::crashNode);
         allFaults.addAll(storageFaults);
         addWithRandomWeights(allFaults, List.of(this::partitionNetwork, this::partitionNetwork, this::pauseNode), 12);
-        addWithRandomWeights(allFaults, List.of(
-                this::blockOneDirection, _ -> blockRandomLinks(), this::skewClock, this::stallDisk,
-                SimulatedNode::closeConnections, this::forceElection, this::transferLeadership), 4);
+        addWithRandomWeights(
+                allFaults,
+                List.of(
+                        this::blockOneDirection,
+                        _ -> blockRandomLinks(),
+                        this::skewClock,
+                        this::stallDisk,
+                        SimulatedNode::closeConnections,
+                        this::forceElection,
+                        this::transferLeadership),
+                4);
     }
 
     @Override
@@ -75,12 +97,14 @@ final class Faults implements ClusterObserver {
 
     /** Cuts off a minority that includes {@code node}. */
     void partitionNetwork(SimulatedNode node) {
-        int[] minority = schedule.drawGroup(node, random.nextInt(1, cluster.getSettings().getMajority()));
+        int[] minority =
+                schedule.drawGroup(node, random.nextInt(1, cluster.getSettings().getMajority()));
         replaceBlockedLinks("partition " + Arrays.toString(minority));
         network.isolateNodes(minority);
     }
 
-    private void addWithRandomWeights(List<Consumer<SimulatedNode>> target, List<Consumer<SimulatedNode>> kinds, int maxWeight) {
+    private void addWithRandomWeights(
+            List<Consumer<SimulatedNode>> target, List<Consumer<SimulatedNode>> kinds, int maxWeight) {
         for (Consumer<SimulatedNode> kind : kinds) {
             target.addAll(Collections.nCopies(random.drawChoice(0, 0, 1, maxWeight), kind));
         }
@@ -138,7 +162,8 @@ final class Faults implements ClusterObserver {
     private void transferLeadership(SimulatedNode node) {
         Layer layer = node.isLeader(Layer.RAFT) ? Layer.RAFT : Layer.LEGACY;
         int candidateMask = random.nextInt();
-        node.callReplica(replica -> replica.transferLeadership(layer, nodeId -> NodeMasks.containsNode(candidateMask, nodeId)));
+        node.callReplica(
+                replica -> replica.transferLeadership(layer, nodeId -> NodeMasks.containsNode(candidateMask, nodeId)));
     }
 
     private void crashNode(SimulatedNode node) {
@@ -150,7 +175,8 @@ final class Faults implements ClusterObserver {
 
     private void crashAllNodes() {
         boolean isPowerCut = random.nextBoolean();
-        cluster.getNodes().forEach(node -> node.crashProcess(isPowerCut ? getPowerLossKind(node) : drawCrashKind(node)));
+        cluster.getNodes()
+                .forEach(node -> node.crashProcess(isPowerCut ? getPowerLossKind(node) : drawCrashKind(node)));
     }
 
     private void crashInsideDiskOperation(SimulatedNode node) {

@@ -33,7 +33,8 @@ final class Prefixes {
         switch (random.nextInt(10)) {
             case 0 -> cluster.reportAction("prefix: none");
             case 1, 2 -> script.enterLegacyPhase(holderId);
-            case 3, 4, 5 -> script.enterShadowPhase(holderId, schedule.drawNode().getId());
+            case 3, 4, 5 ->
+                script.enterShadowPhase(holderId, schedule.drawNode().getId());
             case 6 -> script.enterRaftPhase(raftLeaderId);
             case 7 -> freezeHolderAcrossHandoff();
             default -> createConflictingSuffixes();
@@ -45,10 +46,13 @@ final class Prefixes {
         script.enterShadowPhase(holderId, raftLeaderId);
         script.submitWrite(holderId);
         script.runFor(random.drawDuration(cluster.getSettings().walLatencyNanos()));
-        script.runOnly(IntStream.rangeClosed(1, cluster.getNodes().size()).filter(nodeId -> nodeId != holderId).toArray());
+        script.runOnly(IntStream.rangeClosed(1, cluster.getNodes().size())
+                .filter(nodeId -> nodeId != holderId)
+                .toArray());
         script.completeMigrationStep(raftLeaderId, MigrationStep.HANDOFF);
         script.commitWrite(raftLeaderId);
-        Interceptor raftMessages = script.getNetwork().interceptMessages(MessageFilter.ALL.from(raftLeaderId).to(holderId));
+        Interceptor raftMessages = script.getNetwork()
+                .interceptMessages(MessageFilter.ALL.from(raftLeaderId).to(holderId));
         script.submitWrite(holderId);
         script.submitRecall(holderId);
         script.runAll().replicateLogs();

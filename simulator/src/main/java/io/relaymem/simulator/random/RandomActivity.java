@@ -59,8 +59,11 @@ public final class RandomActivity {
         script.runAll().allowElections();
         aimedFaults.setEnabled(true);
         schedule.runRepeatedly(durationNanos / random.drawChoice(5, 20, 50), () -> workload.submitWrites(drawTarget()));
-        schedule.runRepeatedly(durationNanos / random.drawChoice(5, 30), () -> workload.submitRecall(schedule.drawNode()));
-        schedule.runRepeatedly(durationNanos / random.drawChoice(3, 8, 20), () -> workload.submitMigrationCommand(schedule.drawNode()));
+        schedule.runRepeatedly(
+                durationNanos / random.drawChoice(5, 30), () -> workload.submitRecall(schedule.drawNode()));
+        schedule.runRepeatedly(
+                durationNanos / random.drawChoice(3, 8, 20),
+                () -> workload.submitMigrationCommand(schedule.drawNode()));
         schedule.runRepeatedly(durationNanos / random.drawChoice(2, 8, 25), () -> faults.injectFault(drawTarget()));
         schedule.runRepeatedly(durationNanos / 30, () -> cluster.getNetwork().deliverLatePackets(2));
         schedule.runRepeatedly(durationNanos / 6, () -> faults.saveDiskImage(schedule.drawNode()));

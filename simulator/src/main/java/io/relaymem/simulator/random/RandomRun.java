@@ -16,7 +16,12 @@ import org.jspecify.annotations.Nullable;
 public final class RandomRun {
     /** What a run did. {@code failure} is null if it passed. */
     public record Result(
-            long seed, @Nullable Throwable failure, long traceHash, long eventCount, long simulatedNanos, Coverage coverage) {}
+            long seed,
+            @Nullable Throwable failure,
+            long traceHash,
+            long eventCount,
+            long simulatedNanos,
+            Coverage coverage) {}
 
     private RandomRun() {}
 
@@ -44,7 +49,8 @@ public final class RandomRun {
                 failure = error;
             }
             EventQueue events = cluster.getEvents();
-            return new Result(seed, failure, traceHash.getValue(), events.getEventCount(), events.getNowNanos(), coverage);
+            return new Result(
+                    seed, failure, traceHash.getValue(), events.getEventCount(), events.getNowNanos(), coverage);
         }
     }
 

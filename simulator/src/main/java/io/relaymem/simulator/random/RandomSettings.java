@@ -74,7 +74,8 @@ final class RandomSettings {
 
     private static EngineOptions drawEngineOptions(SeededRandom random) {
         return EngineOptions.of(ClusterSettings.DIMENSION, random.drawChoice(300, 4_000, 1 << 20))
-                .withHashSeed(0).withRequestIdRetentionMs(random.drawChoice(100, 1_000, 600_000))
+                .withHashSeed(0)
+                .withRequestIdRetentionMs(random.drawChoice(100, 1_000, 600_000))
                 .withMaxRequestIdCount(random.drawChoice(40, 10_000, 10_000, 10_000))
                 .withMaxExpiriesPerEntry(random.drawChoice(1, 100));
     }

@@ -15,7 +15,10 @@ import java.util.stream.Stream;
 final class RequestGenerator {
     private static final int ID_COUNT = 4;
     private static final List<List<byte[]>> TAG_SETS = List.of(
-            List.of(), List.of(), List.of(Requests.toBytes("a")), List.of(Requests.toBytes("a"), Requests.toBytes("b")));
+            List.of(),
+            List.of(),
+            List.of(Requests.toBytes("a")),
+            List.of(Requests.toBytes("a"), Requests.toBytes("b")));
 
     private final SimulatedCluster cluster;
     private final SeededRandom random;
@@ -41,7 +44,9 @@ final class RequestGenerator {
         }
         List<Operation> operations = random.drawEvent(30)
                 ? List.of(new Operation.ForgetAll())
-                : Stream.generate(this::drawOperation).limit(random.drawChoice(1, 1, 1, 1, 3)).toList();
+                : Stream.generate(this::drawOperation)
+                        .limit(random.drawChoice(1, 1, 1, 1, 3))
+                        .toList();
         earlierWrites.add(new WriteRequest(drawNamespace(), Requests.toBytes(cluster.generateRequestId()), operations));
         return earlierWrites.getLast();
     }
@@ -50,8 +55,18 @@ final class RequestGenerator {
         long minIndex = random.drawEvent(800) ? RecallRequest.LINEARIZABLE : drawRecentIndex() + 1;
         return switch (random.nextInt(4)) {
             case 0 -> new RecallRequest.Get(namespace, drawId(), minIndex, true);
-            case 1 -> new RecallRequest.Search(namespace, drawVector(), 2, random.drawElement(TAG_SETS), Double.NEGATIVE_INFINITY, minIndex, true);
-            default -> new RecallRequest.ListByTags(namespace, random.drawElement(TAG_SETS), random.drawChoice(2, ID_COUNT), null, minIndex, true);
+            case 1 ->
+                new RecallRequest.Search(
+                        namespace,
+                        drawVector(),
+                        2,
+                        random.drawElement(TAG_SETS),
+                        Double.NEGATIVE_INFINITY,
+                        minIndex,
+                        true);
+            default ->
+                new RecallRequest.ListByTags(
+                        namespace, random.drawElement(TAG_SETS), random.drawChoice(2, ID_COUNT), null, minIndex, true);
         };
     }
 
@@ -63,13 +78,15 @@ final class RequestGenerator {
         operationCount++;
         byte[] text = Requests.toBytes(("t" + operationCount).repeat(random.drawEvent(20) ? 150 : 1));
         // The operations of a batch have different times to live, so the order of their expiry is defined.
-        long ttlMs = random.drawEvent(ttlRate) ? random.drawChoice(10, 200, 1_000) + operationCount % 8L : Operation.NO_TTL;
+        long ttlMs =
+                random.drawEvent(ttlRate) ? random.drawChoice(10, 200, 1_000) + operationCount % 8L : Operation.NO_TTL;
         long ifVersion = random.drawEvent(850) ? Operation.ANY_VERSION : random.nextInt(2) * drawRecentIndex();
         float[] vector = random.nextBoolean() ? drawVector() : null;
         return switch (random.nextInt(6)) {
             case 0 -> new Operation.Forget(drawId(), ifVersion);
             case 1 -> new Operation.Update(drawId(), text, null, vector, null, ttlMs, ifVersion);
-            default -> new Operation.Remember(drawId(), text, random.drawElement(TAG_SETS), vector, null, ttlMs, ifVersion);
+            default ->
+                new Operation.Remember(drawId(), text, random.drawElement(TAG_SETS), vector, null, ttlMs, ifVersion);
         };
     }
 

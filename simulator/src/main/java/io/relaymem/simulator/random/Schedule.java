@@ -64,7 +64,8 @@ final class Schedule {
     }
 
     private SimulatedNode drawPreferredNode(Predicate<SimulatedNode> isPreferred) {
-        List<SimulatedNode> preferred = cluster.getNodes().stream().filter(isPreferred).toList();
+        List<SimulatedNode> preferred =
+                cluster.getNodes().stream().filter(isPreferred).toList();
         return preferred.isEmpty() ? drawNode() : random.drawElement(preferred);
     }
 }

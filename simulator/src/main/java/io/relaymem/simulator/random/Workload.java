@@ -26,8 +26,15 @@ final class Workload {
         this.random = cluster.getRandom();
         this.requests = new RequestGenerator(cluster);
         this.schedule = schedule;
-        this.targetPhase = random.drawElement(
-                List.of(Phase.LEGACY, Phase.SHADOW, Phase.RAFT, Phase.RAFT, Phase.RAFT, Phase.FINALIZED, Phase.FINALIZED, Phase.FINALIZED));
+        this.targetPhase = random.drawElement(List.of(
+                Phase.LEGACY,
+                Phase.SHADOW,
+                Phase.RAFT,
+                Phase.RAFT,
+                Phase.RAFT,
+                Phase.FINALIZED,
+                Phase.FINALIZED,
+                Phase.FINALIZED));
     }
 
     /** Sends one write, or several at once as a pipelined connection does. */
@@ -75,7 +82,9 @@ final class Workload {
                 // Directly after an acknowledgement, another node is most likely to be behind.
                 cluster.submitRecall(schedule.drawNode().getId(), requests.drawRecall(request.namespace()));
             } else if (remainingCount > 1) {
-                int nextId = attempt.getOutcome() instanceof WriteOutcome.Redirected(int leader) ? leader : schedule.drawNode().getId();
+                int nextId = attempt.getOutcome() instanceof WriteOutcome.Redirected(int leader)
+                        ? leader
+                        : schedule.drawNode().getId();
                 schedule.runLater(
                         random.drawDuration(10 * EventQueue.MILLISECOND),
                         () -> submitAttempt(nextId, request, forwardable, remainingCount - 1));
