@@ -3,6 +3,7 @@ package io.relaymem.simulator.coverage;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.message.RoundKind;
 import io.relaymem.consensus.port.ReplicaListener;
@@ -27,6 +28,7 @@ import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.simulator.cluster.WriteAttempt;
 import io.relaymem.simulator.network.Packet;
 import io.relaymem.storage.RecoveryDiagnosis;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,7 @@ public final class CoverageRecorder implements ClusterObserver {
     private final Coverage coverage;
     private final boolean[] isStarted;
     private final boolean[] hasAppliedFence;
+    private final Position[] durableEnds;
     private @Nullable Fence lastAppendedFence;
 
     public CoverageRecorder(SimulatedCluster cluster, Coverage coverage) {
@@ -43,6 +46,13 @@ public final class CoverageRecorder implements ClusterObserver {
         this.coverage = coverage;
         this.isStarted = new boolean[cluster.getSettings().nodeCount() + 1];
         this.hasAppliedFence = new boolean[isStarted.length];
+        this.durableEnds = new Position[isStarted.length];
+        Arrays.fill(durableEnds, Position.ORIGIN);
+    }
+
+    @Override
+    public void onPolled(SimulatedNode node) {
+        durableEnds[node.getId()] = node.getState().getDurableEnd();
     }
 
     @Override
@@ -62,8 +72,9 @@ public final class CoverageRecorder implements ClusterObserver {
         recordIf(diagnosis.quarantineDirectory() != null, RareState.DISK_QUARANTINED);
         recordIf(
                 diagnosis.detectedStatus() == DiskStatus.UNVERIFIED
-                        && node.getDisk().isAltered(),
-                RareState.UNDETECTED_OLD_DISK);
+                        && node.getDisk().isAltered()
+                        && !node.getState().getEnd().isAtLeast(durableEnds[node.getId()]),
+                RareState.UNDETECTED_LOSS_OF_DURABLE_ENTRIES);
         recordIf(
                 node.getState().getFence() != null
                         && !node.getState().getApplied().hasFence(),

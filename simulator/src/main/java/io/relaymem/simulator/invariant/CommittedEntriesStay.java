@@ -18,8 +18,11 @@ import java.util.TreeMap;
 final class CommittedEntriesStay extends Invariant {
     private static final List<Layer> LAYERS = List.of(Layer.values());
 
+    /** {@code epoch} is the one in which the entry committed. It can be later than the entry's own. */
+    private record Commit(Position position, long epoch) {}
+
     private final SimulatedCluster cluster;
-    private final List<TreeMap<Long, Position>> committedByLayer = List.of(new TreeMap<>(), new TreeMap<>());
+    private final List<TreeMap<Long, Commit>> committedByLayer = List.of(new TreeMap<>(), new TreeMap<>());
     private final long[][] checkedIndexes;
 
     CommittedEntriesStay(SimulatedCluster cluster) {
@@ -61,9 +64,12 @@ final class CommittedEntriesStay extends Invariant {
         }
         for (long index = Math.max(checkedIndex + 1, log.getBase().index()); index <= state.getCommitIndex(); index++) {
             Position position = log.getPosition(index);
-            Position known = committedByLayer.get(layer.ordinal()).putIfAbsent(index, position);
-            if (known != null && !known.equals(position)) {
-                throw createViolation(node + " committed " + position + ", but another node committed " + known);
+            Commit known = committedByLayer
+                    .get(layer.ordinal())
+                    .putIfAbsent(index, new Commit(position, node.getState().getEpoch(layer)));
+            if (known != null && !known.position.equals(position)) {
+                throw createViolation(
+                        node + " committed " + position + ", but another node committed " + known.position);
             }
         }
         checkedIndexes[node.getId()][layer.ordinal()] = state.getCommitIndex();
@@ -72,12 +78,12 @@ final class CommittedEntriesStay extends Invariant {
     private void checkLeaderLog(SimulatedNode node, Layer layer) {
         EntryLog log = node.getState().getLog(layer);
         long epoch = node.getState().getEpoch(layer);
-        for (Position position : committedByLayer
+        for (Commit commit : committedByLayer
                 .get(layer.ordinal())
                 .tailMap(log.getBase().index())
                 .values()) {
-            if (position.epoch() < epoch && !log.contains(position)) {
-                throw createViolation(node + " leads epoch " + epoch + " without the committed " + position);
+            if (commit.epoch < epoch && !log.contains(commit.position)) {
+                throw createViolation(node + " leads epoch " + epoch + " without the committed " + commit.position);
             }
         }
     }

@@ -24,6 +24,7 @@ public abstract class Invariant implements ClusterObserver {
                         new ReplacedLeaderYields(cluster),
                         new TruthfulMigrationOutcomes(cluster),
                         new AnswersByDeadline(cluster),
+                        new OneWrongClockIsHarmless(cluster),
                         new CorrectDiskDiagnosis())
                 .forEach(cluster::addObserver);
     }

@@ -1,6 +1,8 @@
 package io.relaymem.simulator.random;
 
 import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.message.RoundKind;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.simulator.cluster.SimulatedCluster;
 import io.relaymem.simulator.cluster.SimulatedNode;
@@ -77,5 +79,20 @@ final class Prefixes {
             }
         }
         cluster.submitMigration(raftLeaderId, MigrationStep.HANDOFF);
+        if (random.drawEvent(700)) {
+            commitIntent();
+        }
+    }
+
+    /** Lets every node apply the intent, while the legacy logs stay as they are and only the Raft leader is sealed. */
+    private void commitIntent() {
+        Interceptor legacyMessages = script.getNetwork().interceptMessages(packet -> switch (packet.message()) {
+            case Message.Append append -> append.previous().layer() == Layer.LEGACY;
+            case Message.RoundRequest request -> request.kind() == RoundKind.SEAL;
+            default -> false;
+        });
+        script.runAll().tryElectLeader(raftLeaderId, Layer.RAFT, 2);
+        script.replicateLogs();
+        legacyMessages.stopIntercepting();
     }
 }

@@ -45,8 +45,8 @@ public final class RandomActivity {
         cluster.getNodes().forEach(faults::saveDiskImage);
         for (int step = 0; step < stepCount; step++) {
             if (random.drawEvent(faultRate)) {
+                faults.injectStorageFault(coarseSteps.drawSenderOfHeldPacket());
                 faults.saveDiskImage(schedule.drawNode());
-                faults.injectStorageFault(schedule.drawNode());
             }
             runCoarseStep();
         }

@@ -10,6 +10,7 @@ import io.relaymem.consensus.view.Phase;
 import io.relaymem.simulator.cluster.Attempt;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.MigrationAttempt;
+import io.relaymem.simulator.cluster.NodeClock;
 import io.relaymem.simulator.cluster.RecallAttempt;
 import io.relaymem.simulator.cluster.SimulatedCluster;
 import io.relaymem.simulator.cluster.SimulatedNode;
@@ -23,7 +24,7 @@ import java.util.function.Supplier;
 
 /**
  * Ends all faults and requires progress: recalls on every node without any new write, then writes through every node,
- * current statuses, the end of a begun handoff, and equal digests.
+ * current statuses, expiry, the end of a begun handoff, and equal digests.
  */
 public final class LivenessCheck {
     /** The time allowed for each requirement, in election timeouts, in addition to the lease and the unverified delay. */
@@ -92,6 +93,12 @@ public final class LivenessCheck {
         for (SimulatedNode node : nodes) {
             waitUntil(node + " is current", () -> node.getLowestStatus() == DiskStatus.CURRENT);
         }
+        long nowMs = NodeClock.getTrueWallClockMs(cluster.getEvents());
+        waitUntil(
+                "the due memories have expired",
+                () -> nodes.stream()
+                        .anyMatch(node -> node.getView().acceptsWrites()
+                                && node.getEngine().getNextExpiryMs() > nowMs));
         waitUntil(
                 "all nodes have applied the history and agree on the phase and the leader", () -> haveConverged(nodes));
         retryUntil(
