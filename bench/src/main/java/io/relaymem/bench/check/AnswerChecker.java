@@ -36,6 +36,7 @@ public final class AnswerChecker {
     private final int sampleInterval;
     private final int[] rowKeys = new int[Limits.MAX_RESULT_COUNT];
     private final int[] rowRevisions = new int[Limits.MAX_RESULT_COUNT];
+    private final long[] rowStates = new long[Limits.MAX_RESULT_COUNT];
     private long answerCount;
     private long rankedAnswerCount;
 
@@ -79,8 +80,12 @@ public final class AnswerChecker {
     /** {@code sentNanos} is a time at or before the first transmission of {@code recall}. */
     public void checkRecall(GeneratedRequest recall, RecallReply reply, long sentNanos) {
         answerCount++;
-        if (!checkHeader(recall, reply)) {
+        if (!checkHeader(recall, reply) || !checkIds(recall, reply)) {
             return;
+        }
+        // A loop of its own lets the cache misses of all rows overlap.
+        for (int row = 0; row < reply.getMemoryCount(); row++) {
+            rowStates[row] = states.getState(rowKeys[row]);
         }
         for (int row = 0; row < reply.getMemoryCount(); row++) {
             if (!checkContent(recall, reply, row) || !checkRevision(recall, reply, row, sentNanos)) {
@@ -114,13 +119,24 @@ public final class AnswerChecker {
                         Kind.CONTENT, recall, reply.getMemoryCount() + " memories exceed the limit " + limit);
     }
 
+    private boolean checkIds(GeneratedRequest recall, RecallReply reply) {
+        for (int row = 0; row < reply.getMemoryCount(); row++) {
+            int key = keys.parseId(
+                    recall.namespace(),
+                    reply.getBytes(),
+                    reply.getOffset(row, Field.ID),
+                    reply.getLength(row, Field.ID));
+            if (key == KeySpace.NO_KEY || (recall.kind() == RequestKind.GET && key != recall.getKey())) {
+                return reportViolation(Kind.CONTENT, recall, "memory " + row + " has an unexpected id");
+            }
+            rowKeys[row] = key;
+        }
+        return true;
+    }
+
     private boolean checkContent(GeneratedRequest recall, RecallReply reply, int row) {
         byte[] bytes = reply.getBytes();
-        int key =
-                keys.parseId(recall.namespace(), bytes, reply.getOffset(row, Field.ID), reply.getLength(row, Field.ID));
-        if (key == KeySpace.NO_KEY || (recall.kind() == RequestKind.GET && key != recall.getKey())) {
-            return reportViolation(Kind.CONTENT, recall, "memory " + row + " has an unexpected id");
-        }
+        int key = rowKeys[row];
         int revision =
                 contents.parseRevision(key, bytes, reply.getOffset(row, Field.TEXT), reply.getLength(row, Field.TEXT));
         if (revision == Contents.INVALID) {
@@ -132,7 +148,6 @@ public final class AnswerChecker {
             return reportViolation(
                     Kind.CONTENT, recall, keys.formatKey(key) + " has other tags than written or requested");
         }
-        rowKeys[row] = key;
         rowRevisions[row] = revision;
         return true;
     }
@@ -152,7 +167,7 @@ public final class AnswerChecker {
         int key = rowKeys[row];
         int revision = rowRevisions[row];
         long version = reply.getInteger(row, IntegerField.VERSION);
-        long state = states.getState(key);
+        long state = rowStates[row];
         int acknowledgedRevision = KeyStates.getRevision(state);
         if (revision < acknowledgedRevision) {
             history.appendRead(new SupersededRead(key, revision, true, version, sentNanos));

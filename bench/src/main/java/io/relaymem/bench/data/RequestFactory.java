@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Draws the requests of one generator thread. */
 public final class RequestFactory {
-    /** Half of the keys are present, so one get in 16 asks for an absent id and would show an undone forget. */
-    private static final int GET_KEY_DRAWS = 4;
+    /** Half of all keys are absent, so one get in 16 asks for an absent id and would show an undone forget. */
+    private static final double ANY_KEY_GET_FRACTION = 0.125;
+
+    /** The other gets take the next present key, because neighbouring states share a cache line. */
+    private static final int GET_SCAN_LENGTH = 8;
 
     private static final int WRITE_KEY_DRAWS = 16;
     private static final int WRITE_NAMESPACE_DRAWS = 32;
@@ -65,8 +68,10 @@ public final class RequestFactory {
 
     private int drawGetKey(int namespace) {
         int key = drawKey(namespace);
-        for (int draw = 1; draw < GET_KEY_DRAWS && !KeyStates.isPresent(states.getState(key)); draw++) {
-            key = drawKey(namespace);
+        int scanLength = random.nextDouble() < ANY_KEY_GET_FRACTION ? 0 : GET_SCAN_LENGTH;
+        int lastKey = Math.min(key + scanLength, keys.getFirstKey(namespace) + keys.getKeyCount(namespace) - 1);
+        while (key < lastKey && !KeyStates.isPresent(states.getState(key))) {
+            key++;
         }
         return key;
     }

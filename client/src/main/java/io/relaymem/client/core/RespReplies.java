@@ -5,6 +5,7 @@ import io.relaymem.api.WriteResult;
 import io.relaymem.client.core.RecallReply.Field;
 import io.relaymem.client.core.RecallReply.IntegerField;
 import io.relaymem.client.core.RespReader.IncompleteInputException;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -13,10 +14,8 @@ import java.util.stream.Stream;
 /** Decodes the replies to data commands. The shape of a reply determines its kind. */
 final class RespReplies {
     private static final int BRIEF_MEMORY_FIELD_COUNT = 6;
-    private static final Pattern ERROR = Pattern.compile(
-            "(?:ERR|CLUSTERDOWN) ("
-                    + Stream.of(ErrorCode.values()).map(ErrorCode::name).collect(Collectors.joining("|")) + ") ?(.*)",
-            Pattern.DOTALL);
+    private static final Map<String, ErrorCode> CODES_BY_NAME =
+            Stream.of(ErrorCode.values()).collect(Collectors.toUnmodifiableMap(ErrorCode::name, code -> code));
     private static final Pattern RETRY_AFTER = Pattern.compile("retry_after_ms=(\\d{1,9})");
 
     private RespReplies() {}
@@ -47,14 +46,14 @@ final class RespReplies {
     }
 
     static Refusal parseError(String line) {
-        Matcher error = ERROR.matcher(line);
-        if (!error.matches()) {
+        String[] parts = line.split(" ", 3);
+        ErrorCode code = parts.length == 3 ? CODES_BY_NAME.get(parts[1]) : null;
+        if (code == null) {
             boolean unauthenticated = line.startsWith("NOAUTH") || line.startsWith("WRONGPASS");
             return new Refusal(unauthenticated ? ErrorCode.UNAUTHENTICATED : ErrorCode.INVALID_ARGUMENT, line, 0);
         }
         Matcher hint = RETRY_AFTER.matcher(line);
-        return new Refusal(
-                ErrorCode.valueOf(error.group(1)), error.group(2), hint.find() ? Long.parseLong(hint.group(1)) : 0);
+        return new Refusal(code, parts[2], hint.find() ? Long.parseLong(hint.group(1)) : 0);
     }
 
     private static void decodeMemory(RespReader reader, RecallReply reply) throws IncompleteInputException {

@@ -1,0 +1,146 @@
+package io.relaymem.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.relaymem.api.ErrorCode;
+import io.relaymem.api.WriteResult;
+import io.relaymem.bench.relaymem.ClientProtocol;
+import io.relaymem.client.Change;
+import io.relaymem.client.Memory;
+import io.relaymem.client.Query;
+import io.relaymem.client.Recall;
+import io.relaymem.client.RelaymemClient;
+import io.relaymem.client.core.Addresses;
+import io.relaymem.cluster.ClusterOptions;
+import io.relaymem.cluster.FreePorts;
+import io.relaymem.cluster.LocalCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import picocli.CommandLine;
+
+/** Runs the Java client and the load generator against node processes. */
+class RealClusterTest {
+    private static LocalCluster cluster;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) {
+        cluster = LocalCluster.start(
+                directory,
+                ClusterOptions.builder()
+                        .nodeCount(3)
+                        .dimension(2)
+                        .basePort(FreePorts.findBasePort())
+                        .build());
+    }
+
+    @AfterAll
+    static void destroyCluster() {
+        cluster.destroy();
+    }
+
+    private static RelaymemClient connectClient() {
+        return RelaymemClient.connect(Addresses.formatAddress(cluster.getNode(2).getRespAddress()));
+    }
+
+    @Test
+    void clientWritesAndRecallsEveryField() {
+        try (RelaymemClient client = connectClient()) {
+            Change remember = Change.remember("m1", "thé\r\n🍵")
+                    .withTags("food")
+                    .withVector(3, 4)
+                    .withMetadata("{\"n\":9007199254740993}")
+                    .withTtl(Duration.ofHours(1))
+                    .ifVersion(0);
+            WriteResult saved = client.write("fields", "r1", remember);
+            Memory memory = client.get("fields", "m1").orElseThrow();
+
+            assertThat(client.write("fields", "r1", remember)).isEqualTo(saved);
+            assertThat(memory)
+                    .usingRecursiveComparison()
+                    .isEqualTo(new Memory(
+                            "m1",
+                            saved.index(),
+                            "thé\r\n🍵",
+                            List.of("food"),
+                            "{\"n\":9007199254740993}",
+                            null,
+                            new float[] {3, 4},
+                            memory.createdAt(),
+                            memory.createdAt(),
+                            memory.createdAt().plus(Duration.ofHours(1))));
+
+            client.write("fields", Change.update("m1").withTags());
+            assertThatThrownBy(() -> client.write("fields", Change.forget("m1").ifVersion(saved.index())))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.VERSION_MISMATCH);
+            client.write("fields", Change.update("m1").withText("coffee"));
+            assertThat(client.get("fields", "m1").orElseThrow())
+                    .extracting(Memory::text, Memory::tags)
+                    .containsExactly("coffee", List.of());
+            assertThat(client.write("fields", Change.forgetAll()).count()).isOne();
+            assertThat(client.get("fields", "m1")).isEmpty();
+        }
+    }
+
+    @Test
+    void clientPagesAndSearchesABatch() {
+        try (RelaymemClient client = connectClient()) {
+            WriteResult batch = client.write(
+                    "batch",
+                    Change.remember("a", "east").withVector(1, 0).withMetadata("{}"),
+                    Change.remember("b", "north").withVector(0, 1).withTags("t"),
+                    Change.remember("c", "between").withVector(3, 4).withTags("t"));
+
+            Recall firstPage = client.recall("batch", Query.list().withLimit(2).withMinIndex(batch.index()));
+            Recall secondPage = client.recall("batch", Query.list().withLimit(2).withCursor(firstPage.cursor()));
+            Recall similar = client.recall(
+                    "batch", Query.search(1, 0).withTags("t").withLimit(2).withMinScore(0.5));
+
+            assertThat(firstPage.memories()).extracting(Memory::id).containsExactly("a", "b");
+            assertThat(secondPage.memories()).extracting(Memory::id).containsExactly("c");
+            assertThat(similar.memories()).extracting(Memory::id).containsExactly("c");
+            assertThat(similar.memories().getFirst().score()).isCloseTo(0.6, within(1e-5));
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void mainJobHasNoWrongAnswer(ClientProtocol protocol) throws IOException {
+        StringWriter output = new StringWriter();
+
+        int status = new CommandLine(new BenchCommand())
+                .setOut(new PrintWriter(output))
+                .execute(
+                        "--dir=" + cluster.getDirectory(),
+                        "--protocol=" + protocol,
+                        "--workload=main-job",
+                        "--rate=500",
+                        "--json",
+                        "--duration=6",
+                        "--set=warmup_seconds=0",
+                        "--set=dimension=2",
+                        "--set=exact_check_fraction=1",
+                        "--set=namespaces=[{\"count\":10,\"memories\":50,\"traffic_weight\":1}]");
+
+        JsonNode report = new ObjectMapper().readTree(output.toString());
+        assertThat(report.at("/checks/wrong_examples")).isEmpty();
+        assertThat(report.at("/replicas").asText()).isEqualTo("EQUAL");
+        assertThat(status).isZero();
+        assertThat(report.at("/checks/exact_count").asInt()).isPositive();
+        assertThat(report.get("epoch_after").asLong())
+                .isGreaterThan(report.get("epoch_before").asLong());
+    }
+}
