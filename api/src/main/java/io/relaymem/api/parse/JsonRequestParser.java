@@ -77,12 +77,20 @@ public final class JsonRequestParser {
                 throw RequestErrors.createInvalid(name + " has content after the end of its JSON value");
             }
         } catch (JsonProcessingException e) {
-            String location =
-                    e.getLocation() == null ? "" : " at " + e.getLocation().offsetDescription();
-            throw RequestErrors.createInvalid(name + " is not valid JSON" + location + ": " + describeSyntaxError(e));
+            throw RequestErrors.createInvalid(
+                    name + " is not valid JSON" + describeLocation(e) + ": " + describeSyntaxError(e));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static String describeLocation(JsonProcessingException error) {
+        if (!(error.getProcessor() instanceof JsonParser failed) || error.getLocation() == null) {
+            return "";
+        }
+        String path = failed.getParsingContext().pathAsPointer().toString();
+        return (path.isEmpty() ? "" : " near " + RequestErrors.quoteValue(path)) + " at "
+                + error.getLocation().offsetDescription();
     }
 
     /** Returns the start of Jackson's message, without its references to parser settings. */

@@ -3,22 +3,26 @@ package io.relaymem.server.config;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import java.io.IOException;
+import java.lang.reflect.RecordComponent;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.stream.Collectors;
 
 /** Reads and writes a {@link NodeConfig} as JSON. Every failure is a {@link ConfigException}. */
 public final class NodeConfigFile {
+    private static final SnakeCaseStrategy NAMING = new SnakeCaseStrategy();
     private static final JsonMapper MAPPER = JsonMapper.builder()
-            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .propertyNamingStrategy(NAMING)
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
@@ -35,6 +39,7 @@ public final class NodeConfigFile {
                 throw new ConfigException(
                         "%s: version must be %d, got %s".formatted(file, NodeConfig.VERSION, tree.get("version")));
             }
+            checkKeys(file, "", tree, NodeConfig.class);
             return MAPPER.treeToValue(tree, NodeConfig.class)
                     .resolvePaths(file.toAbsolutePath().resolveSibling(""));
         } catch (JsonMappingException e) {
@@ -56,14 +61,38 @@ public final class NodeConfigFile {
         }
     }
 
+    /** Runs before binding, because Jackson reports a misspelt key as the absence of the correct one. */
+    private static void checkKeys(Path file, String keyPrefix, JsonNode object, Class<?> recordType) {
+        Map<String, JavaType> typesByKey = new LinkedHashMap<>();
+        for (RecordComponent component : recordType.getRecordComponents()) {
+            typesByKey.put(NAMING.translate(component.getName()), MAPPER.constructType(component.getGenericType()));
+        }
+        for (Map.Entry<String, JsonNode> entry : object.properties()) {
+            String key = keyPrefix + entry.getKey();
+            JsonNode value = entry.getValue();
+            JavaType type = typesByKey.get(entry.getKey());
+            if (type == null) {
+                throw new ConfigException(
+                        "%s: unknown key \"%s\"; expected one of %s".formatted(file, key, typesByKey.keySet()));
+            } else if (type.isRecordType()) {
+                checkKeys(file, key + ".", value, type.getRawClass());
+            } else if (type.isCollectionLikeType() && value.isArray()) {
+                for (int index = 0; index < value.size(); index++) {
+                    checkKeys(
+                            file,
+                            key + "[" + index + "].",
+                            value.get(index),
+                            type.getContentType().getRawClass());
+                }
+            }
+        }
+    }
+
     private static String describeMappingError(JsonMappingException error) {
         String key = error.getPath().stream()
                 .map(step -> step.getFieldName() == null ? "[" + step.getIndex() + "]" : "." + step.getFieldName())
                 .collect(Collectors.joining())
                 .replaceFirst("^\\.", "");
-        if (error instanceof UnrecognizedPropertyException unknown) {
-            return "unknown key \"%s\"; expected one of %s".formatted(key, unknown.getKnownPropertyIds());
-        }
         String reason =
                 error.getCause() instanceof ConfigException cause ? cause.getMessage() : error.getOriginalMessage();
         return (key.isEmpty() ? "" : key + ": ") + reason;

@@ -14,7 +14,10 @@ final class AdmissionController {
     private static final long TRIGGER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final int MIN_IN_FLIGHT_LIMIT = 1_024;
+
+    /** Two full connections, so that a bulk load gets backpressure instead of refusals. */
+    static final int MIN_IN_FLIGHT_LIMIT = 2 * ClientConnection.MAX_OPEN_REPLIES;
+
     private static final int NAMESPACE_BUCKET_COUNT = 4_096;
 
     private final int[] inFlightByBucket = new int[NAMESPACE_BUCKET_COUNT];

@@ -1,16 +1,20 @@
 package io.relaymem.server.request;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.relaymem.server.config.NodeSettings;
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The node-wide limits on what clients occupy. All loops share one instance. */
 public final class ClientBudget {
     private static final long MAX_BUDGET_BYTES = 256 << 20;
+    private static final long RESERVED_DESCRIPTORS = 1_024;
 
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final AtomicLong bufferedBytes = new AtomicLong();
     private final NodeSettings settings;
+    private final long maxConnections;
 
     // The JVM's limit on direct memory defaults to that of the heap, so one figure serves both.
     private final long budgetBytes =
@@ -18,6 +22,7 @@ public final class ClientBudget {
 
     public ClientBudget(NodeSettings settings) {
         this.settings = settings;
+        maxConnections = Math.min(settings.maxConnections(), getAvailableDescriptors());
     }
 
     public int getConnectionCount() {
@@ -31,7 +36,7 @@ public final class ClientBudget {
 
     /** Counts a new connection, and returns whether it is within {@code max_connections}. */
     boolean addConnection() {
-        return connectionCount.incrementAndGet() <= settings.maxConnections();
+        return connectionCount.incrementAndGet() <= maxConnections;
     }
 
     void removeConnection() {
@@ -53,5 +58,14 @@ public final class ClientBudget {
     /** Returns the heap that the unfinished requests of one loop may occupy. */
     long getRequestBytesPerLoop() {
         return budgetBytes / settings.ioThreads();
+    }
+
+    /** Clients must not take the last file descriptors: failing to open a WAL segment would halt the node. */
+    private static long getAvailableDescriptors() {
+        if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system) {
+            long limit = system.getMaxFileDescriptorCount();
+            return limit - Math.min(RESERVED_DESCRIPTORS, limit / 2);
+        }
+        return Long.MAX_VALUE;
     }
 }

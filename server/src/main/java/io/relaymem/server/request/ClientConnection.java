@@ -28,9 +28,13 @@ import org.slf4j.LoggerFactory;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a failed close.
 public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
+    static final int MAX_OPEN_REPLIES = 2_048;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
-    private static final int MAX_OPEN_REPLIES = 2_048;
     private static final long MAX_REQUEST_HEAP_BYTES = 16 << 20;
+
+    /** A pipeline that alternates writes and recalls is read slowly instead of exceeding its deadlines. */
+    private static final int MAX_BLOCKED_RUNS = 32;
 
     /** High, because many Redis clients send a whole pipeline before they read its first reply. */
     private static final long MAX_REPLY_BYTES = 32 << 20;
@@ -47,6 +51,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     int inFlightCount;
     long inFlightBytes;
     long refuseUntilNanos;
+    RequestException backlogRefusal = Refusals.OVERLOADED;
 
     private final SocketChannel channel;
     private final ChannelOutput output;
@@ -157,7 +162,8 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     @Override
     public final void channelActive(ChannelHandlerContext context) {
         if (!processor.connections.addConnection(this)) {
-            failConnection(new RequestException(ErrorCode.OVERLOADED, "this node has reached max_connections"));
+            failConnection(new RequestException(
+                    ErrorCode.OVERLOADED, "this node has reached max_connections or its open file limit"));
         }
     }
 
@@ -297,13 +303,17 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
 
     private boolean isSaturated() {
         return replies.getOpenSlotCount() >= MAX_OPEN_REPLIES
+                || order.getBlockedRunCount() >= MAX_BLOCKED_RUNS
                 || inFlightBytes >= MAX_REQUEST_HEAP_BYTES
                 || output.getQueuedBytes() + replies.getHeldBytes() >= MAX_REPLY_BYTES;
     }
 
     private void setInputPaused(boolean paused) {
         inputPaused = paused;
-        channel.config().setAutoRead(!paused);
+        // After the end of the input, the epoll transport fails an attempt to read.
+        if (!inputEnded) {
+            channel.config().setAutoRead(!paused);
+        }
     }
 
     private void updateBufferedBytes() {

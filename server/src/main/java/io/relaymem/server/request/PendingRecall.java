@@ -14,9 +14,6 @@ final class PendingRecall extends PendingRequest implements ReadSubmission {
     @Nullable
     Refusal refusal;
 
-    /** When the recall entered the execution queue. */
-    long queuedNanos;
-
     /** Whether the recall has passed its barrier and waits only for the execution of its predecessor. */
     boolean deferred;
 

@@ -3,6 +3,7 @@ package io.relaymem.server.request;
 import io.relaymem.api.NamespaceHash;
 import io.relaymem.api.Request;
 import io.relaymem.api.parse.RequestKind;
+import io.relaymem.consensus.request.Refusal;
 import io.relaymem.server.reply.ReplyFormat;
 import io.relaymem.server.reply.ReplyQueue;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +27,9 @@ abstract sealed class PendingRequest permits PendingWrite, PendingRecall {
     /** An estimate of the heap that the request occupies. */
     final int heapBytes;
 
+    /** When the request entered its current queue: that of the replica or, for a recall, that for execution. */
+    long queuedNanos;
+
     // The state of NamespaceOrder.
     @Nullable
     PendingRequest predecessor;
@@ -33,6 +37,7 @@ abstract sealed class PendingRequest permits PendingWrite, PendingRecall {
     @Nullable
     PendingRequest successor;
 
+    boolean beginsRun;
     boolean started;
     boolean followsUnknownOutcome;
 
@@ -45,6 +50,9 @@ abstract sealed class PendingRequest permits PendingWrite, PendingRecall {
         receivedNanos = connection.processor.getNowNanos();
         heapBytes = 384 + 2 * wireBytes;
     }
+
+    /** Completes the request with {@code reason}, on the replica's thread. */
+    public abstract void refuse(Refusal reason);
 
     public final long getNamespaceHash() {
         return namespaceHash;

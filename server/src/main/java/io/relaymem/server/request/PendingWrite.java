@@ -2,6 +2,7 @@ package io.relaymem.server.request;
 
 import io.relaymem.api.WriteRequest;
 import io.relaymem.api.parse.RequestKind;
+import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.consensus.request.WriteSubmission;
 import io.relaymem.engine.WriteCodec;
@@ -32,6 +33,11 @@ final class PendingWrite extends PendingRequest implements WriteSubmission {
     @Override
     public boolean isForwardable() {
         return format.isForwardable();
+    }
+
+    @Override
+    public void refuse(Refusal reason) {
+        complete(new WriteOutcome.Refused(reason));
     }
 
     @Override

@@ -16,6 +16,7 @@ import io.relaymem.server.reply.ReplyFormat;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * which cross no thread on the replica's own loop. Methods run on this loop unless they say otherwise.
  */
 public final class RequestProcessor {
+    /** With less time left, the replica would report a timeout in a local queue as a lost leader or quorum. */
+    private static final long MIN_REPLICA_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
     final ReplyBuffer replyBuffer = new ReplyBuffer();
     final ClientBudget budget;
     final ConnectionSet connections;
@@ -74,7 +78,7 @@ public final class RequestProcessor {
         };
         admission.addRequest(pending);
         if (!format.isOrdered() || connection.order.addRequest(pending)) {
-            submissions.add(pending);
+            startRequest(pending);
         }
     }
 
@@ -139,16 +143,24 @@ public final class RequestProcessor {
         for (PendingRequest request = unblockedRequests.poll(); request != null; request = unblockedRequests.poll()) {
             if (request.followsUnknownOutcome) {
                 failRequest(request, Refusals.PREDECESSOR_UNDECIDED);
-            } else if (nowNanos - request.getDeadlineNanos() >= 0) {
-                failRequest(request, Refusals.OVERLOADED);
             } else {
-                submissions.add(request);
+                startRequest(request);
             }
         }
     }
 
+    private void startRequest(PendingRequest request) {
+        request.queuedNanos = nowNanos;
+        submissions.add(request);
+    }
+
     private void submitToReplica(List<PendingRequest> requests) {
+        long earliestDeadlineNanos = System.nanoTime() + MIN_REPLICA_NANOS;
         for (PendingRequest request : requests) {
+            if (request.getDeadlineNanos() - earliestDeadlineNanos < 0) {
+                request.refuse(Refusal.OVERLOADED);
+                continue;
+            }
             switch (request) {
                 case PendingRecall recall -> replica.submitRead(recall);
                 case PendingWrite write -> replica.submitWrite(write);
@@ -203,7 +215,7 @@ public final class RequestProcessor {
     }
 
     private void handleRefusal(PendingRequest request, Refusal refusal) {
-        admission.recordReplicaRefusal(request, nowNanos);
+        admission.recordReplicaRefusal(request, refusal, nowNanos);
         failRequest(request, Refusals.getError(refusal));
     }
 }

@@ -11,15 +11,25 @@ import java.util.Arrays;
 /** The arguments of one command, as ranges of a borrowed buffer. Argument 0 is the command name. */
 final class RespArguments {
     private static final int MAX_TEXT_BYTES = 400;
+    private static final int INITIAL_CAPACITY = 32;
 
     private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
-    private int[] offsets = new int[16];
-    private int[] lengths = new int[16];
+    private int[] offsets = new int[INITIAL_CAPACITY];
+    private int[] lengths = new int[INITIAL_CAPACITY];
     private int count;
 
     void reset(ByteBuf source) {
         buffer = source;
         count = 0;
+    }
+
+    /** Drops the references that a large command left, so that an idle connection stays small. */
+    void releaseMemory() {
+        reset(Unpooled.EMPTY_BUFFER);
+        if (offsets.length > INITIAL_CAPACITY) {
+            offsets = new int[INITIAL_CAPACITY];
+            lengths = new int[INITIAL_CAPACITY];
+        }
     }
 
     void addRange(int offset, int length) {

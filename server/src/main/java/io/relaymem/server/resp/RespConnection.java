@@ -47,6 +47,7 @@ public final class RespConnection extends ClientConnection {
         } catch (RequestException e) {
             failConnection(e);
         }
+        decoder.getArguments().releaseMemory();
         if (input.isReadable()) {
             input.discardSomeReadBytes();
         } else {

@@ -1,0 +1,111 @@
+package io.relaymem.server;
+
+import static io.relaymem.server.testing.SocketClient.getElement;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.server.testing.InProcessCluster;
+import io.relaymem.server.testing.SocketClient;
+import io.relaymem.server.testing.TestConfigs;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tests a node's start and its cooperation with other nodes. */
+class NodeTest {
+    @TempDir
+    private Path directory;
+
+    @Test
+    void answersStatusAndRefusesDataRequestsWhileLoading() throws Exception {
+        try (InProcessCluster cluster = new InProcessCluster(TestConfigs.createConfigs(directory, 1, 100))) {
+            SocketClient http = cluster.connectHttp(1);
+            SocketClient resp = cluster.connectResp(1);
+            assertThat(http.getPath("/v1/status").status()).isEqualTo(200);
+            assertThat(http.getPath("/health").status()).isEqualTo(503);
+            assertThat(http.postJson("/v1/list", "{'namespace':'u'}").body())
+                    .contains("RECOVERING", "\"retryable\":true");
+            assertThat(http.postJson("/v1/migration/start", "{}").status()).isEqualTo(503);
+            assertThat(resp.callInline("MEM.STATUS")).asString().contains("\"loading\":true", "\"view_version\":0");
+            assertThat(resp.callInline("MEM.GET u m")).asString().startsWith("-CLUSTERDOWN RECOVERING");
+
+            cluster.loadData();
+            assertThat(http.getPath("/health").status()).isEqualTo(200);
+            assertThat(getElement(resp.callInline("MEM.GET u m"), 2)).isEqualTo(List.of());
+        }
+    }
+
+    @Test
+    void followerRedirectsRespAndForwardsHttpAcrossAHandoff() throws Exception {
+        try (InProcessCluster cluster = InProcessCluster.startServing(directory, 3)) {
+            int leader = cluster.getStatus(1).get("leader").asInt();
+            int leaderPort = cluster.getAddress(leader).respPort();
+            SocketClient resp = cluster.connectResp(leader % 3 + 1);
+            SocketClient http = cluster.connectHttp(leader % 3 + 1);
+            assertThat(resp.callInline("MEM.REMEMBER foo m REQID r TEXT redirected"))
+                    .isEqualTo("-MOVED 12182 127.0.0.1:" + leaderPort);
+            assertThat(getElement(resp.callInline("CLUSTER SLOTS"), 0, 2, 1)).isEqualTo((long) leaderPort);
+            assertThat(resp.callInline("CLUSTER NODES"))
+                    .asString()
+                    .contains("myself,slave")
+                    .containsPattern(":" + leaderPort + "@\\d+ master .* 0-16383");
+            assertThat(http.getPath("/metrics").body())
+                    .contains("relaymem_leader " + leader + ".0", "relaymem_accepts_writes 0.0");
+            assertThat(http.postJson("/v1/remember", "{'namespace':'foo','id':'m','request_id':'r','text':'forwarded'}")
+                            .status())
+                    .isEqualTo(200);
+
+            assertThat(http.postJson("/v1/migration/finalize", "{}").body()).contains("MIGRATION_BLOCKED");
+            assertThat(http.postJson("/v1/migration/start", "{}").body()).contains("\"phase\":\"shadow\"");
+            assertThat(http.postJson("/v1/migration/check", "{}").parseJson().findValuesAsText("result"))
+                    .hasSize(3)
+                    .contains("equal")
+                    .doesNotContain("different");
+            assertThat(http.postJson("/v1/migration/handoff", "").body()).contains("\"phase\":\"raft\"", "\"fence\":{");
+            assertThat(getElement(resp.callInline("MEM.GET foo m"), 2, 0, 2)).isEqualTo("forwarded");
+        }
+    }
+
+    @Test
+    void refusesConnectionsAboveTheLimit() throws Exception {
+        try (InProcessCluster cluster = new InProcessCluster(TestConfigs.createConfigs(directory, 1, 1))) {
+            SocketClient admitted = cluster.connectResp(1);
+            assertThat(admitted.callInline("PING")).isEqualTo("+PONG");
+            assertThat(cluster.connectResp(1).readValue())
+                    .asString()
+                    .startsWith("-CLUSTERDOWN OVERLOADED")
+                    .contains("retry_after_ms=");
+            assertThat(cluster.connectHttp(1).getPath("/health").status()).isEqualTo(429);
+            assertThat(admitted.callInline("PING")).isEqualTo("+PONG");
+        }
+    }
+
+    @Test
+    void refusesToListenBeyondLoopback() throws IOException {
+        Path file = directory.resolve("node.json");
+        NodeConfigFile.writeConfig(
+                file, TestConfigs.createConfigs(directory, 1, 1).getFirst());
+        Files.writeString(file, Files.readString(file).replace("127.0.0.1", "0.0.0.0"));
+        try (Node node = new Node(NodeConfigFile.readConfig(file), error -> {})) {
+            assertThatThrownBy(node::startListening).hasMessageContaining("0.0.0.0 is not a loopback address");
+        }
+    }
+
+    @Test
+    void namesAPortThatIsInUse() throws IOException {
+        NodeConfig config = TestConfigs.createConfigs(directory, 1, 1).getFirst();
+        try (ServerSocket occupant =
+                        new ServerSocket(config.getNode(1).httpPort(), 1, InetAddress.getLoopbackAddress());
+                Node node = new Node(config, error -> {})) {
+            assertThatThrownBy(node::startListening)
+                    .hasMessageContaining("cannot listen for HTTP on 127.0.0.1:" + occupant.getLocalPort());
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package io.relaymem.server.peer;
+
+import io.relaymem.server.testing.TestConfigs;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** A TCP proxy whose open connections can be made to discard all bytes, while new connections work. */
+final class BlackholeProxy implements AutoCloseable {
+    private final ServerSocket listener =
+            new ServerSocket(TestConfigs.findFreePort(), 50, InetAddress.getLoopbackAddress());
+    private final List<Socket> sockets = new CopyOnWriteArrayList<>();
+    private final List<Socket> silencedSockets = new CopyOnWriteArrayList<>();
+
+    BlackholeProxy(int targetPort) throws IOException {
+        Thread.startVirtualThread(() -> acceptConnections(targetPort));
+    }
+
+    int getPort() {
+        return listener.getLocalPort();
+    }
+
+    void silenceOpenConnections() {
+        silencedSockets.addAll(sockets);
+    }
+
+    @Override
+    public void close() throws IOException {
+        listener.close();
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+    }
+
+    private void acceptConnections(int targetPort) {
+        try {
+            while (true) {
+                Socket client = listener.accept();
+                Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort);
+                sockets.addAll(List.of(client, server));
+                Thread.startVirtualThread(() -> copyBytes(client, server));
+                Thread.startVirtualThread(() -> copyBytes(server, client));
+            }
+        } catch (IOException e) {
+            // The proxy was closed.
+        }
+    }
+
+    private void copyBytes(Socket source, Socket target) {
+        byte[] buffer = new byte[4_096];
+        try {
+            InputStream input = source.getInputStream();
+            for (int length = input.read(buffer); length >= 0; length = input.read(buffer)) {
+                if (!silencedSockets.contains(source)) {
+                    target.getOutputStream().write(buffer, 0, length);
+                }
+            }
+        } catch (IOException e) {
+            // One of the sockets was closed.
+        }
+    }
+}

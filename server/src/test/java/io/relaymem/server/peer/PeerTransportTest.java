@@ -1,0 +1,174 @@
+package io.relaymem.server.peer;
+
+import static io.relaymem.server.testing.Conditions.takeNext;
+import static io.relaymem.server.testing.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.AppenderBase;
+import io.relaymem.consensus.message.Envelope;
+import io.relaymem.consensus.message.Message;
+import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.server.loop.IoLoop;
+import io.relaymem.server.testing.TestConfigs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.slf4j.LoggerFactory;
+
+/** Connects two transports over loopback. Node 2 dials node 1. */
+class PeerTransportTest {
+    private final List<IoLoop> loops = new ArrayList<>();
+    private final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
+    private final BlockingQueue<String> warnings = new LinkedBlockingQueue<>();
+    private final Logger logger = (Logger) LoggerFactory.getLogger(PeerTransport.class);
+
+    @TempDir
+    private Path directory;
+
+    private List<NodeConfig> configs;
+
+    @BeforeEach
+    void createConfigs() throws IOException {
+        configs = TestConfigs.createConfigs(directory, 2, 10);
+        AppenderBase<ILoggingEvent> appender = new AppenderBase<>() {
+            @Override
+            protected void append(ILoggingEvent event) {
+                warnings.add(event.getFormattedMessage());
+            }
+        };
+        appender.start();
+        logger.addAppender(appender);
+    }
+
+    @AfterEach
+    void stopLoops() {
+        loops.forEach(IoLoop::stop);
+        logger.detachAndStopAllAppenders();
+        assertThat(fatalErrors).isEmpty();
+    }
+
+    @Test
+    void reportsAClosedConnectionAndReconnects() throws Exception {
+        Endpoint first = new Endpoint(configs.get(0));
+        Endpoint second = new Endpoint(configs.get(1));
+        byte[] chunk = new byte[1 << 20];
+        new SplittableRandom(1).nextBytes(chunk);
+        assertThat(((Message.ChunkReply) second.deliverTo(first, new Message.ChunkReply(1, 0, chunk))).bytes())
+                .isEqualTo(chunk);
+        assertDelivery(first, second);
+
+        first.loop.stop();
+        assertThat(takeNext(second.disconnections)).isEqualTo(1);
+        assertDelivery(second, new Endpoint(configs.get(0)));
+    }
+
+    @Test
+    void replacesASilentConnectionWithoutReportingADisconnection() throws Exception {
+        try (BlackholeProxy proxy = new BlackholeProxy(configs.get(0).getNode(1).peerPort())) {
+            Endpoint first = new Endpoint(configs.get(0));
+            Endpoint second = new Endpoint(editSecondConfig(text ->
+                    text.replace("[ ]", "[{\"id\":1,\"host\":\"127.0.0.1\",\"port\":" + proxy.getPort() + "}]")));
+            assertDelivery(first, second);
+            proxy.silenceOpenConnections();
+            assertDelivery(second, first);
+            assertThat(first.disconnections).isEmpty();
+            assertThat(second.disconnections).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            /secret"           | /other-secret"  | another cluster secret
+            "dimension" : 2    | "dimension" : 3 | dimension is
+            "\\p{XDigit}{8}-   | "00000000-      | cluster_id is
+            """)
+    void rejectsAPeerWithAnotherConfiguration(String pattern, String replacement, String expectedWarning)
+            throws Exception {
+        Files.writeString(directory.resolve("other-secret"), "another secret of sufficient length");
+        Endpoint first = new Endpoint(configs.get(0));
+        Endpoint second = new Endpoint(editSecondConfig(text -> text.replaceFirst(pattern, replacement)));
+        waitUntil("the peer is rejected", () -> {
+            second.sendAs(2, 1, new Message.DigestReport(1, 2));
+            return warnings.stream().anyMatch(warning -> warning.contains(expectedWarning));
+        });
+        assertThat(first.messages).isEmpty();
+    }
+
+    @Test
+    void rejectsAMessageUnderAnotherSenderId() throws Exception {
+        Endpoint first = new Endpoint(configs.get(0));
+        Endpoint second = new Endpoint(configs.get(1));
+        assertDelivery(first, second);
+        second.sendAs(1, 1, new Message.DigestReport(1, 2));
+        assertThat(takeNext(warnings)).contains("node 2 sent a message as node 1");
+        assertThat(first.messages).isEmpty();
+    }
+
+    private NodeConfig editSecondConfig(UnaryOperator<String> edit) throws IOException {
+        Path file = directory.resolve("node2.json");
+        NodeConfigFile.writeConfig(file, configs.get(1));
+        return NodeConfigFile.readConfig(Files.writeString(file, edit.apply(Files.readString(file))));
+    }
+
+    private static void assertDelivery(Endpoint sender, Endpoint receiver) throws Exception {
+        Message message = new Message.DigestReport(sender.nodeId, 42);
+        assertThat(sender.deliverTo(receiver, message)).isEqualTo(message);
+    }
+
+    private final class Endpoint implements PeerListener {
+        private final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
+        private final BlockingQueue<Integer> disconnections = new LinkedBlockingQueue<>();
+        private final IoLoop loop = new IoLoop("peer-test", fatalErrors::add);
+        private final PeerTransport transport;
+        private final int nodeId;
+
+        Endpoint(NodeConfig config) {
+            nodeId = config.nodeId();
+            transport = new PeerTransport(config, loop, this);
+            loops.add(loop);
+            loop.start(() -> {
+                transport.flush();
+                return Long.MAX_VALUE;
+            });
+            transport.start();
+        }
+
+        /** Retransmits {@code message} as the replica would, and returns what {@code receiver} got first. */
+        Message deliverTo(Endpoint receiver, Message message) throws Exception {
+            waitUntil("the message arrives", () -> {
+                sendAs(nodeId, receiver.nodeId, message);
+                return !receiver.messages.isEmpty();
+            });
+            return receiver.messages.remove();
+        }
+
+        void sendAs(int senderId, int receiverId, Message message) {
+            loop.execute(() -> transport.send(receiverId, new Envelope(senderId, 7, message)));
+        }
+
+        @Override
+        public void onMessage(Envelope envelope) {
+            messages.add(envelope.message());
+        }
+
+        @Override
+        public void onDisconnected(int peerId) {
+            disconnections.add(peerId);
+        }
+    }
+}

@@ -1,0 +1,159 @@
+package io.relaymem.server.request;
+
+import static io.relaymem.server.testing.Conditions.takeNext;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.relaymem.consensus.request.ReadSubmission;
+import io.relaymem.consensus.request.Refusal;
+import io.relaymem.consensus.request.WriteOutcome;
+import io.relaymem.consensus.request.WriteSubmission;
+import io.relaymem.engine.EngineOptions;
+import io.relaymem.engine.MemoryEngine;
+import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.loop.IoLoop;
+import io.relaymem.server.loop.Sockets;
+import io.relaymem.server.resp.RespConnection;
+import io.relaymem.server.status.StatusSource;
+import io.relaymem.server.testing.SocketClient;
+import io.relaymem.server.testing.TestConfigs;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tests a RESP connection over a real socket while the test takes the replica's decisions, in any order. */
+class RequestOrderTest {
+    private final BlockingQueue<Object> submissions = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
+    private final IoLoop loop = new IoLoop("test", fatalErrors::add);
+    private final MemoryEngine engine = new MemoryEngine(EngineOptions.of(TestConfigs.DIMENSION, 1 << 20));
+    private SocketClient client;
+
+    @BeforeEach
+    void startListener(@TempDir Path directory) throws IOException {
+        NodeConfig config = TestConfigs.createConfigs(directory, 1, 10).getFirst();
+        Object replica = Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ReplicaGateway.class, StatusSource.class},
+                (proxy, method, arguments) -> switch (method.getName()) {
+                    case "getConfig" -> config;
+                    case "getLoop" -> loop;
+                    case "getEngine" -> engine;
+                    case "isLoaded" -> true;
+                    case "submitWrite", "submitRead" -> submissions.add(arguments[0]);
+                    default -> throw new UnsupportedOperationException(method.getName());
+                });
+        RequestProcessor processor = new RequestProcessor(
+                loop,
+                config,
+                (ReplicaGateway) replica,
+                new ClientBudget(config.settings()),
+                new RecallWorkers(fatalErrors::add));
+        loop.start(() -> {
+            processor.flushSubmissions();
+            processor.flushCompletions();
+            return processor.processRequests(1_000_000) ? 0 : Long.MAX_VALUE;
+        });
+        int port = config.getNode(1).respPort();
+        Sockets.bindListener(
+                "RESP",
+                Sockets.resolveAddress("127.0.0.1", port),
+                List.of(loop),
+                channel -> channel.pipeline().addLast(new RespConnection(channel, processor, (StatusSource) replica)));
+        client = new SocketClient(port);
+    }
+
+    @AfterEach
+    void stopListener() throws IOException {
+        client.close();
+        loop.stop();
+        engine.close();
+        assertThat(fatalErrors).isEmpty();
+        assertThat(submissions).as("unexpected submissions").isEmpty();
+    }
+
+    @Test
+    void pipelinesWritesAndHoldsOnlyTheRecallsOfTheirNamespace() throws Exception {
+        client.sendLines("MEM.FORGET a m REQID 1", "MEM.FORGET a m REQID 2", "MEM.GET a m", "MEM.GET b m MININDEX 0");
+        WriteSubmission firstWrite = takeWrite();
+        WriteSubmission secondWrite = takeWrite();
+        ReadSubmission otherNamespace = takeRead();
+        assertThat(otherNamespace.getMinIndex()).isZero();
+
+        loop.execute(otherNamespace::allow);
+        applyWrite(firstWrite, 1);
+        assertThat(client.readValue()).isEqualTo(List.of(1L, 1L, 0L));
+        assertThat(submissions).isEmpty();
+        applyWrite(secondWrite, 2);
+        ReadSubmission sameNamespace = takeRead();
+        loop.execute(() -> sameNamespace.refuse(Refusal.REPLICA_BEHIND));
+
+        assertThat(client.readValue()).isEqualTo(List.of(1L, 2L, 0L));
+        assertThat(client.readValue()).asString().startsWith("-CLUSTERDOWN REPLICA_BEHIND");
+        assertThat(client.readValue()).isEqualTo(List.of(0L, "$-1", List.of()));
+    }
+
+    @Test
+    void executesRecallsInOrderBeforeALaterWrite() throws Exception {
+        client.sendLines("MEM.GET b m", "MEM.GET a m", "MEM.GET a m MININDEX 0", "MEM.FORGET a m REQID 1");
+        ReadSubmission marker = takeRead();
+        ReadSubmission first = takeRead();
+        loop.execute(takeRead()::allow);
+        loop.execute(marker::allow);
+        assertThat(SocketClient.getElement(client.readValue(), 0)).isEqualTo(0L);
+        assertThat(submissions).isEmpty();
+
+        loop.execute(() -> engine.applyControl(1));
+        loop.execute(first::allow);
+        assertThat(client.readValues(2)).containsOnly(List.of(1L, "$-1", List.of()));
+        assertThat(takeWrite().isForwardable()).isFalse();
+    }
+
+    @Test
+    void refusesTheCommandsBehindAnUnknownOutcome() throws Exception {
+        client.sendLines("MEM.FORGET a m REQID 1", "MEM.GET a m", "MEM.FORGET a m REQID 2");
+        WriteSubmission write = takeWrite();
+        loop.execute(() -> write.complete(new WriteOutcome.Refused(Refusal.OUTCOME_UNKNOWN)));
+        assertThat(client.readValue()).asString().startsWith("-CLUSTERDOWN OUTCOME_UNKNOWN");
+        assertThat(client.readValues(2))
+                .allSatisfy(reply -> assertThat(reply).asString().startsWith("-CLUSTERDOWN NO_QUORUM"));
+
+        client.sendLines("MEM.FORGET a m REQID 1");
+        applyWrite(takeWrite(), 5);
+        assertThat(client.readValue()).isEqualTo(List.of(1L, 5L, 0L));
+    }
+
+    @Test
+    void numbersUnorderedRepliesAfterTheEarlierOrderedOnes() throws Exception {
+        client.sendLines(
+                "MEM.FORGET a m REQID 1", "CLIENT UNORDERED ON", "MEM.FORGET a m REQID 2", "PING", "MEM.GET a m");
+        WriteSubmission orderedWrite = takeWrite();
+        WriteSubmission unorderedWrite = takeWrite();
+        ReadSubmission unorderedRead = takeRead();
+
+        applyWrite(orderedWrite, 1);
+        assertThat(client.readValues(3)).containsExactly(List.of(1L, 1L, 0L), "+OK", List.of(1L, "+PONG"));
+        loop.execute(() -> unorderedRead.refuse(Refusal.NO_QUORUM));
+        assertThat(client.readValue()).asString().startsWith("[2, -CLUSTERDOWN NO_QUORUM");
+        applyWrite(unorderedWrite, 2);
+        assertThat(client.readValue()).isEqualTo(List.of(0L, List.of(1L, 2L, 0L)));
+    }
+
+    private void applyWrite(WriteSubmission write, long index) {
+        loop.execute(() -> write.complete(new WriteOutcome.Applied(0, 1, index, 0)));
+    }
+
+    private WriteSubmission takeWrite() throws InterruptedException {
+        return (WriteSubmission) takeNext(submissions);
+    }
+
+    private ReadSubmission takeRead() throws InterruptedException {
+        return (ReadSubmission) takeNext(submissions);
+    }
+}

@@ -1,0 +1,84 @@
+package io.relaymem.server.testing;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.relaymem.server.Node;
+import io.relaymem.server.config.NodeAddress;
+import io.relaymem.server.config.NodeConfig;
+import io.relaymem.storage.NodeStorage;
+import io.relaymem.storage.file.LocalDisk;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** Nodes with real sockets and disks inside the test's JVM. Closing fails if any node had a fatal error. */
+public final class InProcessCluster implements AutoCloseable {
+    private final List<NodeConfig> configs;
+    private final List<Node> nodes = new ArrayList<>();
+    private final List<SocketClient> clients = new ArrayList<>();
+    private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+
+    /** Starts nodes that listen but have not loaded their data. */
+    public InProcessCluster(List<NodeConfig> configs) {
+        this.configs = configs;
+        for (NodeConfig config : configs) {
+            NodeStorage.format(new LocalDisk(), config.toStorageConfig());
+            Node node = new Node(config, fatalErrors::add);
+            nodes.add(node);
+            node.startListening();
+        }
+    }
+
+    public static InProcessCluster startServing(Path directory, int nodeCount) throws Exception {
+        InProcessCluster cluster = new InProcessCluster(TestConfigs.createConfigs(directory, nodeCount, 1_000));
+        cluster.loadData();
+        return cluster;
+    }
+
+    /** Returns once every node serves recalls and knows the leader. */
+    public void loadData() throws Exception {
+        nodes.forEach(Node::loadData);
+        for (NodeConfig config : configs) {
+            Conditions.waitUntil("node " + config.nodeId() + " serves", () -> {
+                JsonNode status = getStatus(config.nodeId());
+                return status.get("serves_recalls").asBoolean()
+                        && status.get("leader").isInt()
+                        && getStatus(status.get("leader").asInt())
+                                .get("accepts_writes")
+                                .asBoolean();
+            });
+        }
+    }
+
+    public JsonNode getStatus(int nodeId) throws IOException {
+        try (SocketClient client = new SocketClient(getAddress(nodeId).httpPort())) {
+            return client.getPath("/v1/status").parseJson();
+        }
+    }
+
+    public NodeAddress getAddress(int nodeId) {
+        return configs.getFirst().getNode(nodeId);
+    }
+
+    public SocketClient connectResp(int nodeId) throws IOException {
+        clients.add(new SocketClient(getAddress(nodeId).respPort()));
+        return clients.getLast();
+    }
+
+    public SocketClient connectHttp(int nodeId) throws IOException {
+        clients.add(new SocketClient(getAddress(nodeId).httpPort()));
+        return clients.getLast();
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (SocketClient client : clients) {
+            client.close();
+        }
+        nodes.forEach(Node::close);
+        if (!fatalErrors.isEmpty()) {
+            throw new AssertionError("a node had a fatal error", fatalErrors.getFirst());
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package io.relaymem.server.testing;
+
+import io.relaymem.server.config.NodeAddress;
+import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.config.NodeSettings;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+
+/** Creates node configurations on free loopback ports. */
+public final class TestConfigs {
+    public static final int DIMENSION = 2;
+
+    // Below the ephemeral range, so that no outgoing connection takes a port between its check and its use.
+    private static final AtomicInteger NEXT_PORT =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt(30_000, 32_000));
+
+    private TestConfigs() {}
+
+    public static List<NodeConfig> createConfigs(Path directory, int nodeCount, int maxConnections) throws IOException {
+        Path secretFile = Files.writeString(directory.resolve("secret"), UUID.randomUUID() + "\r\n");
+        UUID clusterId = UUID.randomUUID();
+        List<NodeAddress> nodes = IntStream.rangeClosed(1, nodeCount)
+                .mapToObj(id -> new NodeAddress(id, "127.0.0.1", findFreePort(), findFreePort(), findFreePort()))
+                .toList();
+        // Two loops, so that connections alternate between the replica's loop and another one.
+        NodeSettings settings = NodeSettings.createWithDefaults(DIMENSION, null, 3_000L, 2, null, null, maxConnections);
+        return nodes.stream()
+                .map(node -> new NodeConfig(
+                        NodeConfig.VERSION,
+                        "c1",
+                        clusterId,
+                        secretFile,
+                        node.id(),
+                        nodes,
+                        directory.resolve("data" + node.id()),
+                        directory.resolve("witness"),
+                        settings,
+                        List.of()))
+                .toList();
+    }
+
+    public static int findFreePort() {
+        while (true) {
+            try (ServerSocket socket =
+                    new ServerSocket(NEXT_PORT.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
+                return socket.getLocalPort();
+            } catch (IOException e) {
+                // The port is in use; try the next one.
+            }
+        }
+    }
+}
