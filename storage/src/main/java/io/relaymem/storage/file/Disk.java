@@ -25,6 +25,6 @@ public interface Disk {
     /** Makes the earlier creations, renames and deletions in {@code directory} durable. */
     void syncDirectory(Path directory) throws IOException;
 
-    /** Allocates a zeroed buffer whose address suits the aligned modes of {@link OpenMode}. */
+    /** Allocates a zeroed buffer that this disk reads and writes without an intermediate copy. */
     ByteBuffer allocateBuffer(int byteCount);
 }

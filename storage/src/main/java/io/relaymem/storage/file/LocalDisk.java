@@ -11,14 +11,13 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /** The file system of the operating system. Files and directories are created accessible only to their owner. */
 public final class LocalDisk implements Disk {
-    /** The alignment of buffers, offsets and lengths in the aligned modes of {@link OpenMode}. */
+    /** The unit of the page cache. */
     public static final int PAGE_BYTES = 4096;
 
     private static final FileAttribute<?> FILE_PERMISSIONS =
@@ -32,29 +31,9 @@ public final class LocalDisk implements Disk {
     public DiskFile openFile(Path file, OpenMode mode) throws IOException {
         return switch (mode) {
             case READ -> new LocalFile(FileChannel.open(file));
-            case READ_WRITE -> new LocalFile(openChannel(file, false));
-            case COMMIT -> new LocalFile(openChannel(file, Boolean.getBoolean("relaymem.directWal")));
-            case BULK -> new ThrottledFile(openChannel(file, Boolean.getBoolean("relaymem.directBulk")));
+            case READ_WRITE, COMMIT -> new LocalFile(FileChannel.open(file, WRITE_OPTIONS, FILE_PERMISSIONS));
+            case BULK -> new ThrottledFile(FileChannel.open(file, WRITE_OPTIONS, FILE_PERMISSIONS));
         };
-    }
-
-    /** Uses reflection, because a reference to this exported class causes a warning that cannot be suppressed. */
-    private static OpenOption getDirectOption() {
-        try {
-            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
-                    .getField("DIRECT")
-                    .get(null);
-        } catch (ReflectiveOperationException error) {
-            throw new LinkageError("the module jdk.unsupported is missing", error);
-        }
-    }
-
-    private static FileChannel openChannel(Path file, boolean direct) throws IOException {
-        Set<OpenOption> options = new HashSet<>(WRITE_OPTIONS);
-        if (direct) {
-            options.add(getDirectOption());
-        }
-        return FileChannel.open(file, options, FILE_PERMISSIONS);
     }
 
     @Override
@@ -99,8 +78,6 @@ public final class LocalDisk implements Disk {
 
     @Override
     public ByteBuffer allocateBuffer(int byteCount) {
-        return ByteBuffer.allocateDirect(byteCount + 2 * PAGE_BYTES)
-                .alignedSlice(PAGE_BYTES)
-                .slice(0, byteCount);
+        return ByteBuffer.allocateDirect(byteCount);
     }
 }

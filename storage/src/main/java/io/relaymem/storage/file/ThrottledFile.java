@@ -5,10 +5,13 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.concurrent.locks.LockSupport;
 
-/** A file for background writes, which leaves the device idle between them. */
+/**
+ * A file for background writes. It syncs in small steps, so that a WAL fsync never queues behind a large write-back, and
+ * leaves the device idle after each step for as long as the step took. See journal/storage-io.md.
+ */
 final class ThrottledFile extends LocalFile {
-    private static final int PAUSE_FACTOR = Integer.getInteger("relaymem.bulkPauseFactor", 0);
-    private static final long SYNC_BYTES = Long.getLong("relaymem.bulkSyncBytes", Long.MAX_VALUE);
+    private static final int SYNC_INTERVAL_BYTES = 1 << 20;
+    private static final long MAX_PAUSE_NANOS = 10_000_000;
 
     private long unsyncedBytes;
 
@@ -18,13 +21,13 @@ final class ThrottledFile extends LocalFile {
 
     @Override
     public void write(ByteBuffer source, long offset) throws IOException {
-        long startNanos = System.nanoTime();
         unsyncedBytes += source.remaining();
         super.write(source, offset);
-        if (unsyncedBytes >= SYNC_BYTES) {
+        if (unsyncedBytes >= SYNC_INTERVAL_BYTES) {
             unsyncedBytes = 0;
+            long startNanos = System.nanoTime();
             sync();
+            LockSupport.parkNanos(Math.min(MAX_PAUSE_NANOS, System.nanoTime() - startNanos));
         }
-        LockSupport.parkNanos(Math.min(10_000_000, PAUSE_FACTOR * (System.nanoTime() - startNanos)));
     }
 }

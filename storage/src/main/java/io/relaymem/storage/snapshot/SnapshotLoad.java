@@ -1,7 +1,7 @@
 package io.relaymem.storage.snapshot;
 
+import io.relaymem.storage.StorageException;
 import io.relaymem.storage.StorageListener;
-import io.relaymem.storage.file.CorruptionException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
@@ -32,7 +32,8 @@ final class SnapshotLoad {
             loadBlock(manifest.getParts().get(partIndex));
             return false;
         } catch (IllegalArgumentException error) {
-            throw new CorruptionException("the snapshot's content", error);
+            // The checksums matched, so the cause is the configuration or the release, and probably affects all nodes.
+            throw new StorageException("the snapshot is intact but cannot be loaded", error);
         }
     }
 

@@ -8,6 +8,7 @@ import io.relaymem.consensus.port.WalRecordSink;
 import io.relaymem.storage.DataDirectory;
 import io.relaymem.storage.MetadataCodec;
 import io.relaymem.storage.StorageContext;
+import io.relaymem.storage.StorageException;
 import io.relaymem.storage.file.CorruptionException;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
@@ -105,7 +106,8 @@ public final class WalReader {
         try {
             RecordCodec.decodeRecords(records, sink);
         } catch (IllegalArgumentException | IndexOutOfBoundsException | BufferUnderflowException error) {
-            throw new CorruptionException("WAL batch " + lastBatch.sequence(), error);
+            throw new StorageException(
+                    "WAL batch " + lastBatch.sequence() + " is intact but cannot be replayed", error);
         }
         return true;
     }

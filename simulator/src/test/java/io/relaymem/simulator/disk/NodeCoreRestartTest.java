@@ -1,0 +1,171 @@
+package io.relaymem.simulator.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.relaymem.api.Operation;
+import io.relaymem.api.WriteRequest;
+import io.relaymem.consensus.config.LogLimits;
+import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.consensus.config.Timeouts;
+import io.relaymem.consensus.port.Clock;
+import io.relaymem.consensus.request.WriteOutcome;
+import io.relaymem.consensus.request.WriteSubmission;
+import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.engine.EngineOptions;
+import io.relaymem.engine.WriteCodec;
+import io.relaymem.server.core.NodeCore;
+import io.relaymem.server.core.NodeCoreConfig;
+import io.relaymem.server.core.NodePorts;
+import io.relaymem.server.core.StateMachineHook;
+import io.relaymem.storage.DataDirectory;
+import io.relaymem.storage.StorageException;
+import io.relaymem.storage.StorageExecutors;
+import io.relaymem.storage.StorageListener;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A one-node cluster with the real replica, storage and engine restarts from its snapshot and WAL. */
+class NodeCoreRestartTest implements Clock {
+    private static final int MEMORY_COUNT = 300;
+    private static final long STEP_NANOS = 1_000_000;
+
+    private final StorageFixture fixture = new StorageFixture(1);
+    private final Deque<Runnable> tasks = new ArrayDeque<>();
+    private long nowNanos;
+
+    @BeforeEach
+    void writeMemories() throws IOException {
+        try (NodeCore core = openCore(4)) {
+            runUntil(core, () -> core.getReplica().getView().acceptsWrites());
+            for (int id = 0; id < MEMORY_COUNT; id++) {
+                List<WriteOutcome> outcomes = new ArrayList<>();
+                core.getReplica().submitWrite(new RememberSubmission(id, nowNanos + 2000 * STEP_NANOS, outcomes::add));
+                runUntil(core, () -> !outcomes.isEmpty());
+            }
+        }
+        fixture.disk.losePowerKeepingWitness();
+        assertThat(fixture.directory.listNumbers(DataDirectory.Series.WAL_SEGMENT))
+                .doesNotContain(1L);
+    }
+
+    @Test
+    void acknowledgedWritesSurvive() {
+        assertRestartRecoversAllMemories();
+    }
+
+    @Test
+    void missingSnapshotPartLeavesAnEmptyStaleNode() throws IOException {
+        DataDirectory.Series parts = DataDirectory.Series.SNAPSHOT_PART;
+        fixture.directory.deleteFile(
+                parts.getFileName(fixture.directory.listNumbers(parts).getLast()));
+
+        try (NodeCore core = openCore(4)) {
+            assertThat(core.getDiagnosis().detail()).contains("is missing");
+            assertThat(core.getReplica().getState().getHardState().legacyStatus())
+                    .isEqualTo(DiskStatus.STALE);
+            assertThat(core.getEngine().getStatistics().memoryCount()).isZero();
+        }
+    }
+
+    @Test
+    void changedDimensionStopsTheNodeAndKeepsItsData() {
+        assertThatThrownBy(() -> openCore(8))
+                .isInstanceOf(StorageException.class)
+                .hasMessageContaining("dimension 4");
+
+        assertRestartRecoversAllMemories();
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+        return nowNanos;
+    }
+
+    @Override
+    public long getWallClockMs() {
+        return TimeUnit.NANOSECONDS.toMillis(nowNanos);
+    }
+
+    private void assertRestartRecoversAllMemories() {
+        try (NodeCore core = openCore(4)) {
+            runUntil(core, () -> core.getReplica().getView().acceptsWrites());
+
+            assertThat(core.getDiagnosis().detectedStatus()).isEqualTo(DiskStatus.CURRENT);
+            assertThat(core.getEngine().getStatistics().memoryCount()).isEqualTo(MEMORY_COUNT);
+        }
+    }
+
+    private NodeCore openCore(int dimension) {
+        ReplicaConfig replica =
+                new ReplicaConfig(1, 1, Timeouts.createDefault(1000), LogLimits.DEFAULT.withSnapshotTrigger(4096, 0));
+        NodeCoreConfig config =
+                new NodeCoreConfig(replica, StorageProcess.CONFIG, EngineOptions.of(dimension, 1 << 20));
+        StorageExecutors executors = new StorageExecutors(tasks::add, tasks::add, tasks::add, tasks::add);
+        StorageListener listener = error -> {
+            throw error;
+        };
+        return NodeCore.open(
+                config,
+                new NodePorts(
+                        this,
+                        fixture.random,
+                        (nodeId, envelope) -> {},
+                        fixture.disk,
+                        executors,
+                        (event, detail) -> {},
+                        listener,
+                        StateMachineHook.NONE));
+    }
+
+    private void runUntil(NodeCore core, BooleanSupplier condition) {
+        for (int stepCount = 0; !condition.getAsBoolean(); stepCount++) {
+            assertThat(stepCount).isLessThan(10_000);
+            nowNanos += STEP_NANOS;
+            core.getReplica().poll();
+            while (!tasks.isEmpty()) {
+                tasks.removeFirst().run();
+            }
+        }
+    }
+
+    private record RememberSubmission(int id, long deadlineNanos, Consumer<WriteOutcome> callback)
+            implements WriteSubmission {
+        @Override
+        public long getNamespaceHash() {
+            return id;
+        }
+
+        @Override
+        public byte[] getCommand() {
+            byte[] name = ("name-" + id).getBytes(StandardCharsets.UTF_8);
+            Operation remember =
+                    new Operation.Remember(name, name, List.of(), null, null, Operation.NO_TTL, Operation.ANY_VERSION);
+            return WriteCodec.encode(new WriteRequest(name, name, List.of(remember)));
+        }
+
+        @Override
+        public boolean isForwardable() {
+            return false;
+        }
+
+        @Override
+        public long getDeadlineNanos() {
+            return deadlineNanos;
+        }
+
+        @Override
+        public void complete(WriteOutcome outcome) {
+            callback.accept(outcome);
+        }
+    }
+}
