@@ -11,29 +11,29 @@ import io.relaymem.verification.history.Protocol;
 import io.relaymem.verification.history.Reply;
 import io.relaymem.verification.history.ViewSample;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ConnectException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Sends each call as one HTTP request on its own virtual thread, and samples status and health. */
 public final class HttpChannel implements NodeChannel {
     private static final int WINDOW_SIZE = 32;
 
+    private record Response(int statusCode, String body) {}
+
     private final ClusterNode node;
     private final HistoryWriter history;
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-    private final HttpClient client = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .executor(Runnable::run)
-            .build();
+
     private final AtomicInteger inFlightCount = new AtomicInteger();
     private volatile long reconnectTime;
 
@@ -63,14 +63,11 @@ public final class HttpChannel implements NodeChannel {
 
     private Reply executeCall(Call call) {
         JsonCodec.JsonRequest json = JsonCodec.encodeCall(call);
-        HttpRequest request = createRequest("/v1/" + json.operation())
-                .header("Content-Type", "application/json")
-                .POST(HttpRequest.BodyPublishers.ofString(json.body().toString()))
-                .build();
+        byte[] body = json.body().toString().getBytes(StandardCharsets.UTF_8);
         long start = history.beginAttempt(node.id(), Protocol.HTTP, call);
         Reply reply;
         try {
-            HttpResponse<String> response = executeRequest(request);
+            Response response = executeRequest("/v1/" + json.operation(), body);
             reply = JsonCodec.decodeReply(call, response.statusCode(), response.body());
         } catch (ConnectException e) {
             reconnectTime = HistoryClock.getMicros() + RECONNECT_DELAY_MICROS;
@@ -86,8 +83,7 @@ public final class HttpChannel implements NodeChannel {
     public Optional<ViewSample> sampleView(boolean health) {
         long start = HistoryClock.getMicros();
         try {
-            HttpResponse<String> response = executeRequest(
-                    createRequest(health ? "/health" : "/v1/status").build());
+            Response response = executeRequest(health ? "/health" : "/v1/status", null);
             ViewSample sample = decodeSample(health, start, response);
             history.append(sample);
             return Optional.of(sample);
@@ -98,8 +94,7 @@ public final class HttpChannel implements NodeChannel {
         }
     }
 
-    private ViewSample decodeSample(boolean health, long start, HttpResponse<String> response)
-            throws JsonProcessingException {
+    private ViewSample decodeSample(boolean health, long start, Response response) throws JsonProcessingException {
         JsonNode json = JsonCodec.MAPPER.readTree(response.body());
         ViewSample.View view = new ViewSample.View(
                 json.required("phase").asText(),
@@ -123,23 +118,30 @@ public final class HttpChannel implements NodeChannel {
                         : null);
     }
 
-    private HttpRequest.Builder createRequest(String path) {
-        return HttpRequest.newBuilder(URI.create("http://" + node.host() + ":" + node.httpPort() + path))
-                .timeout(REPLY_TIMEOUT);
-    }
-
-    private HttpResponse<String> executeRequest(HttpRequest request) throws IOException {
-        try {
-            return client.send(request, HttpResponse.BodyHandlers.ofString());
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new IOException("interrupted while waiting for " + request.uri(), e);
+    /** Sends a POST, or a GET without {@code body}. The streaming mode disables the JDK's silent retry of a POST. */
+    private Response executeRequest(String path, byte @Nullable [] body) throws IOException {
+        URI uri = URI.create("http://" + node.host() + ":" + node.httpPort() + path);
+        HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+        connection.setConnectTimeout((int) REPLY_TIMEOUT.toMillis());
+        connection.setReadTimeout((int) REPLY_TIMEOUT.toMillis());
+        if (body != null) {
+            connection.setRequestProperty("Content-Type", "application/json");
+            connection.setFixedLengthStreamingMode(body.length);
+            connection.setDoOutput(true);
+            connection.getOutputStream().write(body);
+        }
+        int statusCode = connection.getResponseCode();
+        try (InputStream input = statusCode < HttpURLConnection.HTTP_BAD_REQUEST
+                ? connection.getInputStream()
+                : connection.getErrorStream()) {
+            return new Response(
+                    statusCode, input == null ? "" : new String(input.readAllBytes(), StandardCharsets.UTF_8));
         }
     }
 
     @Override
     public void close() {
-        client.shutdownNow();
+
         executor.shutdownNow();
         executor.close();
     }
