@@ -1,5 +1,6 @@
 package io.relaymem.server;
 
+import io.netty.util.ResourceLeakDetector;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.NodeConfigFile;
 import io.relaymem.storage.StorageException;
@@ -27,6 +28,8 @@ public final class NodeMain {
 
     /** Runs the node until the JVM shuts down, and returns the exit status. */
     public static int run(Path configFile) {
+        // Netty otherwise captures a stack trace for every 128th buffer.
+        ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         Node node;
         try {
             node = new Node(NodeConfigFile.readConfig(configFile), NodeMain::haltProcess);

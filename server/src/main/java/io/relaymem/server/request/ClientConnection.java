@@ -42,6 +42,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     private static final int STALL_TIMEOUT_SECONDS = 10;
     private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(STALL_TIMEOUT_SECONDS);
     private static final long LINGER_MS = 1_000;
+    private static final int REQUESTS_PER_CLOCK_CHECK = 32;
 
     final RequestProcessor processor;
     final ReplyQueue replies;
@@ -60,6 +61,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     private boolean flushScheduled;
     private boolean inputPaused;
     private boolean inputEnded;
+    private int parsedSinceFlush;
     private long bufferedBytes;
     private long inputProgressNanos;
     private long outputProgressNanos;
@@ -108,8 +110,10 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
 
     /** Returns whether the subclass may parse another request. If not, {@link #resumeInput} follows. */
     protected final boolean acceptsRequests() {
-        if (!inputPaused && isSaturated()) {
+        boolean mustYield = ++parsedSinceFlush % REQUESTS_PER_CLOCK_CHECK == 0 && processor.isParsingTimeExceeded();
+        if (!inputPaused && (mustYield || isSaturated())) {
             setInputPaused(true);
+            scheduleFlush();
         }
         return state == State.OPEN && !inputPaused;
     }
@@ -245,6 +249,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     final void flushAndResume() {
         output.flush();
         flushScheduled = false;
+        parsedSinceFlush = 0;
         if (!suspendedRecalls.isEmpty()) {
             suspendedRecalls.removeIf(this::tryResumeRecall);
         }

@@ -27,6 +27,9 @@ public final class RequestProcessor {
     /** With less time left, the replica would report a timeout in a local queue as a lost leader or quorum. */
     private static final long MIN_REPLICA_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
+    /** Limits each of an iteration's two parsing phases, so that a flood of requests cannot delay heartbeats. */
+    private static final long MAX_PARSING_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
     final ReplyBuffer replyBuffer = new ReplyBuffer();
     final ClientBudget budget;
     final ConnectionSet connections;
@@ -41,6 +44,8 @@ public final class RequestProcessor {
     private final BatchQueue<PendingRequest> submissions;
     private final BatchQueue<PendingRequest> completions;
     private long nowNanos = System.nanoTime();
+    private boolean parsingTimed;
+    private long parsingStartNanos;
 
     public RequestProcessor(
             IoLoop loop, NodeConfig config, ReplicaGateway replica, ClientBudget budget, RecallWorkers workers) {
@@ -96,7 +101,10 @@ public final class RequestProcessor {
     public boolean processRequests(long timeSliceNanos) {
         recalls.executeRecalls(timeSliceNanos);
         startUnblockedRequests();
+        // Flushing resumes paused connections, which must not lose their time to those that were just read.
+        parsingTimed = false;
         connections.flushConnections();
+        parsingTimed = false;
         return recalls.hasQueuedRecalls() || !submissions.isEmpty() || connections.hasScheduledFlush();
     }
 
@@ -108,6 +116,16 @@ public final class RequestProcessor {
     long refreshTime() {
         nowNanos = System.nanoTime();
         return nowNanos;
+    }
+
+    /** Returns whether this parsing phase has used its time, counted from the first call in it. */
+    boolean isParsingTimeExceeded() {
+        refreshTime();
+        if (!parsingTimed) {
+            parsingTimed = true;
+            parsingStartNanos = nowNanos;
+        }
+        return nowNanos - parsingStartNanos > MAX_PARSING_NANOS;
     }
 
     /** Runs on the replica's loop. */
