@@ -1,6 +1,7 @@
 package io.relaymem.cli;
 
 import io.relaymem.bench.BenchCommand;
+import io.relaymem.simulator.SimulateCommand;
 import io.relaymem.verification.chaos.ChaosCommand;
 import io.relaymem.verification.check.CheckHistoryCommand;
 import io.relaymem.verification.demo.DemoCommand;
@@ -9,12 +10,15 @@ import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 
 /** The entry point of the {@code relaymem} command. */
 @Command(
         name = "relaymem",
         description = "A replicated memory database for assistant agents.",
         footer = "%nIn a checkout, `./relaymem test` checks the format, lints and runs all tests.",
+        mixinStandardHelpOptions = true,
+        versionProvider = Main.VersionProvider.class,
         subcommands = {
             DemoCommand.class,
             NodeCommand.class,
@@ -24,7 +28,8 @@ import picocli.CommandLine.Model.CommandSpec;
             BenchCommand.class,
             ChaosCommand.class,
             PowerLossCommand.class,
-            CheckHistoryCommand.class
+            CheckHistoryCommand.class,
+            SimulateCommand.class
         })
 public final class Main {
     private Main() {}
@@ -45,9 +50,13 @@ public final class Main {
     }
 
     private static void addHelpOptions(CommandLine commandLine) {
-        CommandSpec spec = commandLine.getCommandSpec().versionProvider(new VersionProvider());
+        CommandSpec spec = commandLine.getCommandSpec();
         if (spec.findOption("--help") == null) {
-            spec.mixinStandardHelpOptions(true);
+            // Adding the standard help mixin here would shift the arguments that picocli passes to command methods.
+            spec.addOption(OptionSpec.builder("-h", "--help")
+                    .usageHelp(true)
+                    .description("Show this help message and exit.")
+                    .build());
         }
         commandLine.getSubcommands().values().forEach(Main::addHelpOptions);
     }
