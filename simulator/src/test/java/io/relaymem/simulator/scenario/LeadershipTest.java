@@ -1,0 +1,125 @@
+package io.relaymem.simulator.scenario;
+
+import io.relaymem.api.WriteRequest;
+import io.relaymem.consensus.message.RoundKind;
+import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.simulator.cluster.CrashKind;
+import io.relaymem.simulator.cluster.WriteAttempt;
+import io.relaymem.simulator.model.Requests;
+import io.relaymem.simulator.network.Interceptor;
+import io.relaymem.simulator.script.Script;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.relaymem.consensus.log.Layer.LEGACY;
+import static io.relaymem.consensus.log.Layer.RAFT;
+import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
+import static io.relaymem.simulator.event.EventQueue.SECOND;
+
+/** Schedules that gave other systems two leaders, the wrong leader, or none. */
+class LeadershipTest extends Scenario {
+    @Test
+    void pausedLeaderStopsClaimingWritesWithoutRunning() {
+        script.enterRaftPhase(A);
+        getNode(A).pauseProcess();
+        script.electLeader(B, RAFT);
+        script.runFor(SECOND);
+
+        assertThat(getNode(A).getView().acceptsWrites()).isFalse();
+    }
+
+    @Test
+    void isolatedHolderStopsClaimingWritesWhateverItsLeaseSays() {
+        useSettings(LONG_LEASE);
+        script.enterLegacyPhase(A);
+        script.getNetwork().isolateNodes(A, B);
+        script.runFor(SECOND);
+
+        assertThat(getNode(A).isLeader(LEGACY)).isTrue();
+        assertThat(getNode(A).getView().acceptsWrites()).isFalse();
+    }
+
+    @Test
+    void voteIsNotSentBeforeItIsDurable() {
+        script.enterRaftPhase(E);
+        getNode(C).setDiskStalled(true);
+        script.runOnly(A, B, C).tryElectLeader(A, RAFT, 1);
+        script.runOnly(C, D, E);
+        getNode(C).restartProcess(CrashKind.DEVICE_POWER_LOSS);
+        getNode(C).setDiskStalled(false);
+
+        assertThat(script.tryElectLeader(D, RAFT, 1)).isTrue();
+        assertThat(getNode(A).isLeader(RAFT)).isFalse();
+    }
+
+    @Test
+    void candidateAsksForVotesOnlyAfterItsOwnIsDurable() {
+        script.enterRaftPhase(E);
+        Interceptor requests = holdMessages(selectRequests(RoundKind.VOTE));
+        getNode(A).setDiskStalled(true);
+        script.startElection(A, RAFT);
+        script.replicateLogs();
+        assertThat(requests.hasPackets()).isFalse();
+
+        getNode(A).setDiskStalled(false);
+        exchangeMessages();
+        assertThat(requests.hasPackets()).isTrue();
+    }
+
+    @Test
+    void nodeWithAShortLogIsNotElected() {
+        script.enterRaftPhase(A);
+        script.runOnly(A, B, C).commitWrite(A);
+        script.runOnly(C, D, E);
+        for (int nodeId : new int[] {E, D, C}) { getNode(nodeId).restartProcess(CrashKind.PROCESS); }
+
+        assertThat(script.tryElectLeader(E, RAFT, 3)).isFalse();
+        script.electLeader(C, RAFT);
+    }
+
+    @Test
+    void oneBrokenLinkCausesNoElection() {
+        script.enterRaftPhase(A);
+        long epoch = getNode(A).getView().epoch();
+        script.allowElections();
+        script.getNetwork().blockLink(A, B);
+        script.getNetwork().blockLink(B, A);
+        script.runFor(20 * SECOND);
+
+        assertThat(getNode(C).getView().leader()).isEqualTo(A);
+        assertThat(getNode(C).getView().epoch()).isEqualTo(epoch);
+    }
+
+    @Test
+    void leaderWithAHungDiskIsReplaced() {
+        script.enterRaftPhase(A);
+        script.allowElections();
+        getNode(A).setDiskStalled(true);
+        script.commitWrite(A);
+        script.runFor(2 * SECOND);
+
+        assertThat(getNode(C).getView().leader()).isNotIn(A, ClusterView.NO_NODE);
+    }
+
+    @Test
+    void transferWaitsForNeitherALeaseNorATimeout() {
+        useSettings(LONG_LEASE);
+        script.enterLegacyPhase(A);
+        WriteAttempt write = script.submitWrite(A);
+        getNode(A).callReplica(replica -> replica.transferLeadership(LEGACY, nodeId -> nodeId == D));
+        script.runFor(20 * MILLISECOND);
+
+        assertThat(getNode(D).getView().acceptsWrites()).isTrue();
+        assertThat(write.isAcknowledged()).isTrue();
+    }
+
+    @Test
+    void leadersWrongClockExpiresNothing() {
+        script.enterRaftPhase(A);
+        WriteRequest request = Requests.createWrite(Script.NAMESPACE, "r1", Requests.createRemember("m1", "text", 600_000));
+        script.waitForAnswer(script.getCluster().submitWrite(A, request, false));
+        getNode(A).getClock().setWallClockOffsetMs(3_600_000);
+        script.runFor(SECOND);
+
+        assertThat(getNode(A).getEngine().getStatistics().memoryCount()).isEqualTo(1);
+    }
+}

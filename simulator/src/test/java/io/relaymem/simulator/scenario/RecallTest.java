@@ -1,0 +1,114 @@
+package io.relaymem.simulator.scenario;
+
+import io.relaymem.api.RecallRequest;
+import io.relaymem.api.WriteRequest;
+import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.request.Refusal;
+import io.relaymem.simulator.cluster.CrashKind;
+import io.relaymem.simulator.cluster.RecallAttempt;
+import io.relaymem.simulator.model.Requests;
+import io.relaymem.simulator.network.Interceptor;
+import io.relaymem.simulator.network.MessageFilter;
+import io.relaymem.simulator.script.Script;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.relaymem.consensus.log.Layer.LEGACY;
+import static io.relaymem.consensus.log.Layer.RAFT;
+import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
+import static io.relaymem.simulator.event.EventQueue.SECOND;
+
+/** Schedules that made other systems return stale reads, and those particular to a leaderless read barrier. */
+class RecallTest extends Scenario {
+    @Test
+    void deposedLeaderDoesNotAnswerAlone() {
+        script.enterRaftPhase(A);
+        replaceLeaderAWithC();
+
+        assertThat(script.runOnly(A, B).waitForAnswer(script.submitRecall(A)).isServed()).isFalse();
+    }
+
+    @Test
+    void recallAfterAFullRestartWaitsForTheUndecidedWrite() {
+        script.enterRaftPhase(A);
+        script.commitWrite(A);
+        script.getCluster().getNodes().forEach(node -> node.restartProcess(CrashKind.PROCESS));
+        RecallAttempt recall = script.submitRecall(A);
+        script.replicateLogs();
+        assertThat(recall.isFinished()).isFalse();
+
+        script.allowElections();
+        assertThat(script.waitForAnswer(recall).isServed()).isTrue();
+    }
+
+    @Test
+    void recallDoesNotJoinARoundInProgress() {
+        script.enterRaftPhase(A);
+        Interceptor replies = holdMessages(MessageFilter.ofType(Message.BarrierReply.class));
+        RecallAttempt earlyRecall = script.submitRecall(A);
+        exchangeMessages();
+        replaceLeaderAWithC();
+
+        RecallAttempt lateRecall = script.runOnly(A).submitRecall(A);
+        exchangeMessages();
+        deliverHeldMessages(replies, A);
+        assertThat(earlyRecall.isServed()).isTrue();
+        assertThat(lateRecall.isServed()).isFalse();
+    }
+
+    @Test
+    void repliesToAnEarlierRoundAreNotCounted() {
+        script.enterRaftPhase(A);
+        Interceptor replies = holdMessages(MessageFilter.ofType(Message.BarrierReply.class));
+        script.waitForAnswer(script.submitRecall(A));
+        replaceLeaderAWithC();
+
+        RecallAttempt recall = script.runOnly(A).submitRecall(A);
+        exchangeMessages();
+        deliverHeldMessages(replies, A);
+        assertThat(recall.isServed()).isFalse();
+    }
+
+    @Test
+    void followerThatLacksAWriteAnswersOnlyForOtherNamespaces() {
+        script.enterRaftPhase(A);
+        holdMessages(selectAppends(RAFT).to(E));
+        script.commitWrite(A);
+
+        assertThat(script.waitForAnswer(script.submitRecall(E)).getOutcome()).isEqualTo(new RecallAttempt.Refused(Refusal.REPLICA_BEHIND));
+        assertThat(isServed(E, Script.NAMESPACE, getState(A).getApplied().getClientIndex())).isFalse();
+        assertThat(isServed(E, "another", RecallRequest.LINEARIZABLE)).isTrue();
+    }
+
+    @Test
+    void followerThatHoldsAnUnappliedWriteWaitsForIt() {
+        script.enterRaftPhase(A);
+        script.commitWrite(A);
+        RecallAttempt recall = script.runOnly(B, C, D, E).submitRecall(E);
+        script.replicateLogs();
+        assertThat(recall.isFinished()).isFalse();
+        assertThat(isServed(E, "another", RecallRequest.LINEARIZABLE)).isTrue();
+
+        assertThat(script.runAll().waitForAnswer(recall).isServed()).isTrue();
+    }
+
+    @Test
+    void expiryCountsAsAWrite() {
+        script.enterRaftPhase(A);
+        WriteRequest request = Requests.createWrite(Script.NAMESPACE, "r1", Requests.createRemember("m1", "text", 500));
+        script.waitForAnswer(script.getCluster().submitWrite(A, request, false));
+        script.runUntil("the leader removes the memory", () -> getNode(A).getEngine().getNextExpiryMs() == Long.MAX_VALUE);
+        holdMessages(selectAppends(RAFT).to(E));
+
+        assertThat(isServed(A, Script.NAMESPACE, RecallRequest.LINEARIZABLE)).isTrue();
+        assertThat(isServed(E, Script.NAMESPACE, RecallRequest.LINEARIZABLE)).isFalse();
+    }
+
+    private void replaceLeaderAWithC() {
+        script.runOnly(C, D, E).electLeader(C, RAFT);
+        script.commitWrite(C);
+    }
+
+    private boolean isServed(int nodeId, String namespace, long minIndex) {
+        return script.waitForAnswer(script.getCluster().submitRecall(nodeId, Requests.createList(namespace, minIndex))).isServed();
+    }
+}

@@ -1,0 +1,75 @@
+package io.relaymem.simulator.scenario;
+
+import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.port.HardState;
+import io.relaymem.consensus.request.Refusal;
+import io.relaymem.simulator.cluster.CrashKind;
+import io.relaymem.simulator.cluster.RecallAttempt;
+import io.relaymem.simulator.cluster.SimulatedNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.relaymem.consensus.log.Layer.LEGACY;
+import static io.relaymem.consensus.log.Layer.RAFT;
+import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
+import static io.relaymem.simulator.event.EventQueue.SECOND;
+
+/** Snapshots and compaction must lose nothing that the log established, whenever a node crashes. */
+class SnapshotTest extends Scenario {
+    @Test
+    void compactionInShadowKeepsRaftsLogVoteAndEnablement() {
+        useSettings(FREQUENT_SNAPSHOTS);
+        script.enterShadowPhase(C, A);
+        commitWrites(C, 100);
+        HardState hardState = getState(B).getHardState();
+        Position raftEnd = getState(B).getLog(RAFT).getEnd();
+        script.runOnly(B);
+        getNode(B).restartProcess(CrashKind.PROCESS);
+        exchangeMessages();
+
+        assertThat(getState(B).getLog(LEGACY).getBase().index()).isPositive();
+        assertThat(getState(B).getHardState()).isEqualTo(hardState);
+        assertThat(getState(B).getLog(RAFT).getEnd()).isEqualTo(raftEnd);
+        assertThat(getState(B).getApplied().isRaftEnabled()).isTrue();
+    }
+
+    @Test
+    void followerThatCannotStoreASnapshotNeitherAnswersNorLeads() {
+        useSettings(FREQUENT_SNAPSHOTS);
+        script.enterRaftPhase(A);
+        script.runOnly(A, B, C, D);
+        commitWrites(A, 60);
+        getNode(E).getDisk().setFull(true);
+        script.runAll().replicateLogs();
+
+        assertThat(script.waitForAnswer(script.submitRecall(E)).getOutcome()).isEqualTo(new RecallAttempt.Refused(Refusal.REPLICA_BEHIND));
+        assertThat(script.tryElectLeader(E, RAFT, 2)).isFalse();
+    }
+
+    @Test void bitFlipsOnAMinorityLoseNothing() { useSettings(FREQUENT_SNAPSHOTS); script.enterRaftPhase(A); int damagedCount = 0;
+for (int round = 0; round < 30; round++) { commitWrites(A, 5);
+for (int nodeId : new int[] {B + round % 2, D + round % 2}) { getNode(nodeId).getDisk().flipRandomBit(); getNode(nodeId).restartProcess(CrashKind.PROCESS);
+damagedCount += getNode(nodeId).getLowestStatus() == DiskStatus.STALE ? 1 : 0; }
+script.runFor(SECOND); }
+
+assertThat(damagedCount).isPositive(); assertThat(getNode(E).getEngine().getStatistics().memoryCount()).isEqualTo(150); }
+
+@Test void majorityCrashesAtEveryStepOfSnapshotsAndCompaction() {
+        useSettings(FREQUENT_SNAPSHOTS);
+        script.enterRaftPhase(A);
+        List<SimulatedNode> followers = List.of(getNode(B), getNode(C), getNode(D));
+        for (int operationCount = 0; operationCount < 80; operationCount++) {
+            for (SimulatedNode node : followers) { node.crashAfterDiskOperations(operationCount, CrashKind.DEVICE_POWER_LOSS); }
+            for (int count = 0; count < 12; count++) { script.submitWrite(A); }
+            script.replicateLogs();
+            followers.forEach(node -> node.restartProcess(CrashKind.DEVICE_POWER_LOSS));
+            script.replicateLogs();
+        }
+
+        assertThat(followers).allSatisfy(node -> {
+            assertThat(node.getReplica().getProgress().snapshotIndex()).isPositive();
+            assertThat(node.getEngine().getDigest()).isEqualTo(getNode(A).getEngine().getDigest());
+        });
+    }
+}

@@ -1,0 +1,535 @@
+# Each entry removes one rule from a copy of the production code. MutationTest requires the named test to fail.
+
+- name: no_seal
+  rule: A sealed node refuses legacy grants and appends
+  test: scenario.FrozenLeaseHolderTest#onlyTheSealStopsAHolderWhoseClockWasFrozen
+  edits:
+    - in: consensus.state.ReplicaState
+      from: "return layer == Layer.LEGACY && hardState.sealed();"
+      to: "return false;"
+
+- name: seal_two_nodes
+  rule: The fence needs a quorum of seals
+  test: scenario.SealTest#twoSealsDoNotPermitAFence
+  edits:
+    - in: consensus.election.QuorumRound
+      from: "if (quorum.isReached()) { enterStage"
+      to: "if (quorum.isReached() || (kind == RoundKind.SEAL && replies.size() == 2)) { enterStage"
+    - in: consensus.election.QuorumRound
+      from: "if (quorum.isReached()) { onQuorumConfirmed"
+      to: "if (quorum.isReached() || (kind == RoundKind.SEAL && nodeId != context.getNodeId())) { onQuorumConfirmed"
+
+- name: no_seal_confirmation
+  rule: Seals count only after a second round
+  test: scenario.SealTest#sealThatWasLostWithItsDiskIsNotCounted
+  edits:
+    - in: consensus.election.QuorumRound
+      from: "enterStage(Stage.CONFIRMING);"
+      to: "if (kind == RoundKind.SEAL) { onQuorumConfirmed(); return; } enterStage(Stage.CONFIRMING);"
+
+- name: seal_on_appended_intent
+  rule: Sealing starts only after the intent is applied
+  test: scenario.SealTest#uncommittedIntentSealsNothing
+  edits:
+    - in: consensus.handoff.Handoff
+      from: "state.getApplied().getPhase() != Phase.SEALING"
+      to: "state.getLog(Layer.RAFT).getEntry(state.getLog(Layer.RAFT).getLastIndex()).getType() != EntryType.HANDOFF_INTENT"
+
+- name: no_seal_on_copy
+  rule: A copy seals its receiver
+  test: scenario.SealTest#copySealsANodeThatMissedTheRequest
+  edits:
+    - in: consensus.replication.Follower
+      from: "state.seal();"
+      to: ""
+
+- name: no_seal_on_snapshot
+  rule: A snapshot with the fence seals its receiver
+  test: scenario.SealTest#snapshotThatIncludesTheFenceSealsItsReceivers
+  edits:
+    - in: consensus.snapshot.Snapshots
+      from: "state.seal();"
+      to: ""
+    - in: consensus.state.ReplicaState
+      from: "fence = snapshot.fence(); seal();"
+      to: "fence = snapshot.fence();"
+
+- name: reroute_undecided_write
+  rule: An appended write is routed again only after a later epoch is applied
+  test: scenario.SealTest#sealedHolderAcknowledgesAWriteThatTheFenceIncludes
+  edits:
+    - in: consensus.write.WriteRouter
+      from: "appliedEpoch > reconciledEpoch"
+      to: "appliedEpoch > reconciledEpoch || !state.isLeader(batchEnd.layer())"
+
+- name: fence_without_prefix
+  rule: A follower accepts the fence only with the seal and the legacy log through F
+  test: scenario.FenceTest#followerReplacesItsConflictingSuffixBeforeItAcceptsTheFence
+  edits:
+    - in: consensus.replication.LogMerger
+      from: "!canAcceptFence(state, fence)"
+      to: "false"
+
+- name: copy_keeps_fence
+  rule: A copy first removes any other fence
+  test: scenario.FenceTest#copyRemovesAnotherFenceBeforeItOverwritesThatFencesEntries
+  edits:
+    - in: consensus.replication.Follower
+      from: "removeOtherFence(copy.fence());"
+      to: ""
+
+- name: copy_ignores_term
+  rule: A copy under an old term is refused
+  test: scenario.FenceTest#copyFromADeposedLeaderIsIgnored
+  edits:
+    - in: consensus.replication.Follower
+      from: "!acceptLeader(envelope, Layer.RAFT, copy.term())"
+      to: "false"
+
+- name: raw_term_as_epoch
+  rule: Client epochs continue from E
+  test: scenario.FenceTest#clientEpochIncreasesAlthoughTheRaftTermIsLower
+  edits:
+    - in: consensus.log.Fence
+      from: "return epoch + (term - position.epoch());"
+      to: "return term;"
+
+- name: intent_outside_shadow
+  rule: An intent has effect only in shadow
+  test: scenario.MigrationCommandTest#intentAfterAnAbortHasNoEffect
+  edits:
+    - in: consensus.state.AppliedState
+      from: "phase == Phase.SHADOW ? Phase.SEALING : phase"
+      to: "hasFence() ? phase : Phase.SEALING"
+
+- name: abort_after_intent
+  rule: An abort has no effect after the intent
+  test: scenario.MigrationCommandTest#abortAfterTheIntentHasNoEffect
+  edits:
+    - in: consensus.state.AppliedState
+      from: "phase == Phase.SHADOW ? Phase.LEGACY : phase"
+      to: "hasFence() ? phase : Phase.LEGACY"
+
+- name: digest_difference_ignored
+  rule: A known digest difference blocks the handoff
+  test: scenario.MigrationCommandTest#digestDifferenceBlocksTheHandoffUntilACheckClearsIt
+  edits:
+    - in: consensus.handoff.DigestTable
+      from: "return check.getKey();"
+      to: "return 0;"
+
+- name: fetch_not_cancelled
+  rule: Chunks of an ended fetch are ignored
+  test: scenario.LegacyFetchTest#replyToAnEndedFetchIsIgnored
+  edits:
+    - in: consensus.election.QuorumRound
+      from: "acceptFetchProgress(reply.roundId()) && fetch.mergeReply(reply)"
+      to: "fetch.mergeReply(reply) && acceptFetchProgress(reply.roundId())"
+
+- name: fetch_truncates_first
+  rule: A fetch truncates only on a conflict
+  test: scenario.LegacyFetchTest#interruptedFetchKeepsTheCandidatesEntries
+  edits:
+    - in: consensus.election.LegacyFetch
+      from: "target = newTarget;"
+      to: "target = newTarget; long committed = state.getLayer(Layer.LEGACY).getCommitIndex(); state.getLog(Layer.LEGACY).truncateAfter(committed); state.recordLogChange(Layer.LEGACY, committed);"
+
+- name: fetch_source_unchecked
+  rule: A source serves a fetch only while it holds the target
+  test: scenario.LegacyFetchTest#sourceWithAReplacedDiskDoesNotServeTheFetch
+  edits:
+    - in: consensus.election.LegacyFetch
+      from: "!log.contains(request.target())"
+      to: "false"
+
+- name: no_fetch
+  rule: A new lease holder fetches the highest log
+  test: scenario.LegacyFetchTest#newHolderFetchesTheWriteThatItLacks
+  edits:
+    - in: consensus.election.QuorumRound
+      from: "kind == RoundKind.VOTE ||"
+      to: "kind != RoundKind.SEAL ||"
+
+- name: no_grant_confirmation
+  rule: Grants count only after a second round
+  test: scenario.EmptyDiskTest#grantThatWasLostWithItsDiskIsNotCounted
+  edits:
+    - in: consensus.election.QuorumRound
+      from: "enterStage(Stage.CONFIRMING);"
+      to: "if (kind == RoundKind.GRANT) { onQuorumConfirmed(); return; } enterStage(Stage.CONFIRMING);"
+
+- name: confirmation_by_any_incarnation
+  rule: The process that replied must confirm
+  test: scenario.EmptyDiskTest#grantThatWasLostWithItsDiskIsNotCounted
+  edits:
+    - in: consensus.election.QuorumRound
+      from: "|| reply.incarnation != incarnation"
+      to: ""
+
+- name: no_vote_confirmation
+  rule: Votes count only after a second round
+  test: scenario.OldDiskTest#votesOfSuccessiveOldDisksDoNotAddUp
+  edits:
+    - in: consensus.election.QuorumRound
+      from: "enterStage(Stage.CONFIRMING);"
+      to: "if (kind == RoundKind.VOTE) { onQuorumConfirmed(); return; } enterStage(Stage.CONFIRMING);"
+
+- name: no_format
+  rule: Only a formatted disk starts as current
+  test: scenario.EmptyDiskTest#emptyNodeDoesNotCompleteAnElectionEvenAfterAnotherRestart
+  edits:
+    - in: storage.Recovery
+      from: "new Result(DiskStatus.STALE, detail, null)"
+      to: "new Result(DiskStatus.CURRENT, detail, null)"
+
+- name: status_not_durable
+  rule: A restart can only lower the status
+  test: scenario.EmptyDiskTest#emptyNodeDoesNotCompleteAnElectionEvenAfterAnotherRestart
+  edits:
+    - in: consensus.recovery.RecoveredState
+      from: "DiskStatus.min(hardState.getStatus(layer), detected)"
+      to: "detected"
+
+- name: plain_majority
+  rule: A stale node counts in no quorum
+  test: scenario.EmptyDiskTest#emptyNodeDoesNotCompleteADeposedLeadersCommit
+  edits:
+    - in: consensus.state.Quorum
+      from: "status == DiskStatus.CURRENT"
+      to: "true"
+
+- name: local_layer_test
+  rule: A legacy rejoin covers Raft only before Raft is enabled
+  test: scenario.EmptyDiskTest#legacyRejoinDoesNotRestoreALostRaftVote
+  edits:
+    - in: consensus.recovery.Rejoin
+      from: "&& !state.getApplied().isRaftEnabled()"
+      to: ""
+
+- name: vote_without_nonce
+  rule: A vote is for one incarnation
+  test: scenario.OldDiskTest#restoredNodeDoesNotLeadItsTermAgain
+  edits:
+    - in: consensus.raft.VoteRules
+      from: "&& hardState.votedIncarnation() == incarnation"
+      to: ""
+
+- name: unverified_ack_unbound
+  rule: An unverified acknowledgement counts only from its rejoin entry
+  test: scenario.OldDiskTest#acknowledgementsOfSuccessiveOldDisksDoNotAddUp
+  edits:
+    - in: consensus.replication.Acknowledgements
+      from: "return rejoinIndex != 0 && rejoinIndex <= index;"
+      to: "return true;"
+
+- name: unverified_is_current
+  rule: Without a witness, a quorum needs one more node
+  test: scenario.OldDiskTest#acknowledgementsOfSuccessiveOldDisksDoNotAddUp
+  edits:
+    - in: consensus.state.Quorum
+      from: "status == DiskStatus.CURRENT"
+      to: "status != DiskStatus.STALE"
+
+- name: unverified_in_barrier
+  rule: Only current nodes count in a read barrier
+  test: scenario.OldDiskTest#unverifiedNodeDoesNotCountInAReadBarrier
+  edits:
+    - in: consensus.read.EndBarrierRound
+      from: "status == DiskStatus.CURRENT && !quorum.hasCurrentMajority()) { quorum.add(nodeId, status);"
+      to: "status != DiskStatus.STALE) { quorum.add(nodeId, DiskStatus.CURRENT);"
+
+- name: unverified_in_namespace_barrier
+  rule: Only current nodes count in a namespace barrier
+  test: scenario.OldDiskTest#unverifiedNodeDoesNotCountInANamespaceBarrier
+  edits:
+    - in: consensus.read.NamespaceBarrierRound
+      from: "reply.status() != DiskStatus.CURRENT"
+      to: "reply.status() == DiskStatus.STALE"
+
+- name: unverified_counts_at_once
+  rule: An unverified node acts as stale for its first 5 s
+  test: scenario.OldDiskTest#twoOldDisksAtOnceWaitForTheOtherThreeNodes
+  edits:
+    - in: consensus.state.ReplicaState
+      from: "+ context.getTimeouts().unverifiedDelayNanos()"
+      to: ""
+
+- name: unverified_counts_during_catch_up
+  rule: An unverified node acts as stale while a current quorum catches it up
+  test: scenario.OldDiskTest#unverifiedNodeStaysOutWhileACurrentQuorumCatchesItUp
+  edits:
+    - in: consensus.replication.Follower
+      from: "state.onCurrentQuorumContact(layer);"
+      to: ""
+
+- name: no_ack_after_rejoin
+  rule: Heartbeats refresh the acknowledgement of the leader itself
+  test: scenario.OldDiskTest#fourNodesRestartAfterAPowerCut
+  edits:
+    - in: consensus.replication.Leader
+      from: "nowNanos - ownAcknowledgementNanos >= context.getTimeouts().heartbeatNanos()"
+      to: "false"
+
+- name: witness_sequence_only
+  rule: The witness names a batch by its chained hash
+  test: disk.StorageRecoveryTest#copyFromBeforeAWipeIsStaleForEveryWitnessedSequence
+  edits:
+    - in: storage.wal.WalReader
+      from: "lastBatch.equals(witnessed)"
+      to: "witnessed != null && lastBatch.sequence() == witnessed.sequence()"
+
+- name: damage_is_torn_tail
+  rule: Damage that a later batch names as fsynced is not cut off
+  test: disk.StorageRecoveryTest#bitFlipAtEveryOffsetIsDetectedOrHarmless(boolean)
+  edits:
+    - in: storage.wal.WalReader
+      from: "if (containsLaterBatch(reader, offset))"
+      to: "if (false)"
+
+- name: failed_fsync_ignored
+  rule: A failed fsync stops the node
+  test: disk.StorageCrashTest#failedFsyncStopsStorageAndIsNotRetried
+  edits:
+    - in: storage.wal.SegmentAppender
+      from: "output.sync();"
+      to: "try { output.sync(); } catch (IOException ignored) {}"
+
+- name: no_fsync
+  rule: The WAL is fsynced
+  test: scenario.ReplicationTest#powerLossOfTheOnlyCommonNodeLosesNoWrite
+  edits:
+    - in: storage.wal.SegmentAppender
+      from: "output.sync();"
+      to: ""
+
+- name: no_snapshot_fsync
+  rule: Snapshot files are fsynced
+  test: scenario.SnapshotTest#majorityCrashesAtEveryStepOfSnapshotsAndCompaction
+  edits:
+    - in: storage.snapshot.PartWriter
+      from: "getOrCreateFile().sync();"
+      to: "getOrCreateFile();"
+
+- name: no_directory_fsync
+  rule: Creations and renames are fsynced
+  test: scenario.SnapshotTest#majorityCrashesAtEveryStepOfSnapshotsAndCompaction
+  edits:
+    - in: storage.DataDirectory
+      from: "disk.syncDirectory(config.dataDirectory());"
+      to: ""
+
+- name: compaction_drops_raft_log
+  rule: The Raft log before the fence is written again before compaction
+  test: scenario.SnapshotTest#compactionInShadowKeepsRaftsLogVoteAndEnablement
+  edits:
+    - in: consensus.snapshot.LogCompactor
+      from: "state.rewriteRaftLog();"
+      to: ""
+
+- name: compaction_drops_hard_state
+  rule: Epochs, vote, seal and statuses are written again before compaction
+  test: scenario.SnapshotTest#compactionInShadowKeepsRaftsLogVoteAndEnablement
+  edits:
+    - in: consensus.snapshot.LogCompactor
+      from: "state.recordHardState(state.getHardState());"
+      to: ""
+
+- name: snapshot_drops_raft_enabled
+  rule: A snapshot records whether Raft was enabled
+  test: scenario.SnapshotTest#compactionInShadowKeepsRaftsLogVoteAndEnablement
+  edits:
+    - in: consensus.state.AppliedState
+      from: "raftEnabled = snapshot.raftEnabled();"
+      to: ""
+
+- name: local_read
+  rule: A recall asks a majority
+  test: scenario.RecallTest#deposedLeaderDoesNotAnswerAlone
+  edits:
+    - in: consensus.read.EndBarrierRound
+      from: "return quorum.hasCurrentMajority() ? barrier : null;"
+      to: "return barrier;"
+
+- name: read_joins_round
+  rule: A round serves only the recalls that preceded it
+  test: scenario.RecallTest#recallDoesNotJoinARoundInProgress
+  edits:
+    - in: consensus.read.ReadBarrier
+      from: "nextRoundReads.add(read);"
+      to: "(roundReads.isEmpty() ? nextRoundReads : roundReads).add(read);"
+
+- name: reply_for_any_round
+  rule: A reply counts only for the round that asked
+  test: scenario.RecallTest#repliesToAnEarlierRoundAreNotCounted
+  edits:
+    - in: consensus.read.EndBarrierRound
+      from: "reply.roundId() == roundId"
+      to: "true"
+
+- name: no_end_wait
+  rule: A recall waits until the end position reaches the barrier
+  test: scenario.RecallTest#followerThatLacksAWriteAnswersOnlyForOtherNamespaces
+  edits:
+    - in: consensus.read.BlockedRead
+      from: "&& end.isAtLeast(unreachedBarrier)"
+      to: ""
+
+- name: no_namespace_wait
+  rule: A recall waits until the writes to its namespace are applied
+  test: scenario.RecallTest#followerThatHoldsAnUnappliedWriteWaitsForIt
+  edits:
+    - in: consensus.read.BlockedRead
+      from: "&& state.getApplied().getPosition().isAtLeast(target)"
+      to: ""
+
+- name: expiry_is_not_a_write
+  rule: An expiry entry counts as a write
+  test: scenario.RecallTest#expiryCountsAsAWrite
+  edits:
+    - in: consensus.log.EntryLog
+      from: "type == EntryType.EXPIRE ||"
+      to: ""
+
+- name: view_never_expires
+  rule: The view carries its own deadline
+  test: scenario.LeadershipTest#pausedLeaderStopsClaimingWritesWithoutRunning
+  edits:
+    - in: consensus.view.ClusterView
+      from: "nowNanos - deadlineNanos < 0 ||"
+      to: "true ||"
+
+- name: accepts_writes_without_quorum
+  rule: Accepting writes needs recent acknowledgements
+  test: scenario.LeadershipTest#isolatedHolderStopsClaimingWritesWhateverItsLeaseSays
+  edits:
+    - in: consensus.status.ViewPublisher
+      from: "leader.getQuorumContactNanos()"
+      to: "nowNanos"
+
+- name: vote_before_fsync
+  rule: A grant, vote or seal reply waits for its fsync
+  test: scenario.LeadershipTest#voteIsNotSentBeforeItIsDurable
+  edits:
+    - in: consensus.election.QuorumRound
+      from: "state.getSyncQueue().runWhenDurable(() -> state.getContext().send(nodeId, reply));"
+      to: "state.getContext().send(nodeId, reply);"
+
+- name: request_before_fsync
+  rule: A request for grants or votes waits for its fsync
+  test: scenario.LeadershipTest#candidateAsksForVotesOnlyAfterItsOwnIsDurable
+  edits:
+    - in: consensus.election.QuorumRound
+      from: "state.getSyncQueue().runWhenDurable(() -> {"
+      to: "((Consumer<Runnable>) Runnable::run).accept(() -> {"
+
+- name: vote_ignores_log
+  rule: A vote needs a log that is at least as new
+  test: scenario.LeadershipTest#nodeWithAShortLogIsNotElected
+  edits:
+    - in: consensus.raft.VoteRules
+      from: "&& acceptsCandidateLog(candidateEnd)"
+      to: ""
+
+- name: no_pre_vote
+  rule: A pre-vote precedes each campaign
+  test: scenario.LeadershipTest#oneBrokenLinkCausesNoElection
+  edits:
+    - in: consensus.election.Election
+      from: "{ startPreVote(); }"
+      to: "{ startCampaign(); }"
+
+- name: leader_clock_as_time
+  rule: Time is the median of the clocks
+  test: scenario.LeadershipTest#leadersWrongClockExpiresNothing
+  edits:
+    - in: consensus.state.PeerTable
+      from: "return clocks[(clockCount - 1) / 2];"
+      to: "return context.ports().clock().getWallClockMs();"
+
+- name: ack_of_any_epoch
+  rule: An acknowledgement counts only in its epoch
+  test: scenario.ReplicationTest#acknowledgementFromAnEarlierTermIsNotCounted
+  edits:
+    - in: consensus.replication.Leader
+      from: "|| reply.epoch() != state.getEpoch(layer)"
+      to: ""
+
+- name: commit_earlier_epoch
+  rule: A leader counts replicas only for its own epoch
+  test: scenario.ReplicationTest#replicasOfAnEarlierTermsEntryDoNotCommitIt
+  edits:
+    - in: consensus.replication.Leader
+      from: "quorumIndex >= startIndex"
+      to: "true"
+
+- name: no_raft_start_entry
+  rule: A new leader appends a start entry
+  test: scenario.ReplicationTest#startEntryCommitsThePredecessorsWrite
+  edits:
+    - in: consensus.replication.Leader
+      from: "appendControlEntry(EntryType.LEADER_START"
+      to: "if (layer == Layer.LEGACY) appendControlEntry(EntryType.LEADER_START"
+
+- name: ack_before_fsync
+  rule: An acknowledgement waits for its fsync
+  test: scenario.ReplicationTest#queuedDiskWritesOfSuccessiveLeadersAreNotAcknowledged
+  edits:
+    - in: consensus.replication.Follower
+      from: "state.getSyncQueue().runWhenDurable(() -> context.send(leaderId, reply));"
+      to: "context.send(leaderId, reply);"
+
+- name: own_ack_before_fsync
+  rule: The leader counts itself after its fsync
+  test: scenario.ReplicationTest#leaderCountsItselfOnlyAfterItsOwnFsync
+  edits:
+    - in: consensus.replication.Leader
+      from: "state.getSyncQueue().runWhenDurable(() -> {"
+      to: "((java.util.concurrent.Executor) Runnable::run).execute(() -> {"
+
+- name: acknowledge_by_index
+  rule: A write is acknowledged for its own entry
+  test: scenario.WriteOutcomeTest#truncatedWriteIsNotAcknowledgedForItsIndex
+  edits:
+    - in: consensus.write.WriteRouter
+      from: "&& position.epoch() == batchEnd.epoch()"
+      to: ""
+
+- name: refuse_appended_write
+  rule: An appended write ends with its result or an unknown outcome
+  test: scenario.WriteOutcomeTest#appendedWriteOfADeposedLeaderHasAnUnknownOutcome
+  edits:
+    - in: consensus.write.PendingWrite
+      from: "refuse(Refusal.OUTCOME_UNKNOWN);"
+      to: "refuse(Refusal.NO_LEADER);"
+
+- name: refusal_by_any_incarnation
+  rule: Only the process that received a forward can refuse it
+  test: scenario.WriteOutcomeTest#restartedLeaderCannotRefuseAForwardThatItHadAppended
+  edits:
+    - in: consensus.write.WriteForwarder
+      from: "|| forwarded.leaderIncarnation != incarnation"
+      to: ""
+
+- name: no_request_ids
+  rule: A repeated request id returns its first result
+  test: scenario.WriteOutcomeTest#retryReturnsTheFirstResultAfterAHandoffASnapshotAndARestart
+  edits:
+    - in: engine.WriteApplier
+      from: "status != WriteStatus.MEMORY_FULL"
+      to: "false"
+
+- name: evict_within_retention
+  rule: No load shortens the retention of request ids
+  test: scenario.WriteOutcomeTest#retryOfAnEvictedRequestIdIsRefused
+  edits:
+    - in: engine.store.RequestIdTable
+      from: "oldestTimestampMs < timestampMs - settings.requestIdRetentionMs() &&"
+      to: ""
+
+- name: evicted_id_is_new
+  rule: An evicted UUIDv7 request id is refused
+  test: scenario.WriteOutcomeTest#retryOfAnEvictedRequestIdIsRefused
+  edits:
+    - in: engine.WriteApplier
+      from: "requestTimeMs <= requestIds.getEvictedRequestTimeMs()"
+      to: "false"
