@@ -112,7 +112,7 @@
 
 - name: digest_difference_ignored
   rule: A known digest difference blocks the handoff
-  test: scenario.MigrationCommandTest#digestDifferenceBlocksTheHandoffUntilACheckClearsIt
+  test: scenario.DigestCheckTest#differenceBlocksTheHandoffUntilACheckClearsIt
   edits:
     - in: consensus.handoff.DigestTable
       from: "return check.getKey();"

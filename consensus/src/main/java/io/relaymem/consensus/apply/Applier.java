@@ -10,12 +10,16 @@ import io.relaymem.consensus.port.StateMachine;
 import io.relaymem.consensus.recovery.Rejoin;
 import io.relaymem.consensus.state.AppliedState;
 import io.relaymem.consensus.state.LayerState;
+import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.write.WriteRouter;
 import org.jspecify.annotations.Nullable;
 
 /** Feeds the one committed history to the state machine: the legacy entries through F, then Raft's from the fence on. */
 public final class Applier {
+    private static final long TIME_SLICE_NANOS = 1_000_000;
+    private static final int ENTRIES_PER_CLOCK_READ = 8;
+
     private final ReplicaState state;
     private final StateMachine stateMachine;
     private final AppliedState applied;
@@ -43,11 +47,16 @@ public final class Applier {
         this.migrationRequests = migrationRequests;
     }
 
-    /** Applies a bounded number of committed entries. Returns whether more may remain. */
+    /** Applies committed entries for a bounded time, also in a JVM that is still cold. Returns whether more may remain. */
     public boolean applyBatch() {
-        for (int count = 0; count < state.getContext().getLimits().applyBatchCount(); count++) {
+        ReplicaContext context = state.getContext();
+        long startNanos = context.getNowNanos();
+        for (int count = 1; count <= context.getLimits().applyBatchCount(); count++) {
             if (!applyNextEntry()) {
                 return false;
+            }
+            if (count % ENTRIES_PER_CLOCK_READ == 0 && context.getNowNanos() - startNanos > TIME_SLICE_NANOS) {
+                break;
             }
         }
         return true;

@@ -16,11 +16,13 @@ final class Acknowledgements {
     private final EntryLog log;
     private final Acknowledgement[] latest;
     private long quorumContactNanos;
+    private long currentMajorityContactNanos;
 
     Acknowledgements(ReplicaConfig config, EntryLog log, long electedNanos) {
         this.config = config;
         this.log = log;
         this.quorumContactNanos = electedNanos;
+        this.currentMajorityContactNanos = electedNanos;
         this.latest = new Acknowledgement[config.nodeCount()];
         Arrays.setAll(latest, slot -> new Acknowledgement(slot + 1, 0, DiskStatus.STALE, 0, electedNanos));
     }
@@ -32,9 +34,14 @@ final class Acknowledgements {
             latest[received.nodeId - 1] = received;
         }
         for (Acknowledgement candidate : latest) {
-            if (candidate.sentNanos - quorumContactNanos > 0
-                    && countSince(candidate.sentNanos).isReached()) {
-                quorumContactNanos = candidate.sentNanos;
+            if (candidate.sentNanos - currentMajorityContactNanos > 0) {
+                Quorum quorum = countSince(candidate.sentNanos);
+                if (quorum.isReached()) {
+                    quorumContactNanos = Math.max(quorumContactNanos, candidate.sentNanos);
+                }
+                if (quorum.hasCurrentMajority()) {
+                    currentMajorityContactNanos = candidate.sentNanos;
+                }
             }
         }
     }
@@ -57,6 +64,11 @@ final class Acknowledgements {
     /** Returns the latest time since which a quorum has acknowledged, or the time of the election. */
     long getQuorumContactNanos() {
         return quorumContactNanos;
+    }
+
+    /** Returns the latest time since which a current majority has acknowledged, or the time of the election. */
+    long getCurrentMajorityContactNanos() {
+        return currentMajorityContactNanos;
     }
 
     /** Counts the nodes that acknowledged a request sent at or after {@code sinceNanos}. */

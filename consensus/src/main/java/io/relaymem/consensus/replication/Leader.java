@@ -124,7 +124,7 @@ public final class Leader {
             return;
         }
         Timeouts timeouts = context.getTimeouts();
-        long silenceNanos = nowNanos - getQuorumContactNanos();
+        long silenceNanos = nowNanos - acknowledgements.getQuorumContactNanos();
         if (silenceNanos
                 > Math.max(2 * timeouts.getContactNanos(), layer == Layer.LEGACY ? timeouts.leaseNanos() : 0)) {
             state.clearLeader(layer, "no quorum acknowledges its entries");
@@ -150,9 +150,9 @@ public final class Leader {
         return successorId;
     }
 
-    /** Returns the latest time since which a quorum has durably acknowledged this leader. */
+    /** Returns the latest time since which a majority of current nodes has durably acknowledged this leader. */
     public long getQuorumContactNanos() {
-        return acknowledgements.getQuorumContactNanos();
+        return acknowledgements.getCurrentMajorityContactNanos();
     }
 
     /** Returns whether this node leads and has applied an entry of its own epoch. */

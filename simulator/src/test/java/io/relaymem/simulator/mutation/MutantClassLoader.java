@@ -16,7 +16,9 @@ final class MutantClassLoader extends ClassLoader {
 
     @Override
     protected synchronized Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-        if (!name.startsWith("io.relaymem.")) { return super.loadClass(name, resolve); }
+        if (!name.startsWith("io.relaymem.")) {
+            return super.loadClass(name, resolve);
+        }
         Class<?> loaded = findLoadedClass(name);
         return loaded != null ? loaded : findClass(name);
     }
@@ -25,10 +27,16 @@ final class MutantClassLoader extends ClassLoader {
     protected Class<?> findClass(String name) throws ClassNotFoundException {
         String resource = name.replace('.', '/') + ".class";
         Path mutant = mutantDirectory.resolve(resource);
-        try (InputStream input = Files.exists(mutant) ? Files.newInputStream(mutant) : getParent().getResourceAsStream(resource)) {
-            if (input == null) { throw new ClassNotFoundException(name); }
+        try (InputStream input = Files.exists(mutant)
+                ? Files.newInputStream(mutant)
+                : getParent().getResourceAsStream(resource)) {
+            if (input == null) {
+                throw new ClassNotFoundException(name);
+            }
             byte[] bytes = input.readAllBytes();
             return defineClass(name, bytes, 0, bytes.length);
-        } catch (IOException error) { throw new ClassNotFoundException(name, error); }
+        } catch (IOException error) {
+            throw new ClassNotFoundException(name, error);
+        }
     }
 }

@@ -1,9 +1,9 @@
 package io.relaymem.simulator.mutation;
 
-import java.util.List;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 
 /**
  * The removal of one rule from the production code.
@@ -15,9 +15,13 @@ record Mutation(String name, String rule, String test, List<Edit> edits) {
     record Edit(String in, String from, String to) {}
 
     static List<Mutation> readCatalog() throws IOException {
-        try (InputStream input = Mutation.class.getResourceAsStream("/mutations.yaml")) { return List.of(new YAMLMapper().readValue(input, Mutation[].class)); }
+        try (InputStream input = Mutation.class.getResourceAsStream("/mutations.yaml")) {
+            return List.of(new YAMLMapper().readValue(input, Mutation[].class));
+        }
     }
 
     @Override
-    public String toString() { return name; }
+    public String toString() {
+        return name;
+    }
 }

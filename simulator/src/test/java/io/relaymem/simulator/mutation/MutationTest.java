@@ -1,11 +1,12 @@
 package io.relaymem.simulator.mutation;
 
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -23,17 +24,26 @@ class MutationTest {
         MutantCompiler.compileMutant(mutation, mutantDirectory);
         TestExecutionSummary summary = runTest(new MutantClassLoader(mutantDirectory), mutation.test());
 
-        assertThat(summary.getTestsFailedCount()).as("failures of %s under %s", mutation.test(), mutation).isPositive();
+        assertThat(summary.getTestsFailedCount())
+                .as("failures of %s under %s", mutation.test(), mutation)
+                .isPositive();
         Throwable failure = summary.getFailures().getFirst().getException();
         System.out.println(mutation + ": " + failure.toString().replaceAll("\\s+", " "));
         // A step that timed out, or a class that did not load, would show nothing about the rule.
-        assertThat(failure).as("failure under %s", mutation).isInstanceOfAny(AssertionError.class, IllegalStateException.class);
+        assertThat(failure)
+                .as("failure under %s", mutation)
+                .isInstanceOfAny(AssertionError.class, IllegalStateException.class);
     }
 
     @Test
     void documentationListsEveryMutation() throws IOException {
         List<String> expectedRows = Mutation.readCatalog().stream()
-                .map(mutation -> "| %s | `%s` | `%s` |".formatted(mutation.rule(), mutation.name(), mutation.test().replaceAll("^\\w+\\.|\\(.*", ""))).toList();
+                .map(mutation -> "| %s | `%s` | `%s` |"
+                        .formatted(
+                                mutation.rule(),
+                                mutation.name(),
+                                mutation.test().replaceAll("^\\w+\\.|\\(.*", "")))
+                .toList();
         assertThat(Files.readAllLines(Path.of("../docs/safety-tests.md"))).containsAll(expectedRows);
     }
 
@@ -41,7 +51,13 @@ class MutationTest {
         String[] selector = ("io.relaymem.simulator." + test).split("[#()]", -1);
         String parameterTypes = selector.length > 2 ? selector[2] : "";
         SummaryGeneratingListener listener = new SummaryGeneratingListener();
-        LauncherFactory.create().execute(LauncherDiscoveryRequestBuilder.request().selectors(DiscoverySelectors.selectMethod(loader, selector[0], selector[1], parameterTypes)).build(), listener);
+        LauncherFactory.create()
+                .execute(
+                        LauncherDiscoveryRequestBuilder.request()
+                                .selectors(DiscoverySelectors.selectMethod(
+                                        loader, selector[0], selector[1], parameterTypes))
+                                .build(),
+                        listener);
         return listener.getSummary();
     }
 }

@@ -1,16 +1,15 @@
 package io.relaymem.simulator.scenario;
 
+import static io.relaymem.consensus.log.Layer.LEGACY;
+import static io.relaymem.consensus.log.Layer.RAFT;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.simulator.network.Interceptor;
 import io.relaymem.simulator.network.MessageFilter;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.relaymem.consensus.log.Layer.LEGACY;
-import static io.relaymem.consensus.log.Layer.RAFT;
-import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
-import static io.relaymem.simulator.event.EventQueue.SECOND;
 
 /** A fence must always stand on the legacy entries that it names, also when several leaders each append one. */
 class FenceTest extends Scenario {
@@ -22,7 +21,8 @@ class FenceTest extends Scenario {
         waitForFence(E);
         script.runAll().replicateLogs();
 
-        assertThat(getNode(A).getEngine().getDigest()).isEqualTo(getNode(E).getEngine().getDigest());
+        assertThat(getNode(A).getEngine().getDigest())
+                .isEqualTo(getNode(E).getEngine().getDigest());
     }
 
     @Test
@@ -34,24 +34,31 @@ class FenceTest extends Scenario {
         script.runOnly(C, D, E);
         restartAndElect(E, RAFT);
         Position firstFenceEnd = getState(E).getLog(LEGACY).getEnd();
-        script.runOnly(B, E).runUntil("B receives the copy", () -> getState(B).getLog(LEGACY).contains(firstFenceEnd));
+        script.runOnly(B, E)
+                .runUntil(
+                        "B receives the copy", () -> getState(B).getLog(LEGACY).contains(firstFenceEnd));
 
         script.runOnly(A, C, D);
         restartAndElect(A, RAFT);
         script.runOnly(A, B, C, D).replicateLogs();
-        assertThat(getNode(B).getEngine().getDigest()).isEqualTo(getNode(A).getEngine().getDigest());
+        assertThat(getNode(B).getEngine().getDigest())
+                .isEqualTo(getNode(A).getEngine().getDigest());
     }
 
     @Test
     void copyFromADeposedLeaderIsIgnored() {
         appendFirstFenceOnlyAtE();
-        Interceptor copies = holdMessages(MessageFilter.ofType(Message.Copy.class).from(E));
+        Interceptor copies =
+                holdMessages(MessageFilter.ofType(Message.Copy.class).from(E));
         script.runOnly(B, E).runUntil("E sends a copy", copies::hasPackets);
         appendSecondFenceOnlyAtAAndB();
 
         script.runOnly(B);
         deliverHeldMessages(copies, B);
-        script.runOnly(A, C).runUntil("the second fence commits", () -> getState(A).getApplied().hasFence());
+        script.runOnly(A, C)
+                .runUntil(
+                        "the second fence commits",
+                        () -> getState(A).getApplied().hasFence());
         script.runOnly(B, D, E).electLeader(B, RAFT);
         script.commitWrite(B);
     }
@@ -59,7 +66,9 @@ class FenceTest extends Scenario {
     @Test
     void clientEpochIncreasesAlthoughTheRaftTermIsLower() {
         script.enterShadowPhase(C, A);
-        for (int count = 0; count < 3; count++) { restartAndElect(C, LEGACY); }
+        for (int count = 0; count < 3; count++) {
+            restartAndElect(C, LEGACY);
+        }
         script.commitWrite(C);
         long legacyEpoch = getNode(C).getView().epoch();
         script.completeMigrationStep(A, MigrationStep.HANDOFF);

@@ -1,5 +1,11 @@
 package io.relaymem.simulator.scenario;
 
+import static io.relaymem.consensus.log.Layer.LEGACY;
+import static io.relaymem.consensus.log.Layer.RAFT;
+import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
+import static io.relaymem.simulator.event.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.relaymem.api.WriteRequest;
 import io.relaymem.consensus.message.RoundKind;
 import io.relaymem.consensus.view.ClusterView;
@@ -9,11 +15,6 @@ import io.relaymem.simulator.model.Requests;
 import io.relaymem.simulator.network.Interceptor;
 import io.relaymem.simulator.script.Script;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.relaymem.consensus.log.Layer.LEGACY;
-import static io.relaymem.consensus.log.Layer.RAFT;
-import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
-import static io.relaymem.simulator.event.EventQueue.SECOND;
 
 /** Schedules that gave other systems two leaders, the wrong leader, or none. */
 class LeadershipTest extends Scenario {
@@ -70,7 +71,9 @@ class LeadershipTest extends Scenario {
         script.enterRaftPhase(A);
         script.runOnly(A, B, C).commitWrite(A);
         script.runOnly(C, D, E);
-        for (int nodeId : new int[] {E, D, C}) { getNode(nodeId).restartProcess(CrashKind.PROCESS); }
+        for (int nodeId : new int[] {E, D, C}) {
+            getNode(nodeId).restartProcess(CrashKind.PROCESS);
+        }
 
         assertThat(script.tryElectLeader(E, RAFT, 3)).isFalse();
         script.electLeader(C, RAFT);
@@ -104,7 +107,8 @@ class LeadershipTest extends Scenario {
     void transferWaitsForNeitherALeaseNorATimeout() {
         useSettings(LONG_LEASE);
         script.enterLegacyPhase(A);
-        WriteAttempt write = script.submitWrite(A);
+        WriteAttempt write = appendInIsolation(A);
+        script.runOnly(A, C, D);
         getNode(A).callReplica(replica -> replica.transferLeadership(LEGACY, nodeId -> nodeId == D));
         script.runFor(20 * MILLISECOND);
 
@@ -115,7 +119,8 @@ class LeadershipTest extends Scenario {
     @Test
     void leadersWrongClockExpiresNothing() {
         script.enterRaftPhase(A);
-        WriteRequest request = Requests.createWrite(Script.NAMESPACE, "r1", Requests.createRemember("m1", "text", 600_000));
+        WriteRequest request =
+                Requests.createWrite(Script.NAMESPACE, "r1", Requests.createRemember("m1", "text", 600_000));
         script.waitForAnswer(script.getCluster().submitWrite(A, request, false));
         getNode(A).getClock().setWallClockOffsetMs(3_600_000);
         script.runFor(SECOND);

@@ -1,5 +1,10 @@
 package io.relaymem.simulator.scenario;
 
+import static io.relaymem.consensus.log.Layer.LEGACY;
+import static io.relaymem.consensus.log.Layer.RAFT;
+import static io.relaymem.simulator.event.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.message.RoundKind;
 import io.relaymem.consensus.view.ClusterView;
@@ -13,11 +18,6 @@ import io.relaymem.simulator.network.MessageFilter;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.relaymem.consensus.log.Layer.LEGACY;
-import static io.relaymem.consensus.log.Layer.RAFT;
-import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
-import static io.relaymem.simulator.event.EventQueue.SECOND;
 
 /** After a reboot, a node cannot tell whether its disk is an old copy. */
 class OldDiskTest extends Scenario {
@@ -84,14 +84,19 @@ class OldDiskTest extends Scenario {
         assertThat(script.waitForAnswer(recall).isServed()).isFalse();
     }
 
-    @Test void unverifiedNodeDoesNotCountInANamespaceBarrier() {
-Map<Integer, DiskImage> oldDisks = deposeDWithoutItsKnowledge(); rebootWithOldDisk(A, oldDisks.get(A)); waitUntilUnverified(A);
+    @Test
+    void unverifiedNodeDoesNotCountInANamespaceBarrier() {
+        Map<Integer, DiskImage> oldDisks = deposeDWithoutItsKnowledge();
+        rebootWithOldDisk(A, oldDisks.get(A));
+        waitUntilUnverified(A);
 
-// B supplies a barrier that D cannot reach, so D asks for the namespace's last write.
-RecallAttempt recall = script.runOnly(A, B, D, E).submitRecall(D);
-assertThat(script.waitForAnswer(recall).isServed()).isFalse(); }
+        // B supplies a barrier that D cannot reach, so D asks for the namespace's last write.
+        RecallAttempt recall = script.runOnly(A, B, D, E).submitRecall(D);
+        assertThat(script.waitForAnswer(recall).isServed()).isFalse();
+    }
 
-@Test void twoOldDisksAtOnceWaitForTheOtherThreeNodes() {
+    @Test
+    void twoOldDisksAtOnceWaitForTheOtherThreeNodes() {
         deposeDWithoutItsKnowledge().forEach(this::rebootWithOldDisk);
 
         WriteAttempt lateWrite = script.runOnly(A, B, D, E).submitWrite(D);
@@ -138,7 +143,9 @@ assertThat(script.waitForAnswer(recall).isServed()).isFalse(); }
 
     private Map<Integer, DiskImage> copyDisks(int... nodeIds) {
         Map<Integer, DiskImage> images = new TreeMap<>();
-        for (int nodeId : nodeIds) { images.put(nodeId, getNode(nodeId).getDisk().copyImage()); }
+        for (int nodeId : nodeIds) {
+            images.put(nodeId, getNode(nodeId).getDisk().copyImage());
+        }
         return images;
     }
 }

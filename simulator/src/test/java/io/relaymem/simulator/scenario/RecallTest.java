@@ -1,5 +1,8 @@
 package io.relaymem.simulator.scenario;
 
+import static io.relaymem.consensus.log.Layer.RAFT;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.consensus.message.Message;
@@ -11,11 +14,6 @@ import io.relaymem.simulator.network.Interceptor;
 import io.relaymem.simulator.network.MessageFilter;
 import io.relaymem.simulator.script.Script;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.relaymem.consensus.log.Layer.LEGACY;
-import static io.relaymem.consensus.log.Layer.RAFT;
-import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
-import static io.relaymem.simulator.event.EventQueue.SECOND;
 
 /** Schedules that made other systems return stale reads, and those particular to a leaderless read barrier. */
 class RecallTest extends Scenario {
@@ -24,7 +22,8 @@ class RecallTest extends Scenario {
         script.enterRaftPhase(A);
         replaceLeaderAWithC();
 
-        assertThat(script.runOnly(A, B).waitForAnswer(script.submitRecall(A)).isServed()).isFalse();
+        assertThat(script.runOnly(A, B).waitForAnswer(script.submitRecall(A)).isServed())
+                .isFalse();
     }
 
     @Test
@@ -74,8 +73,10 @@ class RecallTest extends Scenario {
         holdMessages(selectAppends(RAFT).to(E));
         script.commitWrite(A);
 
-        assertThat(script.waitForAnswer(script.submitRecall(E)).getOutcome()).isEqualTo(new RecallAttempt.Refused(Refusal.REPLICA_BEHIND));
-        assertThat(isServed(E, Script.NAMESPACE, getState(A).getApplied().getClientIndex())).isFalse();
+        assertThat(script.waitForAnswer(script.submitRecall(E)).getOutcome())
+                .isEqualTo(new RecallAttempt.Refused(Refusal.REPLICA_BEHIND));
+        assertThat(isServed(E, Script.NAMESPACE, getState(A).getApplied().getClientIndex()))
+                .isFalse();
         assertThat(isServed(E, "another", RecallRequest.LINEARIZABLE)).isTrue();
     }
 
@@ -96,7 +97,8 @@ class RecallTest extends Scenario {
         script.enterRaftPhase(A);
         WriteRequest request = Requests.createWrite(Script.NAMESPACE, "r1", Requests.createRemember("m1", "text", 500));
         script.waitForAnswer(script.getCluster().submitWrite(A, request, false));
-        script.runUntil("the leader removes the memory", () -> getNode(A).getEngine().getNextExpiryMs() == Long.MAX_VALUE);
+        script.runUntil(
+                "the leader removes the memory", () -> getNode(A).getEngine().getNextExpiryMs() == Long.MAX_VALUE);
         holdMessages(selectAppends(RAFT).to(E));
 
         assertThat(isServed(A, Script.NAMESPACE, RecallRequest.LINEARIZABLE)).isTrue();
@@ -109,6 +111,7 @@ class RecallTest extends Scenario {
     }
 
     private boolean isServed(int nodeId, String namespace, long minIndex) {
-        return script.waitForAnswer(script.getCluster().submitRecall(nodeId, Requests.createList(namespace, minIndex))).isServed();
+        return script.waitForAnswer(script.getCluster().submitRecall(nodeId, Requests.createList(namespace, minIndex)))
+                .isServed();
     }
 }

@@ -1,5 +1,9 @@
 package io.relaymem.simulator.scenario;
 
+import static io.relaymem.consensus.log.Layer.RAFT;
+import static io.relaymem.simulator.event.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.relaymem.consensus.config.LogLimits;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.simulator.cluster.ClusterSettings;
@@ -8,19 +12,17 @@ import io.relaymem.simulator.cluster.WriteAttempt;
 import io.relaymem.simulator.network.Interceptor;
 import io.relaymem.simulator.network.MessageFilter;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.relaymem.consensus.log.Layer.LEGACY;
-import static io.relaymem.consensus.log.Layer.RAFT;
-import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
-import static io.relaymem.simulator.event.EventQueue.SECOND;
 
 /** Schedules in which other systems counted a replica that they did not have. */
 class ReplicationTest extends Scenario {
     @Test
     void acknowledgementFromAnEarlierTermIsNotCounted() {
         script.enterRaftPhase(A);
-        Interceptor replies = holdMessages(MessageFilter.ofType(Message.AppendReply.class).from(B));
-        for (int count = 0; count < 3; count++) { script.runOnly(A, B).submitWrite(A); }
+        Interceptor replies =
+                holdMessages(MessageFilter.ofType(Message.AppendReply.class).from(B));
+        for (int count = 0; count < 3; count++) {
+            script.runOnly(A, B).submitWrite(A);
+        }
         exchangeMessages();
         script.runOnly(C, D, E).electLeader(C, RAFT);
         script.runOnly(A, C, D, E).replicateLogs();
@@ -36,14 +38,19 @@ class ReplicationTest extends Scenario {
     /** Figure 8 of the Raft paper. */
     @Test
     void replicasOfAnEarlierTermsEntryDoNotCommitIt() {
-        useSettings(ClusterSettings.DEFAULT.withLogLimits(new LogLimits(4096, 1, 1 << 16, 1 << 20, 64, 1 << 20, 1 << 20, SECOND)));
+        useSettings(ClusterSettings.DEFAULT.withLogLimits(
+                new LogLimits(4096, 1, 1 << 16, 1 << 20, 64, 1 << 20, 1 << 20, SECOND)));
         script.enterRaftPhase(A);
         WriteAttempt write = appendInIsolation(A);
         long writeIndex = getState(A).getEnd().index();
         script.runOnly(C, D, E).electLeader(E, RAFT);
         script.runOnly(E);
         exchangeMessages();
-        holdMessages(MessageFilter.ofType(Message.Append.class, append -> append.previous().index() == writeIndex && append.entries().entryCount() > 0).from(A));
+        holdMessages(MessageFilter.ofType(
+                        Message.Append.class,
+                        append -> append.previous().index() == writeIndex
+                                && append.entries().entryCount() > 0)
+                .from(A));
         script.runOnly(A, B, C);
         restartAndElect(A, RAFT);
         script.replicateLogs();
@@ -98,7 +105,8 @@ class ReplicationTest extends Scenario {
     @Test
     void repliesFromBeforeAReconnectDoNotStallReplication() {
         script.enterRaftPhase(A);
-        Interceptor replies = holdMessages(MessageFilter.ofType(Message.AppendReply.class).from(B));
+        Interceptor replies =
+                holdMessages(MessageFilter.ofType(Message.AppendReply.class).from(B));
         commitWrites(A, 3);
         restartWithEmptyDisk(B);
         getNode(B).closeConnections();
@@ -112,9 +120,12 @@ class ReplicationTest extends Scenario {
     @Test
     void powerLossOfTheOnlyCommonNodeLosesNoWrite() {
         script.enterRaftPhase(E);
-        script.runOnly(C, D, E).commitWrite(E);
-        script.runOnly(A, B, C);
-        getNode(C).restartProcess(CrashKind.DEVICE_POWER_LOSS);
+        for (int round = 0; round < 10; round++) {
+            script.runOnly(C, D, E).commitWrite(E);
+            script.runOnly(A, B, C);
+            getNode(C).restartProcess(CrashKind.DEVICE_POWER_LOSS);
+            assertThat(getState(C).getEnd()).isEqualTo(getState(E).getEnd());
+        }
 
         assertThat(script.tryElectLeader(A, RAFT, 1)).isFalse();
         assertThat(script.tryElectLeader(C, RAFT, 1)).isTrue();

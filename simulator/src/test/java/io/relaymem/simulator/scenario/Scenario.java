@@ -1,5 +1,9 @@
 package io.relaymem.simulator.scenario;
 
+import static io.relaymem.consensus.log.Layer.LEGACY;
+import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
+import static io.relaymem.simulator.event.EventQueue.SECOND;
+
 import io.relaymem.consensus.config.LogLimits;
 import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.consensus.log.Layer;
@@ -17,11 +21,6 @@ import io.relaymem.simulator.network.Interceptor;
 import io.relaymem.simulator.network.MessageFilter;
 import io.relaymem.simulator.script.LivenessCheck;
 import io.relaymem.simulator.script.Script;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.relaymem.consensus.log.Layer.LEGACY;
-import static io.relaymem.consensus.log.Layer.RAFT;
-import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
-import static io.relaymem.simulator.event.EventQueue.SECOND;
 import org.junit.jupiter.api.AfterEach;
 
 /**
@@ -39,13 +38,16 @@ abstract class Scenario {
     static final ClusterSettings LONG_LEASE = ClusterSettings.DEFAULT.withTimeouts(Timeouts.createDefault(10_000));
 
     /** A snapshot after about ten writes, and little retention for lagging peers. */
-    static final ClusterSettings FREQUENT_SNAPSHOTS = LONG_LEASE.withLogLimits(new LogLimits(4096, 4096, 1 << 16, 1 << 20, 64, 1000, 1000, SECOND));
+    static final ClusterSettings FREQUENT_SNAPSHOTS =
+            LONG_LEASE.withLogLimits(new LogLimits(4096, 4096, 1 << 16, 1 << 20, 64, 1000, 1000, SECOND));
 
     Script script = new Script(ClusterSettings.DEFAULT, 1);
 
     @AfterEach
     void requireProgress() {
-        try (Script finished = script) { new LivenessCheck(finished).endFaults().requireProgress(); }
+        try (Script finished = script) {
+            new LivenessCheck(finished).endFaults().requireProgress();
+        }
     }
 
     /** Replaces the cluster. It must be the first step. */
@@ -54,21 +56,36 @@ abstract class Scenario {
         script = new Script(settings, 1);
     }
 
-    SimulatedNode getNode(int nodeId) { return script.getNode(nodeId); }
+    SimulatedNode getNode(int nodeId) {
+        return script.getNode(nodeId);
+    }
 
-    ReplicaState getState(int nodeId) { return getNode(nodeId).getState(); }
+    ReplicaState getState(int nodeId) {
+        return getNode(nodeId).getState();
+    }
 
-    Interceptor holdMessages(MessageFilter filter) { return script.getNetwork().interceptMessages(filter); }
+    Interceptor holdMessages(MessageFilter filter) {
+        return script.getNetwork().interceptMessages(filter);
+    }
 
-    static MessageFilter selectAppends(Layer layer) { return MessageFilter.ofType(Message.Append.class, append -> append.previous().layer() == layer); }
+    static MessageFilter selectAppends(Layer layer) {
+        return MessageFilter.ofType(
+                Message.Append.class, append -> append.previous().layer() == layer);
+    }
 
-    static MessageFilter selectRequests(RoundKind kind) { return MessageFilter.ofType(Message.RoundRequest.class, request -> request.kind() == kind); }
+    static MessageFilter selectRequests(RoundKind kind) {
+        return MessageFilter.ofType(Message.RoundRequest.class, request -> request.kind() == kind);
+    }
 
     /** Runs for a few round trips, but for less than any timeout. */
-    void exchangeMessages() { script.runFor(10 * MILLISECOND); }
+    void exchangeMessages() {
+        script.runFor(10 * MILLISECOND);
+    }
 
     void deliverHeldMessages(Interceptor held, int receiverId) {
-        held.getPackets().stream().filter(packet -> packet.receiver() == receiverId).forEach(script.getNetwork()::deliverPacket);
+        held.getPackets().stream()
+                .filter(packet -> packet.receiver() == receiverId)
+                .forEach(script.getNetwork()::deliverPacket);
         exchangeMessages();
     }
 
@@ -113,10 +130,15 @@ abstract class Scenario {
         return seals;
     }
 
-    void waitForFence(int nodeId) { script.runUntil("node " + nodeId + " holds a fence", () -> getState(nodeId).getFence() != null); }
+    void waitForFence(int nodeId) {
+        script.runUntil(
+                "node " + nodeId + " holds a fence", () -> getState(nodeId).getFence() != null);
+    }
 
     void waitUntilCurrent(int nodeId, Layer layer) {
-        script.runUntil("node " + nodeId + " is current in " + layer, () -> getState(nodeId).getStatus(layer) == DiskStatus.CURRENT);
+        script.runUntil(
+                "node " + nodeId + " is current in " + layer,
+                () -> getState(nodeId).getStatus(layer) == DiskStatus.CURRENT);
     }
 
     void restartWithEmptyDisk(int nodeId) {
@@ -132,6 +154,9 @@ abstract class Scenario {
 
     /** Runs a rebooted node alone until it no longer acts as stale. */
     void waitUntilUnverified(int nodeId) {
-        script.runOnly(nodeId).runUntil("node " + nodeId + " acts as unverified", () -> getState(nodeId).getStatus(LEGACY) != DiskStatus.STALE);
+        script.runOnly(nodeId)
+                .runUntil(
+                        "node " + nodeId + " acts as unverified",
+                        () -> getState(nodeId).getStatus(LEGACY) != DiskStatus.STALE);
     }
 }

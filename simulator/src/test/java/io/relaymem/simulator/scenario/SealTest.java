@@ -1,5 +1,10 @@
 package io.relaymem.simulator.scenario;
 
+import static io.relaymem.consensus.log.Layer.LEGACY;
+import static io.relaymem.consensus.log.Layer.RAFT;
+import static io.relaymem.simulator.event.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.relaymem.consensus.message.RoundKind;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.view.Phase;
@@ -7,11 +12,6 @@ import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.WriteAttempt;
 import io.relaymem.simulator.network.Interceptor;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.relaymem.consensus.log.Layer.LEGACY;
-import static io.relaymem.consensus.log.Layer.RAFT;
-import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
-import static io.relaymem.simulator.event.EventQueue.SECOND;
 
 /** The seal must stop the lease holder, and must take effect only for a handoff that will complete. */
 class SealTest extends Scenario {

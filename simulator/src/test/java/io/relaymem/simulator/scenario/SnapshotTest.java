@@ -1,19 +1,19 @@
 package io.relaymem.simulator.scenario;
 
-import io.relaymem.consensus.view.DiskStatus;
+import static io.relaymem.consensus.log.Layer.LEGACY;
+import static io.relaymem.consensus.log.Layer.RAFT;
+import static io.relaymem.simulator.event.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.request.Refusal;
+import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.RecallAttempt;
 import io.relaymem.simulator.cluster.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.relaymem.consensus.log.Layer.LEGACY;
-import static io.relaymem.consensus.log.Layer.RAFT;
-import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
-import static io.relaymem.simulator.event.EventQueue.SECOND;
 
 /** Snapshots and compaction must lose nothing that the log established, whenever a node crashes. */
 class SnapshotTest extends Scenario {
@@ -43,25 +43,42 @@ class SnapshotTest extends Scenario {
         getNode(E).getDisk().setFull(true);
         script.runAll().replicateLogs();
 
-        assertThat(script.waitForAnswer(script.submitRecall(E)).getOutcome()).isEqualTo(new RecallAttempt.Refused(Refusal.REPLICA_BEHIND));
+        assertThat(script.waitForAnswer(script.submitRecall(E)).getOutcome())
+                .isEqualTo(new RecallAttempt.Refused(Refusal.REPLICA_BEHIND));
         assertThat(script.tryElectLeader(E, RAFT, 2)).isFalse();
     }
 
-    @Test void bitFlipsOnAMinorityLoseNothing() { useSettings(FREQUENT_SNAPSHOTS); script.enterRaftPhase(A); int damagedCount = 0;
-for (int round = 0; round < 30; round++) { commitWrites(A, 5);
-for (int nodeId : new int[] {B + round % 2, D + round % 2}) { getNode(nodeId).getDisk().flipRandomBit(); getNode(nodeId).restartProcess(CrashKind.PROCESS);
-damagedCount += getNode(nodeId).getLowestStatus() == DiskStatus.STALE ? 1 : 0; }
-script.runFor(SECOND); }
+    @Test
+    void bitFlipsOnAMinorityLoseNothing() {
+        useSettings(FREQUENT_SNAPSHOTS);
+        script.enterRaftPhase(A);
+        int damagedCount = 0;
+        for (int round = 0; round < 30; round++) {
+            commitWrites(A, 5);
+            for (int nodeId : new int[] {B + round % 2, D + round % 2}) {
+                getNode(nodeId).getDisk().flipRandomBit();
+                getNode(nodeId).restartProcess(CrashKind.PROCESS);
+                damagedCount += getNode(nodeId).getLowestStatus() == DiskStatus.STALE ? 1 : 0;
+            }
+            script.runFor(SECOND);
+        }
 
-assertThat(damagedCount).isPositive(); assertThat(getNode(E).getEngine().getStatistics().memoryCount()).isEqualTo(150); }
+        assertThat(damagedCount).isPositive();
+        assertThat(getNode(E).getEngine().getStatistics().memoryCount()).isEqualTo(150);
+    }
 
-@Test void majorityCrashesAtEveryStepOfSnapshotsAndCompaction() {
+    @Test
+    void majorityCrashesAtEveryStepOfSnapshotsAndCompaction() {
         useSettings(FREQUENT_SNAPSHOTS);
         script.enterRaftPhase(A);
         List<SimulatedNode> followers = List.of(getNode(B), getNode(C), getNode(D));
         for (int operationCount = 0; operationCount < 80; operationCount++) {
-            for (SimulatedNode node : followers) { node.crashAfterDiskOperations(operationCount, CrashKind.DEVICE_POWER_LOSS); }
-            for (int count = 0; count < 12; count++) { script.submitWrite(A); }
+            for (SimulatedNode node : followers) {
+                node.crashAfterDiskOperations(operationCount, CrashKind.DEVICE_POWER_LOSS);
+            }
+            for (int count = 0; count < 12; count++) {
+                script.submitWrite(A);
+            }
             script.replicateLogs();
             followers.forEach(node -> node.restartProcess(CrashKind.DEVICE_POWER_LOSS));
             script.replicateLogs();
@@ -69,7 +86,8 @@ assertThat(damagedCount).isPositive(); assertThat(getNode(E).getEngine().getStat
 
         assertThat(followers).allSatisfy(node -> {
             assertThat(node.getReplica().getProgress().snapshotIndex()).isPositive();
-            assertThat(node.getEngine().getDigest()).isEqualTo(getNode(A).getEngine().getDigest());
+            assertThat(node.getEngine().getDigest())
+                    .isEqualTo(getNode(A).getEngine().getDigest());
         });
     }
 }

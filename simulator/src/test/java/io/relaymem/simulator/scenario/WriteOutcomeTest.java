@@ -1,9 +1,15 @@
 package io.relaymem.simulator.scenario;
 
+import static io.relaymem.consensus.log.Layer.RAFT;
+import static io.relaymem.simulator.event.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.WriteOutcome;
+import io.relaymem.engine.EngineOptions;
+import io.relaymem.engine.WriteStatus;
 import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.WriteAttempt;
@@ -11,13 +17,6 @@ import io.relaymem.simulator.network.Interceptor;
 import io.relaymem.simulator.network.MessageFilter;
 import io.relaymem.simulator.script.Script;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.relaymem.consensus.log.Layer.LEGACY;
-import static io.relaymem.consensus.log.Layer.RAFT;
-import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
-import static io.relaymem.simulator.event.EventQueue.SECOND;
-import io.relaymem.engine.EngineOptions;
-import io.relaymem.engine.WriteStatus;
 
 /** What a client is told about a write must be true, and a retry must not apply twice. */
 class WriteOutcomeTest extends Scenario {
@@ -30,7 +29,8 @@ class WriteOutcomeTest extends Scenario {
         script.commitWrite(B);
         assertThat(getState(B).getEnd().index()).isEqualTo(getState(A).getEnd().index());
 
-        assertThat(script.runAll().waitForAnswer(truncatedWrite).getOutcome()).isEqualTo(new WriteOutcome.Redirected(B));
+        assertThat(script.runAll().waitForAnswer(truncatedWrite).getOutcome())
+                .isEqualTo(new WriteOutcome.Redirected(B));
     }
 
     @Test
@@ -60,7 +60,8 @@ class WriteOutcomeTest extends Scenario {
         deliverHeldMessages(forwards, A);
 
         assertThat(write.isCommitted()).isTrue();
-        assertThat(script.waitForAnswer(write).getOutcome()).isEqualTo(new WriteOutcome.Refused(Refusal.OUTCOME_UNKNOWN));
+        assertThat(script.waitForAnswer(write).getOutcome())
+                .isEqualTo(new WriteOutcome.Refused(Refusal.OUTCOME_UNKNOWN));
     }
 
     @Test
@@ -78,7 +79,8 @@ class WriteOutcomeTest extends Scenario {
 
     @Test
     void retryOfAnEvictedRequestIdIsRefused() {
-        useSettings(ClusterSettings.DEFAULT.withEngine(EngineOptions.of(ClusterSettings.DIMENSION, 4096).withRequestIdRetentionMs(2_000)));
+        useSettings(ClusterSettings.DEFAULT.withEngine(
+                EngineOptions.of(ClusterSettings.DIMENSION, 4096).withRequestIdRetentionMs(2_000)));
         script.enterRaftPhase(A);
         WriteAttempt first = script.commitWrite(A);
         commitWrites(A, 20);
@@ -86,10 +88,14 @@ class WriteOutcomeTest extends Scenario {
         script.runFor(4 * SECOND);
         script.commitWrite(A);
 
-        assertThat(retryWrite(A, first)).isInstanceOfSatisfying(WriteOutcome.Applied.class, applied -> assertThat(applied.status()).isEqualTo(WriteStatus.REQUEST_ID_EXPIRED.getCode()));
+        assertThat(retryWrite(A, first))
+                .isInstanceOfSatisfying(
+                        WriteOutcome.Applied.class,
+                        applied -> assertThat(applied.status()).isEqualTo(WriteStatus.REQUEST_ID_EXPIRED.getCode()));
     }
 
     private WriteOutcome retryWrite(int nodeId, WriteAttempt first) {
-        return script.waitForAnswer(script.getCluster().submitWrite(nodeId, first.getRequest(), false)).getOutcome();
+        return script.waitForAnswer(script.getCluster().submitWrite(nodeId, first.getRequest(), false))
+                .getOutcome();
     }
 }
