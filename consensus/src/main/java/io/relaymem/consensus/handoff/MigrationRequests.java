@@ -96,11 +96,11 @@ public final class MigrationRequests {
     public void completeRequests(ClusterView view, long nowNanos) {
         for (Iterator<Request> iterator = pending.iterator(); iterator.hasNext(); ) {
             Request request = iterator.next();
-            MigrationOutcome outcome = request.step == null
-                    ? decideCheck(request, nowNanos)
-                    : decideStep(request.step, request.judgedPhase, view);
-            if (outcome == null
-                    && nowNanos - request.startNanos > context.getTimeouts().migrationNanos()) {
+            boolean isTimedOut = nowNanos - request.startNanos > context.getTimeouts().migrationNanos();
+MigrationOutcome outcome = request.step == null
+? decideCheck(request, nowNanos, isTimedOut)
+: decideStep(request.step, request.judgedPhase, view);
+if (outcome == null && isTimedOut) {
                 outcome = explainTimeout(view);
             }
             if (outcome != null) {
@@ -169,7 +169,7 @@ public final class MigrationRequests {
         };
     }
 
-    private @Nullable MigrationOutcome decideCheck(Request request, long nowNanos) {
+    private @Nullable MigrationOutcome decideCheck(Request request, long nowNanos, boolean isTimedOut) {
         if (request.judgedPhase == null) {
             return null;
         }
@@ -177,8 +177,7 @@ public final class MigrationRequests {
         boolean isReportExpected = result.nodes().stream()
                 .anyMatch(node -> node.comparison() == MigrationOutcome.Comparison.UNVERIFIED
                         && peers.isReachable(node.nodeId(), nowNanos));
-        return isReportExpected
-                        && nowNanos - request.judgedNanos
+        return isReportExpected && !isTimedOut && nowNanos - request.judgedNanos
                                 < 2 * context.getTimeouts().holdNanos()
                 ? null
                 : result;

@@ -66,7 +66,7 @@ final class Faults implements ClusterObserver {
         addWithRandomWeights(
                 allFaults,
                 List.of(
-                        this::blockOneDirection,
+                        this::partitionOneWay,
                         _ -> blockRandomLinks(),
                         this::skewClock,
                         this::stallDisk,
@@ -90,6 +90,16 @@ final class Faults implements ClusterObserver {
         random.drawElement(storageFaults).accept(node);
     }
 
+    /** Stops, pauses or half disconnects {@code node}, or stalls its disk. A node that still sends can disturb the others. */
+    void makeUnavailable(SimulatedNode node) {
+        switch (random.nextInt(6)) {
+            case 0 -> node.crashProcess(CrashKind.PROCESS);
+            case 1 -> node.pauseProcess();
+            case 2, 3 -> node.setDiskStalled(true);
+            default -> blockOneDirection(node);
+        }
+    }
+
     /** Keeps a copy of the node's disk, which a later fault can restore. */
     void saveDiskImage(SimulatedNode node) {
         getImages(node).add(node.getDisk().copyImage());
@@ -110,9 +120,14 @@ final class Faults implements ClusterObserver {
         }
     }
 
+    private void partitionOneWay(SimulatedNode node) {
+        replaceBlockedLinks("one-way partition");
+        blockOneDirection(node);
+    }
+
     private void blockOneDirection(SimulatedNode node) {
         boolean outgoing = random.nextBoolean();
-        replaceBlockedLinks(node + (outgoing ? " cannot send" : " cannot receive"));
+        node.reportAction(outgoing ? "cannot send" : "cannot receive");
         for (SimulatedNode peer : cluster.getNodes()) {
             network.blockLink((outgoing ? node : peer).getId(), (outgoing ? peer : node).getId());
         }

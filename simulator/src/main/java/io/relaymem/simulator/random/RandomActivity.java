@@ -72,7 +72,7 @@ public final class RandomActivity {
     }
 
     /**
-     * Ends the faults and requires progress, in some runs first with a minority stopped.
+     * Ends the faults and requires progress, in some runs first with a permanent fault in a minority.
      *
      * @return false if too few nodes qualify for a quorum, so that no progress was required
      */
@@ -83,15 +83,15 @@ public final class RandomActivity {
             script.runFor(5 * cluster.getSettings().timeouts().electionNanos());
             return false;
         }
-        if (random.drawEvent(400)) {
-            stopMinority(check);
-            check.requireProgress();
+        List<SimulatedNode> healthyNodes = cluster.getNodes();
+        if (random.nextBoolean()) {
+            healthyNodes = impairMinority(check);
+            check.requireProgress(healthyNodes);
         }
         if (random.drawEvent(300)) {
-            check.requireCompleteMigration();
+            check.requireCompleteMigration(healthyNodes);
         }
-        cluster.startNodes();
-        check.requireProgress();
+        check.endFaults().requireProgress();
         return true;
     }
 
@@ -99,14 +99,17 @@ public final class RandomActivity {
         new Prefixes(script, schedule).runRandomPrefix();
     }
 
-    private void stopMinority(LivenessCheck check) {
+    /** Returns the remaining nodes, which still qualify for a quorum. */
+private List<SimulatedNode> impairMinority(LivenessCheck check) {
         List<SimulatedNode> remaining = new ArrayList<>(cluster.getNodes());
         SimulatedNode node = remaining.remove(random.nextInt(remaining.size()));
         while (check.hasQualifiedQuorum(remaining)) {
-            node.crashProcess(CrashKind.PROCESS);
+            faults.makeUnavailable(node);
             node = remaining.remove(random.nextInt(remaining.size()));
         }
-        schedule.cancelActions();
+        remaining.add(node);
+schedule.cancelActions();
+        return remaining;
     }
 
     private SimulatedNode drawTarget() {

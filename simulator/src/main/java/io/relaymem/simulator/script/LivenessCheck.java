@@ -1,5 +1,6 @@
 package io.relaymem.simulator.script;
 
+import io.relaymem.simulator.event.SeededRandom;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.consensus.request.MigrationOutcome;
@@ -28,7 +29,7 @@ import java.util.function.Supplier;
  */
 public final class LivenessCheck {
     /** The time allowed for each requirement, in election timeouts, in addition to the lease and the unverified delay. */
-    private static final int TIMEOUT_IN_ELECTIONS = 100;
+    private static final int TIMEOUT_IN_ELECTIONS = 25;
 
     private final Script script;
     private final SimulatedCluster cluster;
@@ -79,7 +80,11 @@ public final class LivenessCheck {
 
     /** Throws {@link StepFailedException} unless the running nodes make every kind of progress. */
     public void requireProgress() {
-        List<SimulatedNode> nodes = getRunningNodes();
+        requireProgress(getRunningNodes());
+    }
+
+    /** Requires every kind of progress of {@code nodes}, whatever faults the other nodes have. */
+    public void requireProgress(List<SimulatedNode> nodes) {
         for (SimulatedNode node : nodes) {
             retryUntil(node + " serves a recall", () -> script.submitRecall(node.getId()), RecallAttempt::isServed);
         }
@@ -104,30 +109,26 @@ public final class LivenessCheck {
         retryUntil(
                 "a digest check finds " + nodes.size() + " equal digests",
                 () -> cluster.submitMigration(nodes.getFirst().getId(), null),
-                check -> countEqualDigests(check) == nodes.size());
+                check -> countEqualDigests(check) >= nodes.size());
     }
 
-    /** Requires that the operator can complete the migration from the present phase, through any running node. */
-    public void requireCompleteMigration() {
-        retryUntil(
-                "the handoff is done",
-                this::submitNextHandoffStep,
+    /** Requires that the operator can complete the migration from the present phase, through any of {@code nodes}. */
+    public void requireCompleteMigration(List<SimulatedNode> nodes) {
+        SeededRandom random = cluster.getRandom();
+        retryUntil("the handoff is done", () -> submitNextHandoffStep(random.drawElement(nodes)),
                 command -> command.getStep() == MigrationStep.HANDOFF && command.isDone());
         retryUntil(
                 "the migration is finalized",
-                () -> cluster.submitMigration(drawRunningNode().getId(), MigrationStep.FINALIZE),
+                () -> cluster.submitMigration(random.drawElement(nodes).getId(), MigrationStep.FINALIZE),
                 MigrationAttempt::isDone);
     }
 
-    private MigrationAttempt submitNextHandoffStep() {
-        SimulatedNode node = drawRunningNode();
+    private MigrationAttempt submitNextHandoffStep(SimulatedNode node) {
         return cluster.submitMigration(
                 node.getId(), node.getView().phase() == Phase.LEGACY ? MigrationStep.START : MigrationStep.HANDOFF);
     }
 
-    private SimulatedNode drawRunningNode() {
-        return cluster.getRandom().drawElement(getRunningNodes());
-    }
+    
 
     private List<SimulatedNode> getRunningNodes() {
         return cluster.getNodes().stream().filter(SimulatedNode::isRunning).toList();
