@@ -179,7 +179,7 @@ public final class Election {
         return !state.isLeader(layer)
                 && rules.canCampaign()
                 && state.getStatus(layer) != DiskStatus.STALE
-                && !state.getSyncQueue().isStalled();
+                && !state.isDiskStalled();
     }
 
     private boolean supportsOther(int candidateId) {

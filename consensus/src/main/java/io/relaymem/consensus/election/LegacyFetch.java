@@ -35,7 +35,7 @@ public final class LegacyFetch {
     public static void serveRequest(
             ReplicaState state, int nodeId, Message.Fetch request, @Nullable SnapshotDescriptor snapshot) {
         EntryLog log = state.getLog(Layer.LEGACY);
-        if (!log.contains(request.target())) {
+        if (!log.contains(request.target()) || state.getSnapshotReads().isStalled()) {
             return;
         }
         ReplicaContext context = state.getContext();

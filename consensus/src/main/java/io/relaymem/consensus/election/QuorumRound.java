@@ -74,6 +74,10 @@ public final class QuorumRound {
 
     /** Answers {@code request} once everything that this node has recorded is durable. */
     public static void sendReply(ReplicaState state, int nodeId, Message.RoundRequest request, boolean granted) {
+        if (state.getSnapshotReads().isStalled()) {
+            // A reply could make this node the source of the fetch again.
+            return;
+        }
         Message reply = createReply(state, request.kind(), request.roundId(), granted);
         state.getSyncQueue().runWhenDurable(() -> state.getContext().send(nodeId, reply));
     }

@@ -96,11 +96,12 @@ public final class MigrationRequests {
     public void completeRequests(ClusterView view, long nowNanos) {
         for (Iterator<Request> iterator = pending.iterator(); iterator.hasNext(); ) {
             Request request = iterator.next();
-            boolean isTimedOut = nowNanos - request.startNanos > context.getTimeouts().migrationNanos();
-MigrationOutcome outcome = request.step == null
-? decideCheck(request, nowNanos, isTimedOut)
-: decideStep(request.step, request.judgedPhase, view);
-if (outcome == null && isTimedOut) {
+            boolean isTimedOut =
+                    nowNanos - request.startNanos > context.getTimeouts().migrationNanos();
+            MigrationOutcome outcome = request.step == null
+                    ? decideCheck(request, nowNanos, isTimedOut)
+                    : decideStep(request.step, request.judgedPhase, view);
+            if (outcome == null && isTimedOut) {
                 outcome = explainTimeout(view);
             }
             if (outcome != null) {
@@ -177,7 +178,9 @@ if (outcome == null && isTimedOut) {
         boolean isReportExpected = result.nodes().stream()
                 .anyMatch(node -> node.comparison() == MigrationOutcome.Comparison.UNVERIFIED
                         && peers.isReachable(node.nodeId(), nowNanos));
-        return isReportExpected && !isTimedOut && nowNanos - request.judgedNanos
+        return isReportExpected
+                        && !isTimedOut
+                        && nowNanos - request.judgedNanos
                                 < 2 * context.getTimeouts().holdNanos()
                 ? null
                 : result;

@@ -12,6 +12,7 @@ import io.relaymem.consensus.state.LayerState;
 import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.state.SnapshotReads;
 import io.relaymem.consensus.view.Phase;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -112,15 +113,20 @@ public final class Snapshots {
     }
 
     public void onChunkRequest(int nodeId, Message.ChunkRequest request) {
+        SnapshotReads reads = state.getSnapshotReads();
+        if (reads.isStalled()) {
+            return;
+        }
         servingEndNanos = context.getNowNanos() + context.getTimeouts().getContactNanos();
+        reads.onReadStarted();
         store.readChunk(
-                request.snapshotId(),
-                request.offset(),
-                context.getLimits().batchBytes(),
-                bytes -> context.send(
-                        nodeId,
-                        new Message.ChunkReply(
-                                request.snapshotId(), request.offset(), bytes == null ? new byte[0] : bytes)));
+                request.snapshotId(), request.offset(), context.getLimits().batchBytes(), bytes -> {
+                    reads.onReadFinished();
+                    context.send(
+                            nodeId,
+                            new Message.ChunkReply(
+                                    request.snapshotId(), request.offset(), bytes == null ? new byte[0] : bytes));
+                });
     }
 
     public void onChunkReply(Message.ChunkReply reply) {

@@ -21,6 +21,7 @@ public final class ReplicaState {
     private final ReplicaContext context;
     private final WriteAheadLog wal;
     private final SyncQueue syncQueue;
+    private final SnapshotReads snapshotReads;
     private final LayerState legacy;
     private final LayerState raft;
     private final AppliedState applied = new AppliedState();
@@ -42,6 +43,7 @@ public final class ReplicaState {
         this.context = context;
         this.wal = context.ports().wal();
         this.syncQueue = new SyncQueue(context);
+        this.snapshotReads = new SnapshotReads(context);
         this.hardState = hardState;
         this.legacy = legacy;
         this.raft = raft;
@@ -60,6 +62,15 @@ public final class ReplicaState {
 
     public SyncQueue getSyncQueue() {
         return syncQueue;
+    }
+
+    public SnapshotReads getSnapshotReads() {
+        return snapshotReads;
+    }
+
+    /** Returns whether an fsync or a snapshot read has been outstanding for so long that this node should not lead. */
+    public boolean isDiskStalled() {
+        return syncQueue.isStalled() || snapshotReads.isStalled();
     }
 
     public HardState getHardState() {

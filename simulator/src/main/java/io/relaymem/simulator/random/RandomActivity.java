@@ -1,7 +1,6 @@
 package io.relaymem.simulator.random;
 
 import io.relaymem.consensus.log.Layer;
-import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.SimulatedCluster;
 import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.simulator.event.SeededRandom;
@@ -100,7 +99,7 @@ public final class RandomActivity {
     }
 
     /** Returns the remaining nodes, which still qualify for a quorum. */
-private List<SimulatedNode> impairMinority(LivenessCheck check) {
+    private List<SimulatedNode> impairMinority(LivenessCheck check) {
         List<SimulatedNode> remaining = new ArrayList<>(cluster.getNodes());
         SimulatedNode node = remaining.remove(random.nextInt(remaining.size()));
         while (check.hasQualifiedQuorum(remaining)) {
@@ -108,7 +107,7 @@ private List<SimulatedNode> impairMinority(LivenessCheck check) {
             node = remaining.remove(random.nextInt(remaining.size()));
         }
         remaining.add(node);
-schedule.cancelActions();
+        schedule.cancelActions();
         return remaining;
     }
 

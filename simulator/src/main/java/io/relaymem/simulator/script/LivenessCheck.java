@@ -1,6 +1,5 @@
 package io.relaymem.simulator.script;
 
-import io.relaymem.simulator.event.SeededRandom;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.consensus.request.MigrationOutcome;
@@ -17,6 +16,7 @@ import io.relaymem.simulator.cluster.SimulatedCluster;
 import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.simulator.cluster.WriteAttempt;
 import io.relaymem.simulator.event.EventQueue;
+import io.relaymem.simulator.event.SeededRandom;
 import io.relaymem.simulator.network.NetworkFaults;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -115,7 +115,9 @@ public final class LivenessCheck {
     /** Requires that the operator can complete the migration from the present phase, through any of {@code nodes}. */
     public void requireCompleteMigration(List<SimulatedNode> nodes) {
         SeededRandom random = cluster.getRandom();
-        retryUntil("the handoff is done", () -> submitNextHandoffStep(random.drawElement(nodes)),
+        retryUntil(
+                "the handoff is done",
+                () -> submitNextHandoffStep(random.drawElement(nodes)),
                 command -> command.getStep() == MigrationStep.HANDOFF && command.isDone());
         retryUntil(
                 "the migration is finalized",
@@ -127,8 +129,6 @@ public final class LivenessCheck {
         return cluster.submitMigration(
                 node.getId(), node.getView().phase() == Phase.LEGACY ? MigrationStep.START : MigrationStep.HANDOFF);
     }
-
-    
 
     private List<SimulatedNode> getRunningNodes() {
         return cluster.getNodes().stream().filter(SimulatedNode::isRunning).toList();
