@@ -127,15 +127,5 @@ public final class NativeMemory {
         return hasher.hashBytesToLong(ADDRESS_SPACE, address, length, HASH_ACCESS);
     }
 
-    /**
-     * Loads one byte of each cache line of a range, so that the cache misses overlap. Java has no prefetch
-     * instruction; the caller must store the result, or the JIT compiler removes the loads.
-     */
-    public static int prefetchBytes(long address, int length) {
-        int sum = getUnsignedByte(address + length - 1);
-        for (int offset = 0; offset < length; offset += CACHE_LINE_BYTES) {
-            sum += getUnsignedByte(address + offset);
-        }
-        return sum;
-    }
+    
 }

@@ -1,5 +1,6 @@
 package io.relaymem.engine.query;
 
+import io.relaymem.engine.offheap.Prefetcher;
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
 import io.relaymem.api.RecallRequest;
@@ -23,7 +24,7 @@ public final class ListScan implements Scan {
 
     private final LongArrayList candidates = new LongArrayList();
     private final LongArrayList results = new LongArrayList();
-    private final RecordPrefetcher prefetcher = new RecordPrefetcher();
+    private final Prefetcher prefetcher = new Prefetcher();
     private List<byte[]> tags = List.of();
     private int signature;
     private int limit;
@@ -109,7 +110,7 @@ public final class ListScan implements Scan {
     }
 
     private void addMatches(LongArrayList records) {
-        prefetcher.prefetchHeaders(records);
+        MemoryRecord.prefetchRecords(records, false, prefetcher);
         for (int i = 0; i < records.size(); i++) {
             long record = records.getLong(i);
             if (Tags.containsAll(record, tags) && (cursor == null || cursor.precedesRecord(record))) {

@@ -1,5 +1,6 @@
 package io.relaymem.engine.query;
 
+import io.relaymem.engine.offheap.Prefetcher;
 import static io.relaymem.engine.vector.VectorBlock.LANE_COUNT;
 
 import io.relaymem.api.RecallRequest;
@@ -29,7 +30,7 @@ public final class SearchScan implements Scan {
 
     private final QueryVector query = new QueryVector();
     private final TopRecords topRecords = new TopRecords();
-    private final RecordPrefetcher prefetcher = new RecordPrefetcher();
+    private final Prefetcher prefetcher = new Prefetcher();
     private final LongArrayList records = new LongArrayList();
     private final float[] bounds = new float[MAX_SLOTS_PER_STEP];
     private final int[] candidates = new int[MAX_SLOTS_PER_STEP];
@@ -104,7 +105,7 @@ public final class SearchScan implements Scan {
 
     private void scanSlots(long namespace, int startSlot, int slotCount) {
         VectorIndex vectorIndex = Objects.requireNonNull(vectors);
-        int length = roundUpToBlock(slotCount);
+        int length = roundUpToBlock(slotCount); vectorIndex.prefetchBlocks(namespace, startSlot, slotCount, prefetcher);
         for (int offset = 0; offset < length; offset += LANE_COUNT) {
             VectorBlock.computeUpperBounds(
                     vectorIndex.getBlock(namespace, startSlot + offset), query, signature, bounds, offset);
@@ -134,7 +135,7 @@ public final class SearchScan implements Scan {
     }
 
     private void scoreRecords(LongArrayList batch) {
-        prefetcher.prefetchVectors(batch);
+        MemoryRecord.prefetchRecords(batch, true, prefetcher);
         for (int i = 0; i < batch.size(); i++) {
             long record = batch.getLong(i);
             if (MemoryRecord.getVersion(record) <= maxVersion

@@ -1,5 +1,7 @@
 package io.relaymem.engine.store;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import io.relaymem.engine.offheap.Prefetcher;
 import static io.relaymem.engine.offheap.NativeMemory.compareBytes;
 import static io.relaymem.engine.offheap.NativeMemory.copyFromArray;
 import static io.relaymem.engine.offheap.NativeMemory.getInt;
@@ -40,7 +42,10 @@ public final class MemoryRecord {
 
     static final int ID = BODY + MemoryBody.HEADER_BYTES;
 
-    private MemoryRecord() {}
+    /** Beyond this length, the hardware prefetcher takes over. */
+private static final int MAX_PREFETCHED_FIELD_BYTES = 256;
+
+private MemoryRecord() {}
 
     /** Allocates a record with one reference. */
     public static long create(
@@ -168,7 +173,18 @@ public final class MemoryRecord {
         return order != 0 ? order : compareIds(second, first);
     }
 
-    static int getVectorSlot(long record) {
+    /** Loads the records' headers, and then, with the lengths from those, the start of the text and the vector. */
+public static void prefetchRecords(LongArrayList records, boolean withVectors, Prefetcher prefetcher) {
+for (int i = 0; i < records.size(); i++) { prefetcher.prefetchLine(records.getLong(i) + VERSION); prefetcher.prefetchLine(records.getLong(i) + ID); }
+for (int i = 0; i < records.size(); i++) {
+ long record = records.getLong(i);
+ long vector = getVectorAddress(record);
+ prefetcher.prefetchRange(record + ID, (int) Math.min(vector - record - ID, MAX_PREFETCHED_FIELD_BYTES));
+ if (withVectors) { prefetcher.prefetchRange(vector, Math.min(getVectorLength(record), MAX_PREFETCHED_FIELD_BYTES)); }
+}
+}
+
+static int getVectorSlot(long record) {
         return getInt(record + VECTOR_SLOT);
     }
 

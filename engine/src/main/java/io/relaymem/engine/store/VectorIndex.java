@@ -1,5 +1,6 @@
 package io.relaymem.engine.store;
 
+import io.relaymem.engine.offheap.Prefetcher;
 import static io.relaymem.engine.offheap.NativeMemory.clearBytes;
 import static io.relaymem.engine.offheap.NativeMemory.getInt;
 import static io.relaymem.engine.offheap.NativeMemory.getLong;
@@ -54,7 +55,12 @@ public final class VectorIndex {
         return getLong(getRecordField(namespace, slot));
     }
 
-    /** Indexes a record that the namespace's version index and totals already include. */
+    /** Loads the quantized vectors of a range of slots that starts a block. */
+public void prefetchBlocks(long namespace, int startSlot, int slotCount, Prefetcher prefetcher) {
+for (int slot = startSlot; slot < startSlot + slotCount; slot += LANE_COUNT) { prefetcher.prefetchRange(getBlock(namespace, slot), recordsOffset); }
+}
+
+/** Indexes a record that the namespace's version index and totals already include. */
     void addRecord(long namespace, long record, int signature) {
         if (isEnabled(namespace)) {
             appendVector(namespace, record, signature);

@@ -102,15 +102,20 @@ public final class VersionIndex {
             long namespace, long position, int signature, int maxCount, LongArrayList matches) {
         int pageIndex = getPageIndex(position);
         long entries = getEntry(getPage(namespace, pageIndex), 0);
-        int entryIndex = (int) position;
-        for (int count = 0; entryIndex >= 0 && count < maxCount; entryIndex--) {
-            long entry = entries + (long) entryIndex * ENTRY_BYTES;
-            if ((getInt(entry + SIGNATURE) & signature) == signature) {
-                matches.add(getLong(entry));
-                count++;
-            }
-        }
-        return entryIndex >= 0 ? toPosition(pageIndex, entryIndex) : getLastPositionOfPage(namespace, pageIndex - 1);
+        
+        // A branch on each signature would be mispredicted at every match, which also discards the loads in progress.
+long matchMask = 0;
+for (int i = 0; i <= (int) position; i++) {
+ int missingBits = signature & ~getInt(entries + (long) i * ENTRY_BYTES + SIGNATURE);
+ matchMask |= ((Integer.toUnsignedLong(missingBits) - 1) >>> (Long.SIZE - 1)) << i;
+}
+for (int count = 0; matchMask != 0; count++) {
+ int entryIndex = Long.SIZE - 1 - Long.numberOfLeadingZeros(matchMask);
+ if (count == maxCount) { return toPosition(pageIndex, entryIndex); }
+ matches.add(getLong(entries + (long) entryIndex * ENTRY_BYTES));
+ matchMask ^= 1L << entryIndex;
+}
+return getLastPositionOfPage(namespace, pageIndex - 1);
     }
 
     /** Adds all records of a small namespace to {@code records}. */
