@@ -19,7 +19,9 @@ public final class NativeMemory {
     private static final ValueLayout.OfInt INT32 = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
     private static final ValueLayout.OfLong INT64 = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
-    private static final ByteAccess<MemorySegment> HASH_ACCESS = new ByteAccess<>() {
+    private static final ValueLayout.OfFloat FLOAT32 = ValueLayout.JAVA_FLOAT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+private static final ByteAccess<MemorySegment> HASH_ACCESS = new ByteAccess<>() {
         @Override
         public byte getByte(MemorySegment unused, long address) {
             return ADDRESS_SPACE.get(ValueLayout.JAVA_BYTE, address);
@@ -92,7 +94,10 @@ public final class NativeMemory {
         MemorySegment.copy(ADDRESS_SPACE, ValueLayout.JAVA_BYTE, source, target, offset, length);
     }
 
-    public static byte[] readBytes(long address, int length) {
+    /** Fills {@code target} with float32 values. */
+public static void copyFloats(long source, float[] target) { MemorySegment.copy(ADDRESS_SPACE, FLOAT32, source, target, 0, target.length); }
+
+public static byte[] readBytes(long address, int length) {
         byte[] bytes = new byte[length];
         copyToArray(address, bytes, 0, length);
         return bytes;

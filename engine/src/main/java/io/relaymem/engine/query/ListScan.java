@@ -22,14 +22,17 @@ public final class ListScan implements Scan {
     /** The pages and records that one step may read. */
     private static final int MAX_READS_PER_STEP = 256;
 
-    private final LongArrayList candidates = new LongArrayList();
+    private static final int PREFETCHED_PAGE_COUNT = 3;
+
+private final LongArrayList candidates = new LongArrayList();
     private final LongArrayList results = new LongArrayList();
     private final Prefetcher prefetcher = new Prefetcher();
     private List<byte[]> tags = List.of();
     private int signature;
     private int limit;
     private @Nullable ListCursor cursor;
-    private long resumeRecord;
+    private int readCount;
+private long resumeRecord;
     private boolean hasNextPage;
 
     /** Returns a rough upper estimate of the time to list by a tag that no memory has. */
@@ -53,22 +56,14 @@ public final class ListScan implements Scan {
     @Override
     public boolean runStep(long namespace, long index) {
         long position = findStartPosition(namespace);
-        int readCount = 0;
+        readCount = 0;
         while (position != VersionIndex.NO_POSITION && results.size() <= limit) {
             if (readCount >= MAX_READS_PER_STEP) {
                 resumeRecord = VersionIndex.getRecord(namespace, position);
                 return false;
             }
             int batchSize = Math.min(MAX_READS_PER_STEP, limit + 1 - results.size());
-            candidates.clear();
-            while (position != VersionIndex.NO_POSITION
-                    && candidates.size() < batchSize
-                    && readCount++ < MAX_READS_PER_STEP) {
-                position = VersionIndex.collectBackwards(
-                        namespace, position, signature, batchSize - candidates.size(), candidates);
-            }
-            readCount += candidates.size();
-            addMatches(candidates);
+            position = collectCandidates(namespace, position, batchSize); readCount += candidates.size(); addMatches(candidates);
         }
         return true;
     }
@@ -109,7 +104,19 @@ public final class ListScan implements Scan {
                 : VersionIndex.findPrefixEnd(namespace, cursor.version(), cursor::precedesRecord);
     }
 
-    private void addMatches(LongArrayList records) {
+    /** Collects up to {@code maxCount} records whose signature matches, and returns the position to continue at. */
+private long collectCandidates(long namespace, long startPosition, int maxCount) {
+candidates.clear();
+long position = startPosition;
+for (int pageCount = 0; position != VersionIndex.NO_POSITION && candidates.size() < maxCount && readCount < MAX_READS_PER_STEP; pageCount++) {
+ if (signature != 0 && pageCount % PREFETCHED_PAGE_COUNT == 0) { VersionIndex.prefetchBackwards(namespace, position, PREFETCHED_PAGE_COUNT, prefetcher); }
+ position = VersionIndex.collectBackwards(namespace, position, signature, maxCount - candidates.size(), candidates);
+ readCount++;
+}
+return position;
+}
+
+private void addMatches(LongArrayList records) {
         MemoryRecord.prefetchRecords(records, false, prefetcher);
         for (int i = 0; i < records.size(); i++) {
             long record = records.getLong(i);

@@ -1,17 +1,18 @@
 package io.relaymem.engine.store;
 
+import io.relaymem.engine.offheap.Prefetcher;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.HashIndex;
 
 /** Keeps a namespace's totals and its four indexes (id, version, vector and expiry) consistent with each other. */
-record RecordIndexes(HashIndex ids, VersionIndex versions, VectorIndex vectors, ExpiryIndex expiries) {
+record RecordIndexes(HashIndex ids, VersionIndex versions, VectorIndex vectors, ExpiryIndex expiries, Prefetcher prefetcher) {
     static RecordIndexes create(Allocator allocator, Hasher64 tableHasher, int dimension) {
         return new RecordIndexes(
                 new HashIndex(allocator, tableHasher, MemoryRecord.ID, MemoryRecord::getIdLength),
                 new VersionIndex(allocator),
                 new VectorIndex(allocator, dimension),
-                new ExpiryIndex(allocator));
+                new ExpiryIndex(allocator), new Prefetcher());
     }
 
     void addRecord(long namespace, long record) {
@@ -26,7 +27,10 @@ record RecordIndexes(HashIndex ids, VersionIndex versions, VectorIndex vectors, 
     }
 
     void removeRecord(long namespace, long record) {
-        Namespace.updateTotals(namespace, record, -1);
+        prefetcher.prefetchRange(MemoryRecord.getImageAddress(record), MemoryRecord.getImageLength(record));
+vectors.prefetchRemoval(namespace, record, prefetcher);
+VersionIndex.prefetchVersion(namespace, MemoryRecord.getVersion(record), prefetcher);
+Namespace.updateTotals(namespace, record, -1);
         ids.removeItem(Namespace.getIdTable(namespace), record);
         versions.removeRecord(namespace, record);
         vectors.removeRecord(namespace, record);

@@ -24,7 +24,8 @@ public final class VectorIndex {
     /** Smaller namespaces have no index: a search reads most of their records anyway, and a block is over 1 KB. */
     private static final int MIN_MEMORY_COUNT = 32;
 
-    private static final int SLOT_COUNT = PagedArray.HEADER_BYTES;
+    private static final int RECORDS_BYTES = LANE_COUNT * Long.BYTES;
+private static final int SLOT_COUNT = PagedArray.HEADER_BYTES;
     private static final int ENABLED = SLOT_COUNT + Integer.BYTES;
 
     private final int dimension;
@@ -34,7 +35,7 @@ public final class VectorIndex {
     VectorIndex(Allocator allocator, int dimension) {
         this.dimension = dimension;
         this.recordsOffset = VectorBlock.getByteCount(dimension);
-        this.blocks = new PagedArray(allocator, recordsOffset + LANE_COUNT * Long.BYTES);
+        this.blocks = new PagedArray(allocator, recordsOffset + RECORDS_BYTES);
     }
 
     /** Returns whether the index holds the namespace's vectors. Once enabled, it stays enabled. */
@@ -72,8 +73,15 @@ for (int slot = startSlot; slot < startSlot + slotCount; slot += LANE_COUNT) { p
         }
     }
 
-    void removeRecord(long namespace, long record) {
-        if (!isEnabled(namespace) || !MemoryRecord.hasVector(record)) {
+    /** Loads the two blocks that {@link #removeRecord} changes. */
+void prefetchRemoval(long namespace, long record, Prefetcher prefetcher) {
+if (containsRecord(namespace, record)) {
+ prefetcher.prefetchRange(getBlock(namespace, MemoryRecord.getVectorSlot(record)), recordsOffset + RECORDS_BYTES);
+ prefetcher.prefetchRange(getBlock(namespace, getSlotCount(namespace) - 1), recordsOffset + RECORDS_BYTES);
+}
+}
+
+void removeRecord(long namespace, long record) { if (!containsRecord(namespace, record)) {
             return;
         }
         long header = Namespace.getVectorIndex(namespace);
@@ -88,7 +96,9 @@ for (int slot = startSlot; slot < startSlot + slotCount; slot += LANE_COUNT) { p
         }
     }
 
-    private void appendVector(long namespace, long record, int signature) {
+    private static boolean containsRecord(long namespace, long record) { return isEnabled(namespace) && MemoryRecord.hasVector(record); }
+
+private void appendVector(long namespace, long record, int signature) {
         if (!MemoryRecord.hasVector(record)) {
             return;
         }

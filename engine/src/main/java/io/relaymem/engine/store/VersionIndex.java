@@ -1,5 +1,6 @@
 package io.relaymem.engine.store;
 
+import io.relaymem.engine.offheap.Prefetcher;
 import static io.relaymem.engine.offheap.NativeMemory.clearBytes;
 import static io.relaymem.engine.offheap.NativeMemory.copyBytes;
 import static io.relaymem.engine.offheap.NativeMemory.getInt;
@@ -118,7 +119,20 @@ for (int count = 0; matchMask != 0; count++) {
 return getLastPositionOfPage(namespace, pageIndex - 1);
     }
 
-    /** Adds all records of a small namespace to {@code records}. */
+    /** Loads the page of {@code position} and the pages before it, {@code pageCount} in all. */
+public static void prefetchBackwards(long namespace, long position, int pageCount, Prefetcher prefetcher) {
+int lastPageIndex = getPageIndex(position);
+for (int pageIndex = Math.max(0, lastPageIndex - pageCount + 1); pageIndex <= lastPageIndex; pageIndex++) {
+ prefetchPage(getPage(namespace, pageIndex), prefetcher);
+}
+}
+
+/** Loads the last page that can hold {@code version}, which is that of a record in the index. */
+static void prefetchVersion(long namespace, long version, Prefetcher prefetcher) {
+ prefetchPage(getPage(namespace, findLastPage(namespace, version)), prefetcher);
+}
+
+/** Adds all records of a small namespace to {@code records}. */
     public static void collectAll(long namespace, LongArrayList records) {
         long position = getLastPosition(namespace);
         while (position != NO_POSITION) {
@@ -234,7 +248,9 @@ return getLastPositionOfPage(namespace, pageIndex - 1);
         return pageIndex < 0 ? NO_POSITION : toPosition(pageIndex, getEntryCount(getPage(namespace, pageIndex)) - 1);
     }
 
-    private static long toPosition(int pageIndex, int entryIndex) {
+    private static void prefetchPage(long page, Prefetcher prefetcher) { prefetcher.prefetchRange(getEntry(page, 0), getEntryCount(page) * ENTRY_BYTES); }
+
+private static long toPosition(int pageIndex, int entryIndex) {
         return ((long) pageIndex << Integer.SIZE) | entryIndex;
     }
 
