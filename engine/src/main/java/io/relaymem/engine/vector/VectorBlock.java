@@ -16,15 +16,8 @@ import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * The layout of 16 quantized unit vectors, and the first pass of a search, which computes an upper bound of each score.
- *
- * <p>A block consists of rows of one 32-bit word per vector, so each SIMD lane accumulates its own vector and no
- * horizontal reduction is needed. Row 0 holds the tag signatures, row 1 the scale and the error bound as two bfloat16
- * values, and each further row four 8-bit components. Component {@code j} of a word decodes as {@code (word << (24 - 8
- * * j)) * scale}. The lower bytes are not masked out; the encoder compensates for them.
- *
- * <p>For a unit query q, a unit vector u and its decoded form d, the Cauchy-Schwarz inequality gives {@code q.u <= q.d +
- * |u - d|}. The stored error bound is {@code |u - d|} plus a bound of all rounding errors.
+ * The layout of 16 float32 unit vectors, and the first pass of a search, which computes an upper bound of each score.
+ * Row 0 holds the tag signatures, and each further row one component of each vector.
  */
 public final class VectorBlock {
     public static final int LANE_COUNT = 16;
@@ -38,43 +31,33 @@ public final class VectorBlock {
 
     private static final VectorSpecies<Integer> INTS = FLOATS.withLanes(int.class);
     private static final long ROW_BYTES = (long) LANE_COUNT * Integer.BYTES;
-    private static final long FACTOR_ROW = ROW_BYTES;
-    private static final long COMPONENT_ROWS = 2 * ROW_BYTES;
-    private static final int COMPONENTS_PER_WORD = 4;
-    private static final int BFLOAT16_MASK = 0xFFFF0000;
-    private static final double TOP_BYTE_WEIGHT = 0x1p24;
+    private static final long COMPONENT_ROWS = ROW_BYTES;
+    private static final int UNROLL_FACTOR = 4;
 
     private VectorBlock() {}
 
     public static int getByteCount(int dimension) {
-        return (int) (COMPONENT_ROWS + Math.ceilDiv(dimension, COMPONENTS_PER_WORD) * ROW_BYTES);
+        return (int) (COMPONENT_ROWS + getPaddedDimension(dimension) * ROW_BYTES);
     }
 
     static int getPaddedDimension(int dimension) {
-        return Math.ceilDiv(dimension, COMPONENTS_PER_WORD) * COMPONENTS_PER_WORD;
+        return Math.ceilDiv(dimension, UNROLL_FACTOR) * UNROLL_FACTOR;
     }
 
     /** Quantizes the float32 vector at address {@code vector} into a lane. */
     public static void encodeLane(long block, int lane, long vector, int dimension, int tagSignature) {
         double squaredNorm = 0;
-        int maxMagnitudeBits = 0;
         for (int i = 0; i < dimension; i++) {
-            int bits = getInt(vector + (long) i * Float.BYTES);
-            double component = Float.intBitsToFloat(bits);
+            double component = getFloat(vector + (long) i * Float.BYTES);
             squaredNorm += component * component;
-            maxMagnitudeBits = Math.max(maxMagnitudeBits, bits & Integer.MAX_VALUE);
         }
-        double norm = Math.sqrt(squaredNorm);
-        int scaleBits =
-                roundUpToBfloat16(Float.intBitsToFloat(maxMagnitudeBits) / norm / (Byte.MAX_VALUE * TOP_BYTE_WEIGHT));
-        double step = Float.intBitsToFloat(scaleBits) * TOP_BYTE_WEIGHT;
+        double inverseNorm = 1 / Math.sqrt(squaredNorm);
         long column = block + (long) lane * Integer.BYTES;
-        double error = step * encodeComponents(column, vector, dimension, 1 / (norm * step));
-        // The first pass rounds at most dimension + 4 times by 2^-24 of |d| <= 1 + error, and a score is rounded by
-        // 5e-8. Twice their sum also covers the second-order terms and the double-precision arithmetic.
-        double roundingError = (dimension + 8) * 0x1p-23 * (1 + error);
         putInt(column, tagSignature);
-        putInt(column + FACTOR_ROW, scaleBits | (roundUpToBfloat16(error + roundingError) >>> Short.SIZE));
+        for (int i = 0; i < dimension; i++) {
+            float component = (float) (getFloat(vector + (long) i * Float.BYTES) * inverseNorm);
+            putInt(column + COMPONENT_ROWS + i * ROW_BYTES, Float.floatToRawIntBits(component));
+        }
     }
 
     public static void copyLane(long sourceBlock, int sourceLane, long targetBlock, int targetLane, int dimension) {
@@ -110,48 +93,23 @@ public final class VectorBlock {
         FloatVector sum1 = sum0;
         FloatVector sum2 = sum0;
         FloatVector sum3 = sum0;
-        for (int i = 0; i < query.length; i += COMPONENTS_PER_WORD) {
-            long row = column + COMPONENT_ROWS + i * (ROW_BYTES / COMPONENTS_PER_WORD);
-            IntVector words = IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, row, LITTLE_ENDIAN);
-            sum0 = ((FloatVector) words.lanewise(LSHL, 24).convert(I2F, 0))
-                    .fma(FloatVector.broadcast(FLOATS, query[i]), sum0);
-            sum1 = ((FloatVector) words.lanewise(LSHL, 16).convert(I2F, 0))
+        for (int i = 0; i < query.length; i += UNROLL_FACTOR) {
+            long row = column + COMPONENT_ROWS + i * ROW_BYTES;
+            sum0 = FloatVector.fromMemorySegment(FLOATS, ADDRESS_SPACE, row + 0 * ROW_BYTES, LITTLE_ENDIAN)
+                    .fma(FloatVector.broadcast(FLOATS, query[i + 0]), sum0);
+            sum1 = FloatVector.fromMemorySegment(FLOATS, ADDRESS_SPACE, row + 1 * ROW_BYTES, LITTLE_ENDIAN)
                     .fma(FloatVector.broadcast(FLOATS, query[i + 1]), sum1);
-            sum2 = ((FloatVector) words.lanewise(LSHL, 8).convert(I2F, 0))
+            sum2 = FloatVector.fromMemorySegment(FLOATS, ADDRESS_SPACE, row + 2 * ROW_BYTES, LITTLE_ENDIAN)
                     .fma(FloatVector.broadcast(FLOATS, query[i + 2]), sum2);
-            sum3 = ((FloatVector) words.convert(I2F, 0)).fma(FloatVector.broadcast(FLOATS, query[i + 3]), sum3);
+            sum3 = FloatVector.fromMemorySegment(FLOATS, ADDRESS_SPACE, row + 3 * ROW_BYTES, LITTLE_ENDIAN)
+                    .fma(FloatVector.broadcast(FLOATS, query[i + 3]), sum3);
         }
-        IntVector factors = IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, column + FACTOR_ROW, LITTLE_ENDIAN);
-        FloatVector scales = factors.and(BFLOAT16_MASK).reinterpretAsFloats();
-        FloatVector errors = factors.lanewise(LSHL, Short.SIZE).reinterpretAsFloats();
         sum0.add(sum1)
                 .add(sum2.add(sum3))
-                .fma(scales, errors)
+                .add((query.length + 8) * 0x1p-23f)
                 .blend(EXCLUDED, mismatches.cast(FLOATS))
                 .intoArray(bounds, offset);
     }
 
-    /** Stores the components times {@code multiplier}, which lie within 127 of 0, and returns the norm of the error. */
-    private static double encodeComponents(long column, long vector, int dimension, double multiplier) {
-        double squaredError = 0;
-        for (int first = 0; first < dimension; first += COMPONENTS_PER_WORD) {
-            int word = 0;
-            for (int i = first; i < first + COMPONENTS_PER_WORD; i++) {
-                word >>>= Byte.SIZE;
-                if (i < dimension) {
-                    double target = getFloat(vector + (long) i * Float.BYTES) * multiplier - word / TOP_BYTE_WEIGHT;
-                    double code = Math.rint(target);
-                    squaredError += (target - code) * (target - code);
-                    word |= (int) code << 24;
-                }
-            }
-            putInt(column + COMPONENT_ROWS + first * (ROW_BYTES / COMPONENTS_PER_WORD), word);
-        }
-        return Math.sqrt(squaredError);
-    }
-
-    /** Returns the float32 bits of a bfloat16 that is greater than the positive {@code value}. */
-    private static int roundUpToBfloat16(double value) {
-        return (Float.floatToRawIntBits((float) value) + (1 << Short.SIZE)) & BFLOAT16_MASK;
-    }
+    
 }
