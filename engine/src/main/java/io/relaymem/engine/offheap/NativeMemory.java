@@ -64,9 +64,7 @@ private static final ByteAccess<MemorySegment> HASH_ACCESS = new ByteAccess<>() 
         ADDRESS_SPACE.set(INT32, address, value);
     }
 
-    public static float getFloat(long address) {
-        return Float.intBitsToFloat(getInt(address));
-    }
+    
 
     public static long getLong(long address) {
         return ADDRESS_SPACE.get(INT64, address);

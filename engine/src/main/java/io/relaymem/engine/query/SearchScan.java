@@ -28,13 +28,14 @@ public final class SearchScan implements Scan {
     private static final int MAX_COMPONENTS_PER_STEP = MAX_SLOTS_PER_STEP * 64;
     private static final int RESCORE_BATCH_SIZE = 32;
 
-    private final QueryVector query = new QueryVector();
+    
     private final TopRecords topRecords = new TopRecords();
     private final Prefetcher prefetcher = new Prefetcher();
     private final LongArrayList records = new LongArrayList();
     private final float[] bounds = new float[MAX_SLOTS_PER_STEP];
     private final int[] candidates = new int[MAX_SLOTS_PER_STEP];
-    private @Nullable VectorIndex vectors;
+    private QueryVector query = new QueryVector(0);
+private @Nullable VectorIndex vectors;
     private List<byte[]> tags = List.of();
     private int signature;
     private double minScore;
@@ -54,7 +55,8 @@ public final class SearchScan implements Scan {
 
     public Scan begin(RecallRequest.Search request, VectorIndex vectorIndex) {
         vectors = vectorIndex;
-        query.setVector(request.vector());
+        if (query.getDimension() != request.vector().length) { query = new QueryVector(request.vector().length); }
+query.setVector(request.vector());
         topRecords.reset(request.k());
         tags = request.tags();
         signature = Tags.computeSignature(tags);
@@ -77,7 +79,7 @@ public final class SearchScan implements Scan {
         }
         endSlot = Math.min(endSlot, VectorIndex.getSlotCount(namespace));
         int startSlot = Math.max(0, roundUpToBlock(endSlot) - slotsPerStep);
-        scanSlots(namespace, startSlot, endSlot - startSlot);
+        if (endSlot > 0) { scanSlots(namespace, startSlot, endSlot - startSlot); }
         endSlot = startSlot;
         mayRepeat = true;
         return startSlot == 0;
@@ -106,6 +108,8 @@ public final class SearchScan implements Scan {
     private void scanSlots(long namespace, int startSlot, int slotCount) {
         VectorIndex vectorIndex = Objects.requireNonNull(vectors);
         int length = roundUpToBlock(slotCount); vectorIndex.prefetchBlocks(namespace, startSlot, slotCount, prefetcher);
+// The axis can change between steps, if the writer removed all vectors.
+query.setAxis(VectorIndex.getAxis(namespace));
         for (int offset = 0; offset < length; offset += LANE_COUNT) {
             VectorBlock.computeUpperBounds(
                     vectorIndex.getBlock(namespace, startSlot + offset), query, signature, bounds, offset);

@@ -1,5 +1,7 @@
 package io.relaymem.engine.store;
 
+import static io.relaymem.engine.offheap.NativeMemory.copyBytes;
+import io.relaymem.engine.vector.VectorQuantizer;
 import io.relaymem.engine.offheap.Prefetcher;
 import static io.relaymem.engine.offheap.NativeMemory.clearBytes;
 import static io.relaymem.engine.offheap.NativeMemory.getInt;
@@ -19,7 +21,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  * scan that runs downwards between writes misses none.
  */
 public final class VectorIndex {
-    static final int HEADER_BYTES = PagedArray.HEADER_BYTES + 2 * Integer.BYTES;
+    static final int HEADER_BYTES = PagedArray.HEADER_BYTES + 2 * Integer.BYTES + Long.BYTES;
 
     /** Smaller namespaces have no index: a search reads most of their records anyway, and a block is over 1 KB. */
     private static final int MIN_MEMORY_COUNT = 32;
@@ -27,13 +29,14 @@ public final class VectorIndex {
     private static final int RECORDS_BYTES = LANE_COUNT * Long.BYTES;
 private static final int SLOT_COUNT = PagedArray.HEADER_BYTES;
     private static final int ENABLED = SLOT_COUNT + Integer.BYTES;
+private static final int AXIS = ENABLED + Integer.BYTES;
 
-    private final int dimension;
+private final Allocator allocator; private final VectorQuantizer quantizer; private final int dimension;
     private final int recordsOffset;
     private final PagedArray blocks;
 
     VectorIndex(Allocator allocator, int dimension) {
-        this.dimension = dimension;
+        this.allocator = allocator; this.quantizer = new VectorQuantizer(dimension); this.dimension = dimension;
         this.recordsOffset = VectorBlock.getByteCount(dimension);
         this.blocks = new PagedArray(allocator, recordsOffset + RECORDS_BYTES);
     }
@@ -47,7 +50,10 @@ private static final int SLOT_COUNT = PagedArray.HEADER_BYTES;
         return getInt(Namespace.getVectorIndex(namespace) + SLOT_COUNT);
     }
 
-    /** Returns the block that contains {@code slot}. */
+    /** Returns the vector along which all are projected: a copy of the first that entered the non-empty index. */
+public static long getAxis(long namespace) { return getLong(Namespace.getVectorIndex(namespace) + AXIS); }
+
+/** Returns the block that contains {@code slot}. */
     public long getBlock(long namespace, int slot) {
         return blocks.getElementAddress(Namespace.getVectorIndex(namespace), slot / LANE_COUNT);
     }
@@ -58,6 +64,7 @@ private static final int SLOT_COUNT = PagedArray.HEADER_BYTES;
 
     /** Loads the quantized vectors of a range of slots that starts a block. */
 public void prefetchBlocks(long namespace, int startSlot, int slotCount, Prefetcher prefetcher) {
+prefetcher.prefetchRange(getAxis(namespace), dimension * Float.BYTES);
 for (int slot = startSlot; slot < startSlot + slotCount; slot += LANE_COUNT) { prefetcher.prefetchRange(getBlock(namespace, slot), recordsOffset); }
 }
 
@@ -92,8 +99,7 @@ void removeRecord(long namespace, long record) { if (!containsRecord(namespace, 
         assignSlot(namespace, slot, getRecord(namespace, last));
         putInt(header + SLOT_COUNT, last);
         if (last % LANE_COUNT == 0) {
-            blocks.removeLast(header);
-        }
+            blocks.removeLast(header); } if (last == 0) { allocator.free(getAxis(namespace)); }
     }
 
     private static boolean containsRecord(long namespace, long record) { return isEnabled(namespace) && MemoryRecord.hasVector(record); }
@@ -104,17 +110,14 @@ private void appendVector(long namespace, long record, int signature) {
         }
         long header = Namespace.getVectorIndex(namespace);
         int slot = getSlotCount(namespace);
-        if (slot % LANE_COUNT == 0) {
+        long vector = MemoryRecord.getVectorAddress(record);
+if (slot == 0) { putLong(header + AXIS, allocator.allocate(MemoryRecord.getVectorLength(record))); copyBytes(vector, getAxis(namespace), MemoryRecord.getVectorLength(record)); }
+if (slot % LANE_COUNT == 0) {
             // Unused lanes are computed too, and arbitrary bits could be subnormal numbers, which are slow.
             clearBytes(blocks.addLast(header), recordsOffset);
         }
         putInt(header + SLOT_COUNT, slot + 1);
-        VectorBlock.encodeLane(
-                getBlock(namespace, slot),
-                slot % LANE_COUNT,
-                MemoryRecord.getVectorAddress(record),
-                dimension,
-                signature);
+        quantizer.encodeLane(getBlock(namespace, slot), slot % LANE_COUNT, vector, getAxis(namespace), signature);
         assignSlot(namespace, slot, record);
     }
 

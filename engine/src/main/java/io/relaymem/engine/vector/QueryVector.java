@@ -1,33 +1,46 @@
 package io.relaymem.engine.vector;
 
 import static io.relaymem.engine.offheap.NativeMemory.copyFloats;
-import static io.relaymem.engine.offheap.NativeMemory.getFloat;
 
 /** The query of a search, and its exact score against a stored vector. One thread reuses an instance. */
 public final class QueryVector {
     /** Scores are integers in units of 1e-7, so that vectors with the same direction tie. */
     public static final double SCORE_SCALE = 1e7;
 
-    private double[] components = new double[0];
-    private float[] stored = new float[0];
-private float[] roundedComponents = new float[0];
+    private final double[] components;
+private final float[] stored;
+private final float[] residual;
+private final Projection projection;
+private float[] original = {};
+private float coefficient;
+private float residualNorm;
 
-    /** Normalizes {@code vector}. In double precision, the square of a float32 neither overflows nor underflows. */
-    public void setVector(float[] vector) {
-        if (components.length != vector.length) {
-            components = new double[vector.length]; stored = new float[vector.length];
-            roundedComponents = new float[VectorBlock.getPaddedDimension(vector.length)];
-        }
-        double squaredNorm = 0;
-        for (float component : vector) {
-            squaredNorm += (double) component * component;
-        }
-        double inverseNorm = 1 / Math.sqrt(squaredNorm);
-        for (int i = 0; i < vector.length; i++) {
-            components[i] = vector[i] * inverseNorm;
-            roundedComponents[i] = (float) components[i];
-        }
-    }
+public QueryVector(int dimension) {
+components = new double[dimension];
+stored = new float[dimension];
+residual = new float[VectorBlock.getPaddedDimension(dimension)];
+projection = new Projection(dimension);
+}
+
+public int getDimension() { return components.length; }
+
+/** Normalizes {@code vector}. In double precision, the square of a float32 neither overflows nor underflows. */
+public void setVector(float[] vector) {
+original = vector;
+double squaredNorm = 0;
+for (float component : vector) { squaredNorm += (double) component * component; }
+double inverseNorm = 1 / Math.sqrt(squaredNorm);
+for (int i = 0; i < vector.length; i++) { components[i] = vector[i] * inverseNorm; }
+}
+
+/** Prepares the query for blocks that were encoded relative to the float32 vector at {@code axisAddress}. */
+public void setAxis(long axisAddress) {
+projection.projectVector(original, axisAddress);
+coefficient = (float) projection.getCoefficient();
+residualNorm = Math.nextUp((float) projection.getResidualNorm());
+double[] exactResidual = projection.getResidual();
+for (int i = 0; i < exactResidual.length; i++) { residual[i] = (float) exactResidual[i]; }
+}
 
     /**
      * Returns the cosine similarity with the float32 vector at {@code address}, times {@link #SCORE_SCALE}. The order of
@@ -56,8 +69,10 @@ private float[] roundedComponents = new float[0];
         return (int) Math.rint((evenProduct + oddProduct) / Math.sqrt(evenSquares + oddSquares) * SCORE_SCALE);
     }
 
-    /** Returns the unit vector in float32, padded with zeros for {@link VectorBlock}. */
-    float[] getRoundedComponents() {
-        return roundedComponents;
-    }
+    /** Returns the residual of the {@link Projection}, padded with zeros to whole words. */
+float[] getResidual() { return residual; }
+
+float getResidualNorm() { return residualNorm; }
+
+float getCoefficient() { return coefficient; }
 }

@@ -1,0 +1,54 @@
+package io.relaymem.engine.vector;
+
+import static io.relaymem.engine.offheap.NativeMemory.copyFloats;
+/**
+ * Splits a unit vector u along the unit vector c of a namespace's axis: {@code u = coefficient * c + residual}, with the
+ * residual orthogonal to c. One thread reuses an instance.
+ */
+final class Projection {
+    private final float[] axis;
+    private final double[] residual;
+    private double coefficient;
+    private double residualNorm;
+
+    Projection(int dimension) {
+        axis = new float[dimension];
+        residual = new double[dimension];
+    }
+
+    /** Projects {@code vector} on the float32 vector at {@code axisAddress}. Neither needs to be normalized. */
+    void projectVector(float[] vector, long axisAddress) {
+        copyFloats(axisAddress, axis);
+        double vectorSquares = 0;
+        double axisSquares = 0;
+        double product = 0;
+        for (int i = 0; i < axis.length; i++) {
+            double component = vector[i];
+            double axisComponent = axis[i];
+            vectorSquares += component * component;
+            axisSquares += axisComponent * axisComponent;
+            product += component * axisComponent;
+        }
+        double vectorFactor = 1 / Math.sqrt(vectorSquares);
+        double axisFactor = product * vectorFactor / axisSquares;
+        coefficient = axisFactor * Math.sqrt(axisSquares);
+        for (int i = 0; i < axis.length; i++) {
+            residual[i] = vector[i] * vectorFactor - axis[i] * axisFactor;
+        }
+        // The added term exceeds the cancellation error at the largest dimension.
+        residualNorm = Math.sqrt(1 - coefficient * coefficient + 1e-11);
+    }
+
+    double getCoefficient() {
+        return coefficient;
+    }
+
+    double[] getResidual() {
+        return residual;
+    }
+
+    /** Returns a tight upper bound of the residual's norm. */
+    double getResidualNorm() {
+        return residualNorm;
+    }
+}
