@@ -1,5 +1,6 @@
 package io.relaymem.engine;
 
+import io.relaymem.engine.offheap.Prefetcher;
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
 import io.relaymem.api.ErrorCode;
@@ -33,7 +34,8 @@ final class RecallExecutor {
     private final GetScan getScan = new GetScan();
     private final ListScan listScan = new ListScan();
     private final SearchScan searchScan = new SearchScan();
-    private final MemoryView view = new MemoryView();
+    private final Prefetcher prefetcher = new Prefetcher();
+private final MemoryView view = new MemoryView();
 
     static RecallExecutor getForCurrentThread() {
         return CURRENT.get();
@@ -105,7 +107,7 @@ final class RecallExecutor {
 
     private void emitResults(Scan scan, long index, RecallSink sink) {
         LongArrayList records = scan.getResults();
-        sink.onHeader(index, scan.getNextCursor(), records.size());
+        MemoryRecord.prefetchTexts(records, prefetcher); sink.onHeader(index, scan.getNextCursor(), records.size());
         for (int rank = 0; rank < records.size(); rank++) {
             view.setRecord(records.getLong(rank), scan.getScore(rank));
             sink.onMemory(view);

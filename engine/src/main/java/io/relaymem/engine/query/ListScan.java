@@ -117,7 +117,7 @@ return position;
 }
 
 private void addMatches(LongArrayList records) {
-        MemoryRecord.prefetchRecords(records, false, prefetcher);
+        MemoryRecord.prefetchHeaders(records, prefetcher);
         for (int i = 0; i < records.size(); i++) {
             long record = records.getLong(i);
             if (Tags.containsAll(record, tags) && (cursor == null || cursor.precedesRecord(record))) {

@@ -33,7 +33,8 @@ public final class SearchScan implements Scan {
     private final Prefetcher prefetcher = new Prefetcher();
     private final LongArrayList records = new LongArrayList();
     private final float[] bounds = new float[MAX_SLOTS_PER_STEP];
-    private final int[] candidates = new int[MAX_SLOTS_PER_STEP];
+    private final float[] groupMaxima = new float[MAX_SLOTS_PER_STEP];
+private final int[] candidates = new int[MAX_SLOTS_PER_STEP];
     private QueryVector query = new QueryVector(0);
 private @Nullable VectorIndex vectors;
     private List<byte[]> tags = List.of();
@@ -117,7 +118,7 @@ query.setAxis(VectorIndex.getAxis(namespace));
         Arrays.fill(bounds, slotCount, length, VectorBlock.EXCLUDED);
         // Each round raises the cutoff. The second round is normally the last; the growth bounds the number of rounds.
         for (int targetCount = topRecords.getCapacity(); ; targetCount *= 4) {
-            float threshold = UpperBounds.findThreshold(bounds, length, getCutoff(), targetCount);
+            float threshold = UpperBounds.findThreshold(bounds, length, getCutoff(), targetCount, groupMaxima);
             int candidateCount = UpperBounds.extractAtLeast(bounds, length, threshold, candidates);
             for (int first = 0; first < candidateCount; first += RESCORE_BATCH_SIZE) {
                 records.clear();
@@ -139,7 +140,7 @@ query.setAxis(VectorIndex.getAxis(namespace));
     }
 
     private void scoreRecords(LongArrayList batch) {
-        MemoryRecord.prefetchRecords(batch, true, prefetcher);
+        MemoryRecord.prefetchHeaders(batch, prefetcher); MemoryRecord.prefetchVectors(batch, prefetcher);
         for (int i = 0; i < batch.size(); i++) {
             long record = batch.getLong(i);
             if (MemoryRecord.getVersion(record) <= maxVersion

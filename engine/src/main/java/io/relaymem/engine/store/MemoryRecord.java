@@ -42,8 +42,7 @@ public final class MemoryRecord {
 
     static final int ID = BODY + MemoryBody.HEADER_BYTES;
 
-    /** Beyond this length, the hardware prefetcher takes over. */
-private static final int MAX_PREFETCHED_FIELD_BYTES = 256;
+    
 
 private MemoryRecord() {}
 
@@ -173,15 +172,18 @@ private MemoryRecord() {}
         return order != 0 ? order : compareIds(second, first);
     }
 
-    /** Loads the records' headers, and then, with the lengths from those, the start of the text and the vector. */
-public static void prefetchRecords(LongArrayList records, boolean withVectors, Prefetcher prefetcher) {
+    /** Loads the records' headers, which hold the lengths that the other prefetch methods need. */
+public static void prefetchHeaders(LongArrayList records, Prefetcher prefetcher) {
 for (int i = 0; i < records.size(); i++) { prefetcher.prefetchLine(records.getLong(i) + VERSION); prefetcher.prefetchLine(records.getLong(i) + ID); }
-for (int i = 0; i < records.size(); i++) {
- long record = records.getLong(i);
- long vector = getVectorAddress(record);
- prefetcher.prefetchRange(record + ID, (int) Math.min(vector - record - ID, MAX_PREFETCHED_FIELD_BYTES));
- if (withVectors) { prefetcher.prefetchRange(vector, Math.min(getVectorLength(record), MAX_PREFETCHED_FIELD_BYTES)); }
 }
+
+public static void prefetchVectors(LongArrayList records, Prefetcher prefetcher) {
+for (int i = 0; i < records.size(); i++) { long record = records.getLong(i); prefetcher.prefetchPrefix(getVectorAddress(record), getVectorLength(record)); }
+}
+
+/** Loads the ids, the tags and the start of the texts. */
+public static void prefetchTexts(LongArrayList records, Prefetcher prefetcher) {
+for (int i = 0; i < records.size(); i++) { long record = records.getLong(i); prefetcher.prefetchPrefix(record + ID, (int) (getVectorAddress(record) - record - ID)); }
 }
 
 static int getVectorSlot(long record) {
