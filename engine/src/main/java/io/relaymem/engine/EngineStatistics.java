@@ -28,7 +28,7 @@ public record EngineStatistics(
                 memories.getNamespaceCount(),
                 memories.getLogicalBytes(),
                 state.getSettings().maxMemoryBytes(),
-                state.getAllocator().getAllocatedBytes(),
+                state.getAllocatedBytes(),
                 requestIds.getEntryCount(),
                 requestIds.getLogicalBytes(),
                 Math.max(0, state.getLastTimestampMs() - requestIds.getOldestTimestampMs()));

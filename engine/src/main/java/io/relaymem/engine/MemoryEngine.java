@@ -155,6 +155,7 @@ public final class MemoryEngine implements AutoCloseable {
         }
         snapshots.releaseFinishedSnapshot();
         current.getMemories().reclaimBytes(RECLAIMED_BYTES_PER_ENTRY + 2L * commandLength);
+        current.getMemories().compactForWrite(commandLength);
         return current;
     }
 

@@ -1,11 +1,11 @@
 package io.relaymem.engine;
 
-import io.relaymem.engine.offheap.Prefetcher;
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.RequestException;
+import io.relaymem.engine.offheap.Prefetcher;
 import io.relaymem.engine.query.GetScan;
 import io.relaymem.engine.query.ListScan;
 import io.relaymem.engine.query.Scan;
@@ -35,7 +35,7 @@ final class RecallExecutor {
     private final ListScan listScan = new ListScan();
     private final SearchScan searchScan = new SearchScan();
     private final Prefetcher prefetcher = new Prefetcher();
-private final MemoryView view = new MemoryView();
+    private final MemoryView view = new MemoryView();
 
     static RecallExecutor getForCurrentThread() {
         return CURRENT.get();
@@ -105,9 +105,10 @@ private final MemoryView view = new MemoryView();
         };
     }
 
-    private void emitResults(Scan scan, long index, RecallSink sink) {
+    void emitResults(Scan scan, long index, RecallSink sink) {
         LongArrayList records = scan.getResults();
-        MemoryRecord.prefetchTexts(records, prefetcher); sink.onHeader(index, scan.getNextCursor(), records.size());
+        MemoryRecord.prefetchTexts(records, prefetcher);
+        sink.onHeader(index, scan.getNextCursor(), records.size());
         for (int rank = 0; rank < records.size(); rank++) {
             view.setRecord(records.getLong(rank), scan.getScore(rank));
             sink.onMemory(view);

@@ -145,7 +145,12 @@ final class Transaction {
         for (StagedMemory memory : staged.values()) {
             if (memory.body != null) {
                 long record = MemoryRecord.create(
-                        state.getAllocator(), memory.body, index, memory.createdAtMs, timestampMs, memory.expiresAtMs);
+                        state.getRecordAllocator(),
+                        memory.body,
+                        index,
+                        memory.createdAtMs,
+                        timestampMs,
+                        memory.expiresAtMs);
                 if (namespace == NULL) {
                     namespace = memories.createNamespace(namespaceName);
                 }

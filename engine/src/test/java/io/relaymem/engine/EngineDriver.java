@@ -8,6 +8,7 @@ import io.relaymem.api.WriteRequest;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Plays the log's role for one engine: it assigns indexes and timestamps. */
 final class EngineDriver implements AutoCloseable {
@@ -58,6 +59,11 @@ final class EngineDriver implements AutoCloseable {
             memories.addAll(page.memories);
         }
         return memories;
+    }
+
+    void checkNamespaces(Map<String, Map<String, StoredMemory>> expected) {
+        expected.forEach((namespace, memories) ->
+                assertThat(listAll(namespace, 1000)).isEqualTo(ReferenceRecalls.listMemories(memories, List.of())));
     }
 
     /** Applies control entries until they free nothing more, and returns the native bytes in use. */

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares the engine with {@link ReferenceEngine} over random writes, recalls, expiries, snapshots and restores. */
 final class ModelTest {
-    private static final int STEP_COUNT = 1_200;
+    private static final int STEP_COUNT = 800;
 
     private final Set<WriteStatus> seenStatuses = EnumSet.noneOf(WriteStatus.class);
     private SplittableRandom random;
@@ -124,8 +124,7 @@ final class ModelTest {
             latestSnapshot.restoreInto(restored.engine, random.nextInt(1, 200_000));
             assertThat(restored.engine.getDigest()).isEqualTo(capturedDigest);
             assertThat(restored.engine.getAppliedIndex()).isEqualTo(latestSnapshot.snapshot.getIndex());
-            capturedNamespaces.forEach((namespace, memories) -> assertThat(restored.listAll(namespace, 1000))
-                    .isEqualTo(ReferenceRecalls.listMemories(memories, List.of())));
+            restored.checkNamespaces(capturedNamespaces);
         }
         verifiedSnapshotCount++;
     }

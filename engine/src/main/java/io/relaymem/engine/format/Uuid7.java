@@ -12,16 +12,18 @@ public final class Uuid7 {
 
     private Uuid7() {}
 
-    /** Accepts either case, with or without hyphens. Returns {@link Command#NO_REQUEST_TIME} for any other text. */
+    /**
+     * Returns the time, or {@link Command#NO_REQUEST_TIME} for any other text. The hyphens are required: without them, one
+     * in 64 hexadecimal hashes would pass as a UUIDv7 with an arbitrary time.
+     */
     public static long parseTimeMs(byte[] text) {
-        boolean isHyphenated = text.length == HYPHENATED_LENGTH;
-        if (!isHyphenated && text.length != DIGIT_COUNT) {
+        if (text.length != HYPHENATED_LENGTH) {
             return Command.NO_REQUEST_TIME;
         }
         long timeMs = 0;
         int position = 0;
         for (int digitIndex = 0; digitIndex < DIGIT_COUNT; digitIndex++) {
-            boolean followsHyphen = isHyphenated && digitIndex >= 8 && digitIndex <= 20 && digitIndex % 4 == 0;
+            boolean followsHyphen = digitIndex >= 8 && digitIndex <= 20 && digitIndex % 4 == 0;
             if ((followsHyphen && text[position++] != '-') || !HexFormat.isHexDigit(text[position])) {
                 return Command.NO_REQUEST_TIME;
             }

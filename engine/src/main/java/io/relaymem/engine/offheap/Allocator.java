@@ -34,16 +34,27 @@ public final class Allocator implements AutoCloseable {
     private static final int CHUNK_PREFIX_BYTES = 8;
     private static final int CHUNK_OVERHEAD_BYTES = 16;
     private static final int MIN_CHUNK_BYTES = 4 << 10;
+    private static final int COMPACTION_TARGET_BYTES = 1 << 20;
     private static final int MAX_CHUNK_BYTES = 32 << 20;
 
     /** Each power of two is divided into 2^5 size classes. */
     private static final int SUBCLASS_BITS = 5;
 
+    private final boolean allowsHugePages;
     private final LongArrayList chunks = new LongArrayList();
     private final BitSet nonEmptyClasses = new BitSet();
     private long[] freeLists = new long[0];
     private long reservedBytes;
     private long allocatedBytes;
+    private int compactedChunkIndex;
+
+    /** The next block that compaction visits. It is allocated, or null between chunks. */
+    private long compactionCursor;
+
+    /** Huge pages make cache misses cheaper, but the first access to one can take milliseconds in a virtual machine. */
+    public Allocator(boolean allowsHugePages) {
+        this.allowsHugePages = allowsHugePages;
+    }
 
     /** Returns the address of at least {@code byteCount} uninitialized bytes. */
     public long allocate(int byteCount) {
@@ -106,10 +117,46 @@ public final class Allocator implements AutoCloseable {
             start -= previousSize;
             unlinkBlock(start, previousSize);
         }
+        if (block == compactionCursor) {
+            setCompactionCursor(end);
+        }
         if (!releaseChunkIfEmpty(start, end)) {
             linkBlock(start, (int) (end - start));
             putHeader(end, getHeader(end) | PREVIOUS_FREE);
         }
+    }
+
+    /** Returns whether over a tenth of the memory is free, but no large block is. */
+    public boolean isFragmented() {
+        int targetBytes = (int) Math.min(COMPACTION_TARGET_BYTES, reservedBytes / 64);
+        return reservedBytes - allocatedBytes > reservedBytes / 10
+                && nonEmptyClasses.length() <= getSizeClass(targetBytes);
+    }
+
+    /** Visits the next allocated block, cycling through all chunks. Returns it if a gap precedes it, otherwise null. */
+    public long advanceCompaction() {
+        long block = compactionCursor;
+        if (block == NULL) {
+            compactedChunkIndex = (compactedChunkIndex + 1) % chunks.size();
+            setCompactionCursor(chunks.getLong(compactedChunkIndex) + CHUNK_PREFIX_BYTES);
+            return NULL;
+        }
+        setCompactionCursor(block + getBlockSize(block));
+        return (getHeader(block) & PREVIOUS_FREE) == 0 ? NULL : block;
+    }
+
+    /** Moves a block from {@link #advanceCompaction} to the start of the preceding gap, and returns its new address. */
+    public long slideBlock(long block) {
+        int size = getBlockSize(block);
+        int gapSize = getInt(block - FOOTER_DISTANCE);
+        long moved = block - gapSize;
+        unlinkBlock(moved, gapSize);
+        copyBytes(block, moved, size - HEADER_BYTES);
+        putHeader(moved, size);
+        putHeader(moved + size, gapSize);
+        allocatedBytes += gapSize;
+        free(moved + size);
+        return moved;
     }
 
     /** Returns the size of all chunks. The unused end of the newest chunk is not resident. */
@@ -133,12 +180,17 @@ public final class Allocator implements AutoCloseable {
         allocatedBytes = 0;
     }
 
+    private void setCompactionCursor(long block) {
+        long next = (getHeader(block) & FREE) == 0 ? block : block + getBlockSize(block);
+        compactionCursor = getBlockSize(next) == 0 ? NULL : next;
+    }
+
     private long addChunk(int blockSize) {
         long minBytes = Math.max(
                 (long) blockSize + CHUNK_OVERHEAD_BYTES,
-                Math.clamp(reservedBytes / 2, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES));
+                Math.clamp(reservedBytes / 8, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES));
         int chunkBytes = Math.toIntExact(Long.highestOneBit(minBytes - 1) << 1);
-        long chunk = SystemMemory.allocateChunk(chunkBytes);
+        long chunk = SystemMemory.allocateChunk(chunkBytes, allowsHugePages);
         chunks.add(chunk);
         reservedBytes += chunkBytes;
         if ((chunk + chunkBytes) >>> ADDRESS_BITS != 0) {

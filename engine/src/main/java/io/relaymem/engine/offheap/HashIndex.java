@@ -89,23 +89,24 @@ public final class HashIndex {
             }
             segment = getSegment(table, hash);
         }
-        insertSlot(segment, (item << ITEM_SHIFT) | (hash & SLOT_HASH_MASK));
+        insertSlot(segment, toSlot(item, hash));
     }
 
     /** Removes an item that is present. */
     public void removeItem(long table, long item) {
         long hash = hashItem(item);
         long segment = getSegment(table, hash);
-        long position = hash;
-        for (long found; (found = getItem(getLong(getSlotAddress(segment, position)))) != item; position++) {
-            if (found == NULL) {
-                throw new IllegalStateException("item " + item + " is not in table " + table);
-            }
-        }
-        deleteSlot(segment, position);
+        deleteSlot(segment, findPosition(segment, hash, item));
         if (getItemCount(segment) < getSlotCount(segment) / 8) {
             resizeSegment(table, hash, getSlotCount(segment) / 2);
         }
+    }
+
+    /** Updates the address of an item that was moved. */
+    public void relocateItem(long table, long previousAddress, long item) {
+        long hash = hashItem(item);
+        long segment = getSegment(table, hash);
+        putLong(getSlotAddress(segment, findPosition(segment, hash, previousAddress)), toSlot(item, hash));
     }
 
     /**
@@ -190,6 +191,20 @@ public final class HashIndex {
         for (long i = 0; i < entryCount; i++) {
             putLong(firstEntry + i * Long.BYTES, segment);
         }
+    }
+
+    private static long findPosition(long segment, long hash, long item) {
+        long position = hash;
+        for (long found; (found = getItem(getLong(getSlotAddress(segment, position)))) != item; position++) {
+            if (found == NULL) {
+                throw new IllegalStateException("item " + item + " is not in the hash index");
+            }
+        }
+        return position;
+    }
+
+    private static long toSlot(long item, long hash) {
+        return (item << ITEM_SHIFT) | (hash & SLOT_HASH_MASK);
     }
 
     private static void insertSlot(long segment, long slot) {

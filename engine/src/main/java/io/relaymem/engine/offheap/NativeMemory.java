@@ -14,14 +14,14 @@ public final class NativeMemory {
     /** The whole address space. It is a constant, so the JIT compiler removes its liveness and thread checks. */
     public static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
-    private static final int CACHE_LINE_BYTES = 64;
     private static final ValueLayout.OfChar UINT16 = ValueLayout.JAVA_CHAR_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
     private static final ValueLayout.OfInt INT32 = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
     private static final ValueLayout.OfLong INT64 = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
-    private static final ValueLayout.OfFloat FLOAT32 = ValueLayout.JAVA_FLOAT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    private static final ValueLayout.OfFloat FLOAT32 =
+            ValueLayout.JAVA_FLOAT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
-private static final ByteAccess<MemorySegment> HASH_ACCESS = new ByteAccess<>() {
+    private static final ByteAccess<MemorySegment> HASH_ACCESS = new ByteAccess<>() {
         @Override
         public byte getByte(MemorySegment unused, long address) {
             return ADDRESS_SPACE.get(ValueLayout.JAVA_BYTE, address);
@@ -64,8 +64,6 @@ private static final ByteAccess<MemorySegment> HASH_ACCESS = new ByteAccess<>() 
         ADDRESS_SPACE.set(INT32, address, value);
     }
 
-    
-
     public static long getLong(long address) {
         return ADDRESS_SPACE.get(INT64, address);
     }
@@ -93,9 +91,11 @@ private static final ByteAccess<MemorySegment> HASH_ACCESS = new ByteAccess<>() 
     }
 
     /** Fills {@code target} with float32 values. */
-public static void copyFloats(long source, float[] target) { MemorySegment.copy(ADDRESS_SPACE, FLOAT32, source, target, 0, target.length); }
+    public static void copyFloats(long source, float[] target) {
+        MemorySegment.copy(ADDRESS_SPACE, FLOAT32, source, target, 0, target.length);
+    }
 
-public static byte[] readBytes(long address, int length) {
+    public static byte[] readBytes(long address, int length) {
         byte[] bytes = new byte[length];
         copyToArray(address, bytes, 0, length);
         return bytes;
@@ -129,6 +129,4 @@ public static byte[] readBytes(long address, int length) {
     public static long hashBytes(Hasher64 hasher, long address, int length) {
         return hasher.hashBytesToLong(ADDRESS_SPACE, address, length, HASH_ACCESS);
     }
-
-    
 }

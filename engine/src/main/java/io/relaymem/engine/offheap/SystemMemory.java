@@ -13,7 +13,7 @@ import java.lang.invoke.MethodHandle;
  * once, and would need a handshake with every thread to free it.
  */
 final class SystemMemory {
-    static final int HUGE_PAGE_BYTES = 2 << 20;
+    private static final int HUGE_PAGE_BYTES = 2 << 20;
 
     private static final int MIN_ALIGNMENT = 16;
     private static final int MADV_HUGEPAGE = 14;
@@ -26,8 +26,8 @@ final class SystemMemory {
     private SystemMemory() {}
 
     /** Allocates uninitialized memory. {@code byteCount} is a power of two. */
-    static long allocateChunk(long byteCount) {
-        boolean usesHugePages = byteCount >= HUGE_PAGE_BYTES;
+    static long allocateChunk(long byteCount, boolean allowsHugePages) {
+        boolean usesHugePages = allowsHugePages && byteCount >= HUGE_PAGE_BYTES;
         long address;
         try {
             address = (long)

@@ -1,9 +1,9 @@
 package io.relaymem.engine.query;
 
-import io.relaymem.engine.offheap.Prefetcher;
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
 import io.relaymem.api.RecallRequest;
+import io.relaymem.engine.offheap.Prefetcher;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.Namespace;
 import io.relaymem.engine.store.Tags;
@@ -24,7 +24,7 @@ public final class ListScan implements Scan {
 
     private static final int PREFETCHED_PAGE_COUNT = 3;
 
-private final LongArrayList candidates = new LongArrayList();
+    private final LongArrayList candidates = new LongArrayList();
     private final LongArrayList results = new LongArrayList();
     private final Prefetcher prefetcher = new Prefetcher();
     private List<byte[]> tags = List.of();
@@ -32,7 +32,7 @@ private final LongArrayList candidates = new LongArrayList();
     private int limit;
     private @Nullable ListCursor cursor;
     private int readCount;
-private long resumeRecord;
+    private long resumeRecord;
     private boolean hasNextPage;
 
     /** Returns a rough upper estimate of the time to list by a tag that no memory has. */
@@ -63,7 +63,9 @@ private long resumeRecord;
                 return false;
             }
             int batchSize = Math.min(MAX_READS_PER_STEP, limit + 1 - results.size());
-            position = collectCandidates(namespace, position, batchSize); readCount += candidates.size(); addMatches(candidates);
+            position = collectCandidates(namespace, position, batchSize);
+            readCount += candidates.size();
+            addMatches(candidates);
         }
         return true;
     }
@@ -105,18 +107,23 @@ private long resumeRecord;
     }
 
     /** Collects up to {@code maxCount} records whose signature matches, and returns the position to continue at. */
-private long collectCandidates(long namespace, long startPosition, int maxCount) {
-candidates.clear();
-long position = startPosition;
-for (int pageCount = 0; position != VersionIndex.NO_POSITION && candidates.size() < maxCount && readCount < MAX_READS_PER_STEP; pageCount++) {
- if (signature != 0 && pageCount % PREFETCHED_PAGE_COUNT == 0) { VersionIndex.prefetchBackwards(namespace, position, PREFETCHED_PAGE_COUNT, prefetcher); }
- position = VersionIndex.collectBackwards(namespace, position, signature, maxCount - candidates.size(), candidates);
- readCount++;
-}
-return position;
-}
+    private long collectCandidates(long namespace, long startPosition, int maxCount) {
+        candidates.clear();
+        long position = startPosition;
+        for (int pageCount = 0;
+                position != VersionIndex.NO_POSITION && candidates.size() < maxCount && readCount < MAX_READS_PER_STEP;
+                pageCount++) {
+            if (signature != 0 && pageCount % PREFETCHED_PAGE_COUNT == 0) {
+                VersionIndex.prefetchBackwards(namespace, position, PREFETCHED_PAGE_COUNT, prefetcher);
+            }
+            position = VersionIndex.collectBackwards(
+                    namespace, position, signature, maxCount - candidates.size(), candidates);
+            readCount++;
+        }
+        return position;
+    }
 
-private void addMatches(LongArrayList records) {
+    private void addMatches(LongArrayList records) {
         MemoryRecord.prefetchHeaders(records, prefetcher);
         for (int i = 0; i < records.size(); i++) {
             long record = records.getLong(i);

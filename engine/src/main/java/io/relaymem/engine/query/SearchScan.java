@@ -1,9 +1,9 @@
 package io.relaymem.engine.query;
 
-import io.relaymem.engine.offheap.Prefetcher;
 import static io.relaymem.engine.vector.VectorBlock.LANE_COUNT;
 
 import io.relaymem.api.RecallRequest;
+import io.relaymem.engine.offheap.Prefetcher;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.Namespace;
 import io.relaymem.engine.store.Tags;
@@ -28,15 +28,14 @@ public final class SearchScan implements Scan {
     private static final int MAX_COMPONENTS_PER_STEP = MAX_SLOTS_PER_STEP * 64;
     private static final int RESCORE_BATCH_SIZE = 32;
 
-    
     private final TopRecords topRecords = new TopRecords();
     private final Prefetcher prefetcher = new Prefetcher();
     private final LongArrayList records = new LongArrayList();
     private final float[] bounds = new float[MAX_SLOTS_PER_STEP];
     private final float[] groupMaxima = new float[MAX_SLOTS_PER_STEP];
-private final int[] candidates = new int[MAX_SLOTS_PER_STEP];
+    private final int[] candidates = new int[MAX_SLOTS_PER_STEP];
     private QueryVector query = new QueryVector(0);
-private @Nullable VectorIndex vectors;
+    private @Nullable VectorIndex vectors;
     private List<byte[]> tags = List.of();
     private int signature;
     private double minScore;
@@ -51,13 +50,15 @@ private @Nullable VectorIndex vectors;
     /** Returns a rough estimate of the time of a search. */
     public static double estimateNanos(long namespace, int dimension, int k) {
         double memoryCount = Namespace.getMemoryCount(namespace);
-        return (dimension + 16) * (0.07 * VectorIndex.getSlotCount(namespace) + 2 * Math.min(k, memoryCount));
+        return (dimension + 16) * (0.15 * VectorIndex.getSlotCount(namespace) + 2 * Math.min(k, memoryCount));
     }
 
     public Scan begin(RecallRequest.Search request, VectorIndex vectorIndex) {
         vectors = vectorIndex;
-        if (query.getDimension() != request.vector().length) { query = new QueryVector(request.vector().length); }
-query.setVector(request.vector());
+        if (query.getDimension() != request.vector().length) {
+            query = new QueryVector(request.vector().length);
+        }
+        query.setVector(request.vector());
         topRecords.reset(request.k());
         tags = request.tags();
         signature = Tags.computeSignature(tags);
@@ -80,7 +81,9 @@ query.setVector(request.vector());
         }
         endSlot = Math.min(endSlot, VectorIndex.getSlotCount(namespace));
         int startSlot = Math.max(0, roundUpToBlock(endSlot) - slotsPerStep);
-        if (endSlot > 0) { scanSlots(namespace, startSlot, endSlot - startSlot); }
+        if (endSlot > 0) {
+            scanSlots(namespace, startSlot, endSlot - startSlot);
+        }
         endSlot = startSlot;
         mayRepeat = true;
         return startSlot == 0;
@@ -108,9 +111,10 @@ query.setVector(request.vector());
 
     private void scanSlots(long namespace, int startSlot, int slotCount) {
         VectorIndex vectorIndex = Objects.requireNonNull(vectors);
-        int length = roundUpToBlock(slotCount); vectorIndex.prefetchBlocks(namespace, startSlot, slotCount, prefetcher);
-// The axis can change between steps, if the writer removed all vectors.
-query.setAxis(VectorIndex.getAxis(namespace));
+        int length = roundUpToBlock(slotCount);
+        vectorIndex.prefetchBlocks(namespace, startSlot, slotCount, prefetcher);
+        // The axis can change between steps, if the writer removed all vectors.
+        query.setAxis(VectorIndex.getAxis(namespace));
         for (int offset = 0; offset < length; offset += LANE_COUNT) {
             VectorBlock.computeUpperBounds(
                     vectorIndex.getBlock(namespace, startSlot + offset), query, signature, bounds, offset);
@@ -140,7 +144,8 @@ query.setAxis(VectorIndex.getAxis(namespace));
     }
 
     private void scoreRecords(LongArrayList batch) {
-        MemoryRecord.prefetchHeaders(batch, prefetcher); MemoryRecord.prefetchVectors(batch, prefetcher);
+        MemoryRecord.prefetchHeaders(batch, prefetcher);
+        MemoryRecord.prefetchVectors(batch, prefetcher);
         for (int i = 0; i < batch.size(); i++) {
             long record = batch.getLong(i);
             if (MemoryRecord.getVersion(record) <= maxVersion

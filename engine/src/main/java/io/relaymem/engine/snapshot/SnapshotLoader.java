@@ -94,8 +94,7 @@ public final class SnapshotLoader {
                 memories.reclaimBytes(Long.MAX_VALUE);
             }
             case NAMESPACE -> openNamespace(Buffers.readArray(payload, payload.remaining()));
-            case RECORD ->
-                applyRecord(MemoryRecord.createFromImage(state.getAllocator(), payload, state.getDimension()));
+            case RECORD -> applyRecord(payload);
             case REQUEST_IDS -> {
                 RequestIdTable requestIds = state.getRequestIds();
                 requestIds.restoreEntries(payload.getLong(), payload);
@@ -133,7 +132,9 @@ public final class SnapshotLoader {
         }
     }
 
-    private void applyRecord(long record) {
+    private void applyRecord(ByteBuffer image) {
+        memories.compactForWrite(image.remaining());
+        long record = MemoryRecord.createFromImage(state.getRecordAllocator(), image, state.getDimension());
         long lastPosition = VersionIndex.getLastPosition(namespace);
         if (lastPosition != VersionIndex.NO_POSITION
                 && MemoryRecord.compareVersionOrder(VersionIndex.getRecord(namespace, lastPosition), record) >= 0) {

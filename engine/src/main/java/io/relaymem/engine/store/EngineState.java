@@ -6,9 +6,16 @@ import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.format.StableHash;
 import io.relaymem.engine.offheap.Allocator;
 
-/** The whole replicated state, and the allocator that holds it. Loading a snapshot replaces the instance. */
+/** The whole replicated state, and the allocators that hold it. Loading a snapshot replaces the instance. */
 public final class EngineState implements AutoCloseable {
-    private final Allocator allocator = new Allocator();
+    private final Allocator indexAllocator = new Allocator(/* allowsHugePages= */ true);
+
+    /** It holds nothing but records, so that the {@link Compactor} can move any of its blocks. */
+    private final Allocator recordAllocator = new Allocator(/* allowsHugePages= */ true);
+
+    /** The request-id table grows for minutes under steady load, so its page faults must stay short. */
+    private final Allocator requestIdAllocator = new Allocator(/* allowsHugePages= */ false);
+
     private final int dimension;
     private final MemoryStore memories;
     private final RequestIdTable requestIds;
@@ -20,12 +27,18 @@ public final class EngineState implements AutoCloseable {
         Hasher64 tableHasher = Hashing.polymurHash2_0(0, hashSeed);
         this.dimension = dimension;
         this.settings = settings;
-        this.memories = new MemoryStore(allocator, tableHasher, dimension);
-        this.requestIds = new RequestIdTable(allocator, tableHasher);
+        this.memories = new MemoryStore(indexAllocator, recordAllocator, tableHasher, dimension);
+        this.requestIds = new RequestIdTable(requestIdAllocator, tableHasher);
     }
 
-    public Allocator getAllocator() {
-        return allocator;
+    public long getAllocatedBytes() {
+        return indexAllocator.getAllocatedBytes()
+                + recordAllocator.getAllocatedBytes()
+                + requestIdAllocator.getAllocatedBytes();
+    }
+
+    public Allocator getRecordAllocator() {
+        return recordAllocator;
     }
 
     public int getDimension() {
@@ -67,6 +80,8 @@ public final class EngineState implements AutoCloseable {
     @Override
     public void close() {
         memories.close();
-        allocator.close();
+        indexAllocator.close();
+        recordAllocator.close();
+        requestIdAllocator.close();
     }
 }

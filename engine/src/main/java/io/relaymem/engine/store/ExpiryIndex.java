@@ -58,6 +58,10 @@ final class ExpiryIndex {
         }
     }
 
+    void relocateRecord(long namespace, long record) {
+        records.relocateItem(Namespace.getExpiryHeap(namespace), record);
+    }
+
     void removeNamespace(long namespace) {
         if (getFirstRecord(namespace) != NULL) {
             namespaces.removeItem(namespaceHeap, namespace);

@@ -1,7 +1,5 @@
 package io.relaymem.engine.store;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import io.relaymem.engine.offheap.Prefetcher;
 import static io.relaymem.engine.offheap.NativeMemory.compareBytes;
 import static io.relaymem.engine.offheap.NativeMemory.copyFromArray;
 import static io.relaymem.engine.offheap.NativeMemory.getInt;
@@ -16,6 +14,8 @@ import static io.relaymem.engine.offheap.NativeMemory.readBytes;
 import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.format.MemoryBody;
 import io.relaymem.engine.offheap.Allocator;
+import io.relaymem.engine.offheap.Prefetcher;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 
 /**
@@ -23,7 +23,7 @@ import java.nio.ByteBuffer;
  * store, never changes; a write replaces the whole record.
  *
  * <pre>
- * vector slot (4) | reference count (2) | image | position in the expiry heap (4, if it expires)
+ * namespace (8) | vector slot (4) | reference count (2) | image | position in the expiry heap (4, if it expires)
  * image: has expiry (2) | version (8) | created (8) | updated (8) | body | expiry time (8, if it expires)
  * </pre>
  */
@@ -31,20 +31,19 @@ public final class MemoryRecord {
     /** The expiry time of a memory that does not expire. */
     public static final long NO_EXPIRY = Long.MAX_VALUE;
 
-    private static final int VECTOR_SLOT = 0;
-    private static final int REFERENCE_COUNT = 4;
-    private static final int IMAGE = 6;
-    private static final int HAS_EXPIRY = 6;
-    private static final int VERSION = 8;
-    private static final int CREATED_AT = 16;
-    private static final int UPDATED_AT = 24;
-    private static final int BODY = 32;
+    private static final int NAMESPACE = 0;
+    private static final int VECTOR_SLOT = 8;
+    private static final int REFERENCE_COUNT = 12;
+    private static final int IMAGE = 14;
+    private static final int HAS_EXPIRY = 14;
+    private static final int VERSION = 16;
+    private static final int CREATED_AT = 24;
+    private static final int UPDATED_AT = 32;
+    private static final int BODY = 40;
 
     static final int ID = BODY + MemoryBody.HEADER_BYTES;
 
-    
-
-private MemoryRecord() {}
+    private MemoryRecord() {}
 
     /** Allocates a record with one reference. */
     public static long create(
@@ -173,20 +172,38 @@ private MemoryRecord() {}
     }
 
     /** Loads the records' headers, which hold the lengths that the other prefetch methods need. */
-public static void prefetchHeaders(LongArrayList records, Prefetcher prefetcher) {
-for (int i = 0; i < records.size(); i++) { prefetcher.prefetchLine(records.getLong(i) + VERSION); prefetcher.prefetchLine(records.getLong(i) + ID); }
-}
+    public static void prefetchHeaders(LongArrayList records, Prefetcher prefetcher) {
+        for (int i = 0; i < records.size(); i++) {
+            prefetcher.prefetchLine(records.getLong(i) + VERSION);
+            prefetcher.prefetchLine(records.getLong(i) + ID);
+        }
+    }
 
-public static void prefetchVectors(LongArrayList records, Prefetcher prefetcher) {
-for (int i = 0; i < records.size(); i++) { long record = records.getLong(i); prefetcher.prefetchPrefix(getVectorAddress(record), getVectorLength(record)); }
-}
+    public static void prefetchVectors(LongArrayList records, Prefetcher prefetcher) {
+        for (int i = 0; i < records.size(); i++) {
+            long record = records.getLong(i);
+            prefetcher.prefetchPrefix(getVectorAddress(record), getVectorLength(record));
+        }
+    }
 
-/** Loads the ids, the tags and the start of the texts. */
-public static void prefetchTexts(LongArrayList records, Prefetcher prefetcher) {
-for (int i = 0; i < records.size(); i++) { long record = records.getLong(i); prefetcher.prefetchPrefix(record + ID, (int) (getVectorAddress(record) - record - ID)); }
-}
+    /** Loads the ids, the tags and the start of the texts. */
+    public static void prefetchTexts(LongArrayList records, Prefetcher prefetcher) {
+        for (int i = 0; i < records.size(); i++) {
+            long record = records.getLong(i);
+            prefetcher.prefetchPrefix(record + ID, (int) (getVectorAddress(record) - record - ID));
+        }
+    }
 
-static int getVectorSlot(long record) {
+    /** Returns the namespace whose indexes refer to the record, or null if only pins do. */
+    static long getNamespace(long record) {
+        return getLong(record + NAMESPACE);
+    }
+
+    static void setNamespace(long record, long namespace) {
+        putLong(record + NAMESPACE, namespace);
+    }
+
+    static int getVectorSlot(long record) {
         return getInt(record + VECTOR_SLOT);
     }
 

@@ -17,7 +17,8 @@ public final class MemoryStore {
     /** The deletion log may reach this size plus a 32nd of the logical bytes. Beyond that, a full snapshot follows. */
     private static final long MIN_DELETION_LOG_BYTES = 16 << 10;
 
-    private final Allocator allocator;
+    private final Allocator recordAllocator;
+    private final Compactor compactor;
     private final NamespaceTable namespaces;
     private final RecordIndexes indexes;
     private final Reclaimer reclaimer;
@@ -32,12 +33,13 @@ public final class MemoryStore {
     private long insertedBytes;
     private long digest;
 
-    MemoryStore(Allocator allocator, Hasher64 tableHasher, int dimension) {
-        this.allocator = allocator;
-        this.namespaces = new NamespaceTable(allocator, tableHasher);
-        this.indexes = RecordIndexes.create(allocator, tableHasher, dimension);
-        this.reclaimer = new Reclaimer(allocator, indexes);
-        this.deletions = new ByteLog(allocator);
+    MemoryStore(Allocator indexAllocator, Allocator recordAllocator, Hasher64 tableHasher, int dimension) {
+        this.recordAllocator = recordAllocator;
+        this.namespaces = new NamespaceTable(indexAllocator, tableHasher);
+        this.indexes = RecordIndexes.create(indexAllocator, tableHasher, dimension);
+        this.reclaimer = new Reclaimer(indexAllocator, recordAllocator, indexes);
+        this.compactor = new Compactor(recordAllocator, namespaces, indexes);
+        this.deletions = new ByteLog(indexAllocator);
     }
 
     public NamespaceTable getNamespaces() {
@@ -170,6 +172,11 @@ public final class MemoryStore {
         reclaimer.reclaimBytes(byteCount);
     }
 
+    /** Defragments memory if a write of {@code byteCount} bytes calls for it. Records that are not pinned may move. */
+    public void compactForWrite(int byteCount) {
+        compactor.compactForWrite(byteCount);
+    }
+
     /** Captures the state at the applied index in constant time. One capture can be open at a time. */
     public StoreCapture beginCapture() {
         capture = new StoreCapture(this, ++captureId, appliedIndex);
@@ -206,7 +213,7 @@ public final class MemoryStore {
             for (Pin pin : namespaces.getShardOf(namespace).getPins(namespace)) {
                 pin.retainIfVisible(removedRecord);
             }
-            MemoryRecord.release(allocator, removedRecord);
+            MemoryRecord.release(recordAllocator, removedRecord);
         }
         if (addedRecord != NULL) {
             indexes.addRecord(namespace, addedRecord);

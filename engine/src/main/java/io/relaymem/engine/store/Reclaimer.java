@@ -10,13 +10,15 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * thread adds work; the writer thread, which owns the allocator, performs it.
  */
 final class Reclaimer {
-    private final Allocator allocator;
+    private final Allocator indexAllocator;
+    private final Allocator recordAllocator;
     private final RecordIndexes indexes;
     private final Queue<LongArrayList> recordLists = new ConcurrentLinkedQueue<>();
     private final Queue<Long> namespaces = new ConcurrentLinkedQueue<>();
 
-    Reclaimer(Allocator allocator, RecordIndexes indexes) {
-        this.allocator = allocator;
+    Reclaimer(Allocator indexAllocator, Allocator recordAllocator, RecordIndexes indexes) {
+        this.indexAllocator = indexAllocator;
+        this.recordAllocator = recordAllocator;
         this.indexes = indexes;
     }
 
@@ -54,14 +56,14 @@ final class Reclaimer {
             return releaseRecord(record);
         }
         indexes.ids().freeTable(Namespace.getIdTable(namespace));
-        allocator.free(namespace);
+        indexAllocator.free(namespace);
         namespaces.remove();
         return Namespace.NAME;
     }
 
     private int releaseRecord(long record) {
         int logicalBytes = MemoryRecord.getLogicalBytes(record);
-        MemoryRecord.release(allocator, record);
+        MemoryRecord.release(recordAllocator, record);
         return logicalBytes;
     }
 }

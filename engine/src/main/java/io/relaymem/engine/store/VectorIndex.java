@@ -1,9 +1,7 @@
 package io.relaymem.engine.store;
 
-import static io.relaymem.engine.offheap.NativeMemory.copyBytes;
-import io.relaymem.engine.vector.VectorQuantizer;
-import io.relaymem.engine.offheap.Prefetcher;
 import static io.relaymem.engine.offheap.NativeMemory.clearBytes;
+import static io.relaymem.engine.offheap.NativeMemory.copyBytes;
 import static io.relaymem.engine.offheap.NativeMemory.getInt;
 import static io.relaymem.engine.offheap.NativeMemory.getLong;
 import static io.relaymem.engine.offheap.NativeMemory.putInt;
@@ -12,7 +10,9 @@ import static io.relaymem.engine.vector.VectorBlock.LANE_COUNT;
 
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.PagedArray;
+import io.relaymem.engine.offheap.Prefetcher;
 import io.relaymem.engine.vector.VectorBlock;
+import io.relaymem.engine.vector.VectorQuantizer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
@@ -27,16 +27,20 @@ public final class VectorIndex {
     private static final int MIN_MEMORY_COUNT = 32;
 
     private static final int RECORDS_BYTES = LANE_COUNT * Long.BYTES;
-private static final int SLOT_COUNT = PagedArray.HEADER_BYTES;
+    private static final int SLOT_COUNT = PagedArray.HEADER_BYTES;
     private static final int ENABLED = SLOT_COUNT + Integer.BYTES;
-private static final int AXIS = ENABLED + Integer.BYTES;
+    private static final int AXIS = ENABLED + Integer.BYTES;
 
-private final Allocator allocator; private final VectorQuantizer quantizer; private final int dimension;
+    private final Allocator allocator;
+    private final VectorQuantizer quantizer;
+    private final int dimension;
     private final int recordsOffset;
     private final PagedArray blocks;
 
     VectorIndex(Allocator allocator, int dimension) {
-        this.allocator = allocator; this.quantizer = new VectorQuantizer(dimension); this.dimension = dimension;
+        this.allocator = allocator;
+        this.quantizer = new VectorQuantizer(dimension);
+        this.dimension = dimension;
         this.recordsOffset = VectorBlock.getByteCount(dimension);
         this.blocks = new PagedArray(allocator, recordsOffset + RECORDS_BYTES);
     }
@@ -51,9 +55,11 @@ private final Allocator allocator; private final VectorQuantizer quantizer; priv
     }
 
     /** Returns the vector along which all are projected: a copy of the first that entered the non-empty index. */
-public static long getAxis(long namespace) { return getLong(Namespace.getVectorIndex(namespace) + AXIS); }
+    public static long getAxis(long namespace) {
+        return getLong(Namespace.getVectorIndex(namespace) + AXIS);
+    }
 
-/** Returns the block that contains {@code slot}. */
+    /** Returns the block that contains {@code slot}. */
     public long getBlock(long namespace, int slot) {
         return blocks.getElementAddress(Namespace.getVectorIndex(namespace), slot / LANE_COUNT);
     }
@@ -63,12 +69,14 @@ public static long getAxis(long namespace) { return getLong(Namespace.getVectorI
     }
 
     /** Loads the quantized vectors of a range of slots that starts a block. */
-public void prefetchBlocks(long namespace, int startSlot, int slotCount, Prefetcher prefetcher) {
-prefetcher.prefetchRange(getAxis(namespace), dimension * Float.BYTES);
-for (int slot = startSlot; slot < startSlot + slotCount; slot += LANE_COUNT) { prefetcher.prefetchRange(getBlock(namespace, slot), recordsOffset); }
-}
+    public void prefetchBlocks(long namespace, int startSlot, int slotCount, Prefetcher prefetcher) {
+        prefetcher.prefetchRange(getAxis(namespace), dimension * Float.BYTES);
+        for (int slot = startSlot; slot < startSlot + slotCount; slot += LANE_COUNT) {
+            prefetcher.prefetchRange(getBlock(namespace, slot), recordsOffset);
+        }
+    }
 
-/** Indexes a record that the namespace's version index and totals already include. */
+    /** Indexes a record that the namespace's version index and totals already include. */
     void addRecord(long namespace, long record, int signature) {
         if (isEnabled(namespace)) {
             appendVector(namespace, record, signature);
@@ -81,14 +89,16 @@ for (int slot = startSlot; slot < startSlot + slotCount; slot += LANE_COUNT) { p
     }
 
     /** Loads the two blocks that {@link #removeRecord} changes. */
-void prefetchRemoval(long namespace, long record, Prefetcher prefetcher) {
-if (containsRecord(namespace, record)) {
- prefetcher.prefetchRange(getBlock(namespace, MemoryRecord.getVectorSlot(record)), recordsOffset + RECORDS_BYTES);
- prefetcher.prefetchRange(getBlock(namespace, getSlotCount(namespace) - 1), recordsOffset + RECORDS_BYTES);
-}
-}
+    void prefetchRemoval(long namespace, long record, Prefetcher prefetcher) {
+        if (containsRecord(namespace, record)) {
+            prefetcher.prefetchRange(
+                    getBlock(namespace, MemoryRecord.getVectorSlot(record)), recordsOffset + RECORDS_BYTES);
+            prefetcher.prefetchRange(getBlock(namespace, getSlotCount(namespace) - 1), recordsOffset + RECORDS_BYTES);
+        }
+    }
 
-void removeRecord(long namespace, long record) { if (!containsRecord(namespace, record)) {
+    void removeRecord(long namespace, long record) {
+        if (!containsRecord(namespace, record)) {
             return;
         }
         long header = Namespace.getVectorIndex(namespace);
@@ -99,20 +109,35 @@ void removeRecord(long namespace, long record) { if (!containsRecord(namespace, 
         assignSlot(namespace, slot, getRecord(namespace, last));
         putInt(header + SLOT_COUNT, last);
         if (last % LANE_COUNT == 0) {
-            blocks.removeLast(header); } if (last == 0) { allocator.free(getAxis(namespace)); }
+            blocks.removeLast(header);
+        }
+        if (last == 0) {
+            allocator.free(getAxis(namespace));
+        }
     }
 
-    private static boolean containsRecord(long namespace, long record) { return isEnabled(namespace) && MemoryRecord.hasVector(record); }
+    void relocateRecord(long namespace, long record) {
+        if (containsRecord(namespace, record)) {
+            assignSlot(namespace, MemoryRecord.getVectorSlot(record), record);
+        }
+    }
 
-private void appendVector(long namespace, long record, int signature) {
+    private static boolean containsRecord(long namespace, long record) {
+        return isEnabled(namespace) && MemoryRecord.hasVector(record);
+    }
+
+    private void appendVector(long namespace, long record, int signature) {
         if (!MemoryRecord.hasVector(record)) {
             return;
         }
         long header = Namespace.getVectorIndex(namespace);
         int slot = getSlotCount(namespace);
         long vector = MemoryRecord.getVectorAddress(record);
-if (slot == 0) { putLong(header + AXIS, allocator.allocate(MemoryRecord.getVectorLength(record))); copyBytes(vector, getAxis(namespace), MemoryRecord.getVectorLength(record)); }
-if (slot % LANE_COUNT == 0) {
+        if (slot == 0) {
+            putLong(header + AXIS, allocator.allocate(MemoryRecord.getVectorLength(record)));
+            copyBytes(vector, getAxis(namespace), MemoryRecord.getVectorLength(record));
+        }
+        if (slot % LANE_COUNT == 0) {
             // Unused lanes are computed too, and arbitrary bits could be subnormal numbers, which are slow.
             clearBytes(blocks.addLast(header), recordsOffset);
         }

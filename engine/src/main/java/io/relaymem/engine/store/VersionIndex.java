@@ -1,6 +1,5 @@
 package io.relaymem.engine.store;
 
-import io.relaymem.engine.offheap.Prefetcher;
 import static io.relaymem.engine.offheap.NativeMemory.clearBytes;
 import static io.relaymem.engine.offheap.NativeMemory.copyBytes;
 import static io.relaymem.engine.offheap.NativeMemory.getInt;
@@ -9,6 +8,7 @@ import static io.relaymem.engine.offheap.NativeMemory.putInt;
 import static io.relaymem.engine.offheap.NativeMemory.putLong;
 
 import io.relaymem.engine.offheap.Allocator;
+import io.relaymem.engine.offheap.Prefetcher;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.LongPredicate;
 
@@ -103,36 +103,38 @@ public final class VersionIndex {
             long namespace, long position, int signature, int maxCount, LongArrayList matches) {
         int pageIndex = getPageIndex(position);
         long entries = getEntry(getPage(namespace, pageIndex), 0);
-        
+
         // A branch on each signature would be mispredicted at every match, which also discards the loads in progress.
-long matchMask = 0;
-for (int i = 0; i <= (int) position; i++) {
- int missingBits = signature & ~getInt(entries + (long) i * ENTRY_BYTES + SIGNATURE);
- matchMask |= ((Integer.toUnsignedLong(missingBits) - 1) >>> (Long.SIZE - 1)) << i;
-}
-for (int count = 0; matchMask != 0; count++) {
- int entryIndex = Long.SIZE - 1 - Long.numberOfLeadingZeros(matchMask);
- if (count == maxCount) { return toPosition(pageIndex, entryIndex); }
- matches.add(getLong(entries + (long) entryIndex * ENTRY_BYTES));
- matchMask ^= 1L << entryIndex;
-}
-return getLastPositionOfPage(namespace, pageIndex - 1);
+        long matchMask = 0;
+        for (int i = 0; i <= (int) position; i++) {
+            int missingBits = signature & ~getInt(entries + (long) i * ENTRY_BYTES + SIGNATURE);
+            matchMask |= ((Integer.toUnsignedLong(missingBits) - 1) >>> (Long.SIZE - 1)) << i;
+        }
+        for (int count = 0; matchMask != 0; count++) {
+            int entryIndex = Long.SIZE - 1 - Long.numberOfLeadingZeros(matchMask);
+            if (count == maxCount) {
+                return toPosition(pageIndex, entryIndex);
+            }
+            matches.add(getLong(entries + (long) entryIndex * ENTRY_BYTES));
+            matchMask ^= 1L << entryIndex;
+        }
+        return getLastPositionOfPage(namespace, pageIndex - 1);
     }
 
     /** Loads the page of {@code position} and the pages before it, {@code pageCount} in all. */
-public static void prefetchBackwards(long namespace, long position, int pageCount, Prefetcher prefetcher) {
-int lastPageIndex = getPageIndex(position);
-for (int pageIndex = Math.max(0, lastPageIndex - pageCount + 1); pageIndex <= lastPageIndex; pageIndex++) {
- prefetchPage(getPage(namespace, pageIndex), prefetcher);
-}
-}
+    public static void prefetchBackwards(long namespace, long position, int pageCount, Prefetcher prefetcher) {
+        int lastPageIndex = getPageIndex(position);
+        for (int pageIndex = Math.max(0, lastPageIndex - pageCount + 1); pageIndex <= lastPageIndex; pageIndex++) {
+            prefetchPage(getPage(namespace, pageIndex), prefetcher);
+        }
+    }
 
-/** Loads the last page that can hold {@code version}, which is that of a record in the index. */
-static void prefetchVersion(long namespace, long version, Prefetcher prefetcher) {
- prefetchPage(getPage(namespace, findLastPage(namespace, version)), prefetcher);
-}
+    /** Loads the last page that can hold {@code version}, which is that of a record in the index. */
+    static void prefetchVersion(long namespace, long version, Prefetcher prefetcher) {
+        prefetchPage(getPage(namespace, findLastPage(namespace, version)), prefetcher);
+    }
 
-/** Adds all records of a small namespace to {@code records}. */
+    /** Adds all records of a small namespace to {@code records}. */
     public static void collectAll(long namespace, LongArrayList records) {
         long position = getLastPosition(namespace);
         while (position != NO_POSITION) {
@@ -156,22 +158,33 @@ static void prefetchVersion(long namespace, long version, Prefetcher prefetcher)
     }
 
     void removeRecord(long namespace, long record) {
+        long position = findPosition(namespace, record, MemoryRecord.getVersion(record));
+        long page = getPage(namespace, getPageIndex(position));
+        long entry = getEntry(page, (int) position);
+        int entryCount = getEntryCount(page) - 1;
+        copyBytes(entry + ENTRY_BYTES, entry, getEntry(page, entryCount) - entry);
+        putInt(page + ENTRY_COUNT, entryCount);
+        compactPage(namespace, getPageIndex(position));
+    }
+
+    static void relocateRecord(long namespace, long previousAddress, long record) {
+        long position = findPosition(namespace, previousAddress, MemoryRecord.getVersion(record));
+        putLong(getEntry(getPage(namespace, getPageIndex(position)), (int) position), record);
+    }
+
+    private static long findPosition(long namespace, long address, long version) {
         // The records of one batch share a version, and can span several pages.
-        for (int pageIndex = findLastPage(namespace, MemoryRecord.getVersion(record)); pageIndex >= 0; pageIndex--) {
+        for (int pageIndex = findLastPage(namespace, version); pageIndex >= 0; pageIndex--) {
             long page = getPage(namespace, pageIndex);
             int entryCount = getEntryCount(page);
             long entries = getEntry(page, 0);
             for (int i = 0; i < entryCount; i++) {
-                long entry = entries + (long) i * ENTRY_BYTES;
-                if (getLong(entry) == record) {
-                    copyBytes(entry + ENTRY_BYTES, entry, (entryCount - i - 1L) * ENTRY_BYTES);
-                    putInt(page + ENTRY_COUNT, entryCount - 1);
-                    compactPage(namespace, pageIndex);
-                    return;
+                if (getLong(entries + (long) i * ENTRY_BYTES) == address) {
+                    return toPosition(pageIndex, i);
                 }
             }
         }
-        throw new IllegalStateException("version " + MemoryRecord.getVersion(record) + " is not in the version index");
+        throw new IllegalStateException("version " + version + " is not in the version index");
     }
 
     /** Removes an empty page, or merges the page with a neighbor if they fit in one, so that pages average half full. */
@@ -248,9 +261,11 @@ static void prefetchVersion(long namespace, long version, Prefetcher prefetcher)
         return pageIndex < 0 ? NO_POSITION : toPosition(pageIndex, getEntryCount(getPage(namespace, pageIndex)) - 1);
     }
 
-    private static void prefetchPage(long page, Prefetcher prefetcher) { prefetcher.prefetchRange(getEntry(page, 0), getEntryCount(page) * ENTRY_BYTES); }
+    private static void prefetchPage(long page, Prefetcher prefetcher) {
+        prefetcher.prefetchRange(getEntry(page, 0), getEntryCount(page) * ENTRY_BYTES);
+    }
 
-private static long toPosition(int pageIndex, int entryIndex) {
+    private static long toPosition(int pageIndex, int entryIndex) {
         return ((long) pageIndex << Integer.SIZE) | entryIndex;
     }
 

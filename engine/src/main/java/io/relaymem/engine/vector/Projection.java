@@ -1,6 +1,7 @@
 package io.relaymem.engine.vector;
 
 import static io.relaymem.engine.offheap.NativeMemory.copyFloats;
+
 /**
  * Splits a unit vector u along the unit vector c of a namespace's axis: {@code u = coefficient * c + residual}, with the
  * residual orthogonal to c. One thread reuses an instance.

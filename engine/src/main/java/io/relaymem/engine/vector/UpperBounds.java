@@ -12,7 +12,7 @@ public final class UpperBounds {
 
     private static final float MAX_THRESHOLD = 1.5f;
     private static final int GROUPS_PER_CANDIDATE = 8;
-private static final int MAX_BISECTION_STEPS = 20;
+    private static final int MAX_BISECTION_STEPS = 20;
 
     private UpperBounds() {}
 
@@ -21,22 +21,25 @@ private static final int MAX_BISECTION_STEPS = 20;
      * reach that. Bisection with SIMD counting has none of the mispredicted branches of a selection heap.
      */
     public static float findThreshold(float[] bounds, int length, float minThreshold, int count, float[] maxima) {
-// Few of the best bounds share a group, so the groups' maxima give nearly the same threshold.
-int groupCount = Math.min(length, Math.ceilDiv(count * GROUPS_PER_CANDIDATE, VectorBlock.LANE_COUNT) * VectorBlock.LANE_COUNT);
-for (int group = 0; group < groupCount; group += FLOATS.length()) { computeMaxima(bounds, length, group, groupCount, maxima); }
-return bisectThreshold(maxima, groupCount, minThreshold, count);
-}
+        // Few of the best bounds share a group, so the groups' maxima give nearly the same threshold.
+        int groupCount = Math.min(
+                length, Math.ceilDiv(count * GROUPS_PER_CANDIDATE, VectorBlock.LANE_COUNT) * VectorBlock.LANE_COUNT);
+        for (int group = 0; group < groupCount; group += FLOATS.length()) {
+            computeMaxima(bounds, length, group, groupCount, maxima);
+        }
+        return bisectThreshold(maxima, groupCount, minThreshold, count);
+    }
 
-private static void computeMaxima(float[] bounds, int length, int firstGroup, int groupCount, float[] maxima) {
-FloatVector maximum = FloatVector.fromArray(FLOATS, bounds, firstGroup);
-for (int offset = firstGroup + groupCount; offset < length; offset += groupCount) {
- FloatVector next = FloatVector.fromArray(FLOATS, bounds, offset);
- maximum = maximum.blend(next, next.compare(VectorOperators.GT, maximum));
-}
-maximum.intoArray(maxima, firstGroup);
-}
+    private static void computeMaxima(float[] bounds, int length, int firstGroup, int groupCount, float[] maxima) {
+        FloatVector maximum = FloatVector.fromArray(FLOATS, bounds, firstGroup);
+        for (int offset = firstGroup + groupCount; offset < length; offset += groupCount) {
+            FloatVector next = FloatVector.fromArray(FLOATS, bounds, offset);
+            maximum = maximum.blend(next, next.compare(VectorOperators.GT, maximum));
+        }
+        maximum.intoArray(maxima, firstGroup);
+    }
 
-private static float bisectThreshold(float[] bounds, int length, float minThreshold, int count) {
+    private static float bisectThreshold(float[] bounds, int length, float minThreshold, int count) {
         float low = minThreshold;
         float high = MAX_THRESHOLD;
         int countAtLow = countAtLeast(bounds, length, low);

@@ -39,17 +39,17 @@ public final class VectorBlock {
             : FloatVector.SPECIES_PREFERRED;
 
     static final long ROW_BYTES = (long) LANE_COUNT * Integer.BYTES;
-static final long SIGNATURE_ROW = 0;
-static final long FACTOR_ROW = ROW_BYTES;
-static final long COEFFICIENT_ROW = 2 * ROW_BYTES;
-static final long COMPONENT_ROWS = 3 * ROW_BYTES;
-static final int COMPONENTS_PER_WORD = 4;
-static final int BFLOAT16_MASK = 0xFFFF0000;
+    static final long SIGNATURE_ROW = 0;
+    static final long FACTOR_ROW = ROW_BYTES;
+    static final long COEFFICIENT_ROW = 2 * ROW_BYTES;
+    static final long COMPONENT_ROWS = 3 * ROW_BYTES;
+    static final int COMPONENTS_PER_WORD = 4;
+    static final int BFLOAT16_MASK = 0xFFFF0000;
 
-private static final VectorSpecies<Integer> INTS = FLOATS.withLanes(int.class);
+    private static final VectorSpecies<Integer> INTS = FLOATS.withLanes(int.class);
 
-/** Covers five roundings by at most 6e-8 (both coefficients and three additions), and that of the score by 5e-8. */
-private static final float ROUNDING_MARGIN = 5e-7f;
+    /** Covers five roundings by at most 6e-8 (both coefficients and three additions), and that of the score by 5e-8. */
+    private static final float ROUNDING_MARGIN = 5e-7f;
 
     private VectorBlock() {}
 
@@ -60,8 +60,6 @@ private static final float ROUNDING_MARGIN = 5e-7f;
     static int getPaddedDimension(int dimension) {
         return Math.ceilDiv(dimension, COMPONENTS_PER_WORD) * COMPONENTS_PER_WORD;
     }
-
-    
 
     public static void copyLane(long sourceBlock, int sourceLane, long targetBlock, int targetLane, int dimension) {
         long source = sourceBlock + (long) sourceLane * Integer.BYTES;
@@ -77,22 +75,25 @@ private static final float ROUNDING_MARGIN = 5e-7f;
      * if the lane's signature lacks a bit of {@code tagSignature}.
      */
     public static void computeUpperBounds(long block, QueryVector query, int tagSignature, float[] bounds, int offset) {
-        
+
         for (int lane = 0; lane < LANE_COUNT; lane += INTS.length()) {
             computeLaneBounds(block + (long) lane * Integer.BYTES, query, tagSignature, bounds, offset + lane);
         }
     }
 
     // No helper method takes or returns a vector: unless it were inlined, each call would allocate one.
-    private static void computeLaneBounds(long column, QueryVector query, int tagSignature, float[] bounds, int offset) {
-        VectorMask<Integer> mismatches = IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, column + SIGNATURE_ROW, LITTLE_ENDIAN)
+    private static void computeLaneBounds(
+            long column, QueryVector query, int tagSignature, float[] bounds, int offset) {
+        VectorMask<Integer> mismatches = IntVector.fromMemorySegment(
+                        INTS, ADDRESS_SPACE, column + SIGNATURE_ROW, LITTLE_ENDIAN)
                 .and(tagSignature)
                 .compare(VectorOperators.NE, tagSignature);
         if (mismatches.allTrue()) {
             Arrays.fill(bounds, offset, offset + INTS.length(), EXCLUDED);
             return;
         }
-        float[] residual = query.getResidual(); FloatVector sum0 = FloatVector.zero(FLOATS);
+        float[] residual = query.getResidual();
+        FloatVector sum0 = FloatVector.zero(FLOATS);
         FloatVector sum1 = sum0;
         FloatVector sum2 = sum0;
         FloatVector sum3 = sum0;
@@ -110,11 +111,11 @@ private static final float ROUNDING_MARGIN = 5e-7f;
         IntVector factors = IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, column + FACTOR_ROW, LITTLE_ENDIAN);
         FloatVector scales = factors.and(BFLOAT16_MASK).reinterpretAsFloats();
         FloatVector errors = factors.lanewise(LSHL, Short.SIZE).reinterpretAsFloats();
-        FloatVector residualBounds = sum0.add(sum1).add(sum2.add(sum3)).fma(scales, errors.fma(query.getResidualNorm(), ROUNDING_MARGIN));
-FloatVector.fromMemorySegment(FLOATS, ADDRESS_SPACE, column + COEFFICIENT_ROW, LITTLE_ENDIAN).fma(FloatVector.broadcast(FLOATS, query.getCoefficient()), residualBounds)
+        FloatVector residualBounds =
+                sum0.add(sum1).add(sum2.add(sum3)).fma(scales, errors.fma(query.getResidualNorm(), ROUNDING_MARGIN));
+        FloatVector.fromMemorySegment(FLOATS, ADDRESS_SPACE, column + COEFFICIENT_ROW, LITTLE_ENDIAN)
+                .fma(FloatVector.broadcast(FLOATS, query.getCoefficient()), residualBounds)
                 .blend(EXCLUDED, mismatches.cast(FLOATS))
                 .intoArray(bounds, offset);
     }
-
-    
 }

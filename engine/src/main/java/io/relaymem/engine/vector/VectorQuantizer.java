@@ -1,7 +1,7 @@
 package io.relaymem.engine.vector;
 
-import static io.relaymem.engine.offheap.NativeMemory.putInt;
 import static io.relaymem.engine.offheap.NativeMemory.copyFloats;
+import static io.relaymem.engine.offheap.NativeMemory.putInt;
 import static io.relaymem.engine.vector.VectorBlock.COMPONENTS_PER_WORD;
 
 /** Encodes vectors into the lanes of a {@link VectorBlock}. One thread reuses an instance. */

@@ -58,13 +58,16 @@ final class EngineBenchmark implements RecallSink {
         benchmark.printMemory("empty");
         benchmark.writeAllMemories(200);
         benchmark.printMemory("loaded");
-        benchmark.measureSearches(); if (args.length > 3) { return; } benchmark.measureRecalls();
-        benchmark.measureSnapshot();
-        for (int meanTextBytes : new int[] {20, 200}) {
-            benchmark.writeAllMemories(meanTextBytes);
+        benchmark.measureSearches();
+        if (args.length > 3) {
+            return;
         }
-        benchmark.printMemory("after churn");
+        benchmark.measureRecalls();
+
+        benchmark.measureSnapshot();
         benchmark.measureWrites();
+        benchmark.replaceHalfByLargeMemories();
+        benchmark.printMemory("after churn");
     }
 
     @Override
@@ -92,6 +95,21 @@ final class EngineBenchmark implements RecallSink {
         }
     }
 
+    /** Leaves many small gaps, and then needs the same space in blocks that fit none of them. */
+    private void replaceHalfByLargeMemories() {
+        long logicalBytes = engine.getStatistics().logicalBytes();
+        for (int namespace = 0; namespace < namespaceCount; namespace++) {
+            for (int id = 0; id < memoryCount; id += 2) {
+                applyCommand(encodeWrite(
+                        createName("user-", namespace),
+                        List.of(new Operation.Forget(createName("memory-", id), Operation.ANY_VERSION))));
+            }
+        }
+        for (int id = memoryCount; engine.getStatistics().logicalBytes() < logicalBytes; id++) {
+            applyCommand(encodeWrite(nextNamespace(), List.of(nextRemember(id, 10_000))));
+        }
+    }
+
     private void measureRecalls() {
         long minIndex = RecallRequest.LINEARIZABLE;
         measureRecall(
@@ -104,9 +122,10 @@ final class EngineBenchmark implements RecallSink {
                 "list, absent tag",
                 () -> new RecallRequest.ListByTags(
                         nextNamespace(), List.of(createName("absent", random.nextInt())), 10, null, minIndex, false));
-        }
+    }
 
-private void measureSearches() { measureRecall("search", () -> nextSearch(0));
+    private void measureSearches() {
+        measureRecall("search", () -> nextSearch(0));
         measureRecall("search, one tag", () -> nextSearch(1));
     }
 
@@ -119,6 +138,8 @@ private void measureSearches() { measureRecall("search", () -> nextSearch(0));
                 "replace",
                 () -> encodeWrite(nextNamespace(), List.of(nextRemember(random.nextInt(memoryCount), 200))),
                 this::applyCommand);
+        measureOperation(
+                "create and close", () -> EngineOptions.of(DIMENSION, 1), options -> new MemoryEngine(options).close());
     }
 
     /** Prints the median over the later half of the batches, which excludes JIT compilation and most interference. */
@@ -151,9 +172,11 @@ private void measureSearches() { measureRecall("search", () -> nextSearch(0));
         System.out.printf("snapshot: %.0f ms%nrestore: %.0f ms%n", readNanos / 1e6, restoreNanos / 1e6);
     }
 
-    private static long getCpuNanos() { return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime(); }
+    private static long getCpuNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
 
-private static long measureNanos(Runnable action) {
+    private static long measureNanos(Runnable action) {
         long startNanos = getCpuNanos();
         action.run();
         return getCpuNanos() - startNanos;

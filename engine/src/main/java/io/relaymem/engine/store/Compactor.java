@@ -1,0 +1,49 @@
+package io.relaymem.engine.store;
+
+import static io.relaymem.engine.offheap.NativeMemory.NULL;
+
+import io.relaymem.engine.offheap.Allocator;
+
+/**
+ * Defragments the records' memory in bounded steps. If much of it is free but only in small gaps, as after small
+ * records gave way to large ones, it slides records down over the gaps, which merges them into one block. Records that
+ * a pin can refer to stay where they are.
+ */
+final class Compactor {
+    /** The cost of moving a record, relative to that of skipping one. */
+    private static final int MOVE_COST = 16;
+
+    private static final int MIN_BUDGET = 32 * MOVE_COST;
+    private static final int MAX_BUDGET = 8_192 * MOVE_COST;
+
+    private final Allocator recordAllocator;
+    private final NamespaceTable namespaces;
+    private final RecordIndexes indexes;
+
+    Compactor(Allocator recordAllocator, NamespaceTable namespaces, RecordIndexes indexes) {
+        this.recordAllocator = recordAllocator;
+        this.namespaces = namespaces;
+        this.indexes = indexes;
+    }
+
+    /** Does work in proportion to the {@code byteCount} about to be written. The caller holds no record's address. */
+    void compactForWrite(int byteCount) {
+        for (int budget = Math.min(MAX_BUDGET, MIN_BUDGET + byteCount);
+                budget > 0 && recordAllocator.isFragmented();
+                budget--) {
+            long record = recordAllocator.advanceCompaction();
+            if (record != NULL && MemoryRecord.getNamespace(record) != NULL) {
+                moveRecord(MemoryRecord.getNamespace(record), record);
+                budget -= MOVE_COST;
+            }
+        }
+    }
+
+    private void moveRecord(long namespace, long record) {
+        namespaces.lockShardOf(namespace);
+        if (namespaces.getShardOf(namespace).getPins(namespace).isEmpty()) {
+            indexes.relocateRecord(namespace, record, recordAllocator.slideBlock(record));
+        }
+        namespaces.unlockShards();
+    }
+}

@@ -1,0 +1,87 @@
+package io.relaymem.engine;
+
+import static io.relaymem.engine.Requests.createList;
+import static io.relaymem.engine.Requests.createSearch;
+import static io.relaymem.engine.Requests.toBytes;
+import static io.relaymem.engine.offheap.NativeMemory.NULL;
+
+import io.relaymem.api.Limits;
+import io.relaymem.api.RecallRequest;
+import io.relaymem.api.WriteRequest;
+import io.relaymem.engine.format.Buffers;
+import io.relaymem.engine.query.ListScan;
+import io.relaymem.engine.query.Scan;
+import io.relaymem.engine.query.SearchScan;
+import io.relaymem.engine.store.EngineState;
+import io.relaymem.engine.store.MemoryStore;
+import io.relaymem.engine.store.Pin;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Interleaves writes deterministically with the steps of long scans, which threads do only by chance. */
+final class PinnedScanTest {
+    private static final int DIMENSION = 512;
+    private static final EngineOptions OPTIONS = EngineDriver.createOptions(DIMENSION);
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final RequestGenerator generator = new RequestGenerator(random, DIMENSION, 1, 1_200);
+    private final ReferenceEngine reference = new ReferenceEngine(OPTIONS);
+
+    @AutoClose
+    private final EngineState state = new EngineState(DIMENSION, OPTIONS.toSettings(), 1);
+
+    private final MemoryStore memories = state.getMemories();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void scanReturnsStateAtItsFirstStep(boolean isSearch) {
+        for (int interruptedCount = 0; interruptedCount < 60; ) {
+            applyRandomWrites();
+            long namespace = memories.findNamespace(toBytes("n0"));
+            if (namespace == NULL) {
+                continue;
+            }
+            RecallRequest request = isSearch
+                    ? createSearch("n0", generator.nextVector(), 1 << random.nextInt(10))
+                    : createList("n0", random.nextInt(200, 600), null, "t0");
+            Scan scan = request instanceof RecallRequest.Search search
+                    ? new SearchScan().begin(search, memories.getVectorIndex())
+                    : new ListScan().begin((RecallRequest.ListByTags) request);
+            if (!scan.runStep(namespace, memories.getAppliedIndex())) {
+                checkInterruptedScan(request, scan, namespace);
+                interruptedCount++;
+            }
+        }
+    }
+
+    private void checkInterruptedScan(RecallRequest request, Scan scan, long namespace) {
+        Map<String, Map<String, StoredMemory>> expectedState = reference.copyNamespaces();
+        Pin pin = memories.pinNamespace(namespace, memories.getAppliedIndex());
+        RecallResult result = new RecallResult();
+        try {
+            do {
+                applyRandomWrites();
+            } while (!scan.runStep(namespace, pin.getIndex()));
+            scan.mergeRemovedRecords(pin.getRemovedRecords());
+            new RecallExecutor().emitResults(scan, pin.getIndex(), result);
+        } finally {
+            memories.releasePin(pin);
+        }
+        ReferenceRecalls.checkResult(expectedState, request, result);
+    }
+
+    private void applyRandomWrites() {
+        for (int count = random.nextInt(1, 10); count > 0; count--) {
+            long index = memories.getAppliedIndex() + 1;
+            WriteRequest write = generator.nextWrite(reference.copyNamespaces());
+            reference.applyWrite(1, index, 0, write);
+            new WriteApplier(state, 1, index, 0).applyCommand(Buffers.wrap(WriteCodec.encode(write)));
+            memories.publishIndex(index);
+            memories.reclaimBytes(Long.MAX_VALUE);
+            memories.compactForWrite(Limits.MAX_REQUEST_BYTES);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package io.relaymem.engine;
+
+import static io.relaymem.engine.Requests.createForget;
+import static io.relaymem.engine.Requests.createGet;
+import static io.relaymem.engine.Requests.createRemember;
+import static io.relaymem.engine.Requests.createWrite;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.relaymem.api.Operation;
+import io.relaymem.api.RequestIds;
+import io.relaymem.api.WriteRequest;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Exactly-once application: repeats, eviction, the hard cap and the UUIDv7 rules. */
+final class RequestIdTest {
+    private static final long RETENTION_MS = 600_000;
+    private static final Operation FORGET = createForget("m");
+
+    /** A tenth of this max-memory holds ten request ids. */
+    @AutoClose
+    private final EngineDriver driver =
+            new EngineDriver(EngineOptions.of(2, 5_600).withMaxRequestIdCount(30));
+
+    @Test
+    void repeatReturnsFirstResultAndDoesNotRestoreForgottenMemory() {
+        ApplyResult first = driver.applyWrite(createWrite("n", "r", createRemember("m", "tea", null, "a", "b")));
+        driver.applyOperations("n", FORGET);
+
+        assertThat(driver.applyWrite(createWrite("n", "r", createRemember("m", "tea", null, "b", "a", "b"))))
+                .isEqualTo(first);
+        assertThat(driver.recall(createGet("n", "m")).memories).isEmpty();
+    }
+
+    @Test
+    void scopesRequestIdToNamespace() {
+        driver.applyWrite(createWrite("ab", "c", FORGET));
+
+        assertThat(driver.applyWrite(createWrite("a", "bc", FORGET)).index()).isEqualTo(2);
+        assertThat(driver.applyWrite(createWrite("a", "c", FORGET)).index()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8, 86400000, false", "20, 600000, false", "20, 600001, true"})
+    void evictsOnlyAfterRetentionAndAboveTenthOfMaxMemory(int otherCount, long elapsedMs, boolean isEvicted) {
+        WriteRequest write = createWrite("n", "r", FORGET);
+        driver.applyWrite(write);
+        applyWrites(otherCount);
+        driver.nowMs += elapsedMs;
+        applyWrites(1);
+
+        long expectedIndex = isEvicted ? driver.getNextIndex() : 1;
+        assertThat(driver.applyWrite(write).index()).isEqualTo(expectedIndex);
+    }
+
+    @Test
+    void refusesNewWritesAtCapUntilRetentionPasses() {
+        assertThat(applyWithId("first")).isEqualTo(WriteStatus.OK);
+        applyWrites(29);
+        driver.nowMs += RETENTION_MS;
+
+        assertThat(applyWithId("late")).isEqualTo(WriteStatus.OVERLOADED);
+        assertThat(applyWithId("first")).isEqualTo(WriteStatus.OK);
+        assertThat(driver.engine.getStatistics().requestIdAgeMs()).isEqualTo(RETENTION_MS);
+        driver.nowMs++;
+        assertThat(applyWithId("late")).isEqualTo(WriteStatus.OK);
+    }
+
+    @Test
+    void refusesUuid7ThatIsNoNewerThanEvictedOneAlsoAfterRestore() {
+        long startMs = driver.nowMs;
+        String evictedId = createUuid7(startMs);
+        applyWithId(evictedId);
+        applyWrites(20);
+        driver.nowMs += RETENTION_MS + 1;
+        applyWrites(1);
+        new SnapshotCopy(driver.engine, null).readAll().restoreInto(driver.engine, 7);
+
+        assertThat(applyWithId(evictedId)).isEqualTo(WriteStatus.REQUEST_ID_EXPIRED);
+        assertThat(applyWithId(createUuid7(startMs - 1).toUpperCase(Locale.ROOT)))
+                .isEqualTo(WriteStatus.REQUEST_ID_EXPIRED);
+        assertThat(applyWithId(createUuid7(startMs + 1))).isEqualTo(WriteStatus.OK);
+    }
+
+    @Test
+    void refusesOnlyUuid7MoreThanFiveMinutesAhead() {
+        assertThat(applyWithId(createUuid7(driver.nowMs + 300_000))).isEqualTo(WriteStatus.OK);
+        assertThat(applyWithId(createUuid7(driver.nowMs + 300_001))).isEqualTo(WriteStatus.REQUEST_ID_IN_FUTURE);
+        assertThat(applyWithId("ffffffff-ffff-4fff-8fff-ffffffffffff")).isEqualTo(WriteStatus.OK);
+        assertThat(applyWithId("ffffffff-ffff-7fff-cfff-ffffffffffff")).isEqualTo(WriteStatus.OK);
+        // One MD5 hash in 64 has the version and variant digits of a UUIDv7.
+        assertThat(applyWithId("ffffffffffff7fff8fffffffffffffff")).isEqualTo(WriteStatus.OK);
+    }
+
+    private void applyWrites(int count) {
+        for (int i = 0; i < count; i++) {
+            assertThat(driver.applyOperations("n", FORGET)).isEqualTo(WriteStatus.OK);
+        }
+    }
+
+    private WriteStatus applyWithId(String requestId) {
+        return WriteStatus.fromCode(
+                driver.applyWrite(createWrite("n", requestId, FORGET)).status());
+    }
+
+    private static String createUuid7(long timeMs) {
+        return RequestIds.generateId(timeMs, new SplittableRandom(timeMs));
+    }
+}
