@@ -13,6 +13,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Crashes and I/O errors lose nothing durable, are never taken for damage, and never raise a status. */
 class StorageCrashTest {
+    /** Within this many operations, recovery moves or deletes files. */
+    private static final int EARLY_RECOVERY_OPERATION_COUNT = 14;
+
     enum Crash {
         PROCESS,
         DEVICE,
@@ -102,6 +105,39 @@ class StorageCrashTest {
             crash.applyTo(fixture.disk);
 
             assertThat(fixture.restartProcess().getStatus()).isEqualTo(DiskStatus.STALE);
+        }
+    }
+
+    @Test
+    void powerLossDuringQuarantineNeverLeavesAValidPrefixOfTheWal() throws IOException {
+        StorageFixture fixture = new StorageFixture(1);
+        StorageProcess process = fixture.restartProcess();
+        while (fixture.listSegments().size() < 4) {
+            fixture.workload.appendBatches(process, 1);
+            process.runUntilIdle();
+        }
+        fixture.flipBit(fixture.listSegments().get(1), 0);
+        DiskImage damaged = fixture.disk.copyImage();
+        for (int attempt = 0; attempt < 5000; attempt++) {
+            fixture.disk.restoreImage(damaged);
+            fixture.disk.removeWitness();
+            fixture.runUntilCrash(attempt % EARLY_RECOVERY_OPERATION_COUNT, recovered -> {});
+            fixture.disk.losePower();
+
+            assertThat(fixture.restartProcess().getStatus()).isEqualTo(DiskStatus.STALE);
+        }
+    }
+
+    @Test
+    void powerLossDuringRecoveryFromAProcessCrashLosesNothingDurable() {
+        for (int seed = 0; seed < 20_000; seed++) {
+            StorageFixture fixture = new StorageFixture(seed);
+            fixture.runUntilCrash(fixture.random.nextInt(80, 140), process -> fixture.workload.runRounds(process, 3));
+            fixture.runUntilCrash(seed % EARLY_RECOVERY_OPERATION_COUNT, process -> {});
+            fixture.disk.losePowerKeepingWitness();
+
+            assertThat(fixture.restartProcess().getStatus()).as("seed=%d", seed).isEqualTo(DiskStatus.CURRENT);
+            fixture.workload.verifyAndResume(fixture.process);
         }
     }
 

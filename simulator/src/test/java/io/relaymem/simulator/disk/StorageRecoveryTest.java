@@ -9,10 +9,13 @@ import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.storage.Buffers;
 import io.relaymem.storage.DataDirectory;
 import io.relaymem.storage.RecoveryDiagnosis;
+import io.relaymem.storage.StorageContext;
 import io.relaymem.storage.StorageException;
+import io.relaymem.storage.file.OpenMode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +25,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The classification of empty, old, damaged and foreign data directories. */
 class StorageRecoveryTest {
+    private static final int HARD_STATE_BATCH_BYTES = 2 * Inode.SECTOR_BYTES;
+
     private final StorageFixture fixture = StorageFixture.createPopulated(1);
 
     @Test
@@ -67,12 +72,15 @@ class StorageRecoveryTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void bitFlipAtEveryOffsetIsDetectedOrHarmless(boolean hasWitness) throws IOException {
+        StorageContext.IoTask restoreState = saveStateWithRedundantLastBatch();
         int staleCount = 0;
         for (String name : fixture.directory.listDataFiles()) {
-            for (int offset = 0; offset < fixture.directory.getFileSize(name); offset++) {
-                StorageFixture node = createWithEmptyLastBatch();
-                node.flipBit(name, offset);
-                staleCount += assertStaleOrComplete(node, hasWitness, name + " offset=" + offset) ? 1 : 0;
+            restoreState.run();
+            long fileSize = fixture.directory.getFileSize(name);
+            for (int offset = 0; offset < fileSize; offset++) {
+                restoreState.run();
+                fixture.flipBit(name, offset);
+                staleCount += assertStaleOrComplete(hasWitness, name + " offset=" + offset) ? 1 : 0;
             }
         }
         assertThat(staleCount).isGreaterThan(3000);
@@ -86,17 +94,42 @@ class StorageRecoveryTest {
             // Without its last used segment and the spare one, the directory equals an undetectable old copy.
             names.removeAll(fixture.listSegments().reversed().subList(0, 2));
         }
+        StorageContext.IoTask restoreState = saveStateWithRedundantLastBatch();
         int staleCount = 0;
         for (String name : names) {
-            StorageFixture missing = createWithEmptyLastBatch();
-            missing.directory.deleteFile(name);
-            staleCount += assertStaleOrComplete(missing, hasWitness, "missing " + name) ? 1 : 0;
-            StorageFixture truncated = createWithEmptyLastBatch();
-            byte[] content = truncated.readFile(name);
-            truncated.replaceFile(name, Arrays.copyOf(content, content.length / 3));
-            staleCount += assertStaleOrComplete(truncated, hasWitness, "truncated " + name) ? 1 : 0;
+            restoreState.run();
+            fixture.directory.deleteFile(name);
+            staleCount += assertStaleOrComplete(hasWitness, "missing " + name) ? 1 : 0;
+            restoreState.run();
+            byte[] content = fixture.readFile(name);
+            fixture.replaceFile(name, Arrays.copyOf(content, content.length / 3));
+            staleCount += assertStaleOrComplete(hasWitness, "truncated " + name) ? 1 : 0;
         }
         assertThat(staleCount).isGreaterThanOrEqualTo(10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void damageInTheLastBatchIsATornTailOnlyWithoutAWitness(boolean hasWitness) throws IOException {
+        StorageFixture node = new StorageFixture(1);
+        becomeCurrent(node.restartProcess());
+        node.flipBit(node.listSegments().getFirst(), 2 * HARD_STATE_BATCH_BYTES);
+        if (!hasWitness) {
+            node.disk.removeWitness();
+        }
+
+        assertThat(node.restartProcess().storage.getDiagnosis().detail())
+                .contains(hasWitness ? "the witness shows that it was fsynced" : "there is no witness");
+    }
+
+    @Test
+    void damageInTheStatusRecordOfAStartIsNeverATornTail() throws IOException {
+        StorageFixture node = new StorageFixture(1);
+        node.restartProcess();
+        node.flipBit(node.listSegments().getFirst(), HARD_STATE_BATCH_BYTES);
+        node.disk.removeWitness();
+
+        assertThat(node.restartProcess().getStatus()).isEqualTo(DiskStatus.STALE);
     }
 
     @Test
@@ -160,25 +193,30 @@ class StorageRecoveryTest {
         assertThat(staleCount).isGreaterThan(500);
     }
 
-    /** Without a witness, damage in the last batch is a torn tail. This disk's last batch holds nothing new. */
-    private static StorageFixture createWithEmptyLastBatch() {
-        StorageFixture node = StorageFixture.createPopulated(1);
-        node.process.storage.getWal().appendHardState(HardState.INITIAL.withEpoch(Layer.LEGACY, 3));
-        node.process.syncWal();
-        return node;
+    /** Without a witness, damage in the last batch is a torn tail, so that batch repeats the previous hard state. */
+    private StorageContext.IoTask saveStateWithRedundantLastBatch() throws IOException {
+        fixture.process.storage.getWal().appendHardState(HardState.INITIAL.withEpoch(Layer.LEGACY, 3));
+        fixture.process.syncWal();
+        DiskImage image = fixture.disk.copyImage();
+        Path witnessFile = StorageProcess.CONFIG.getWitnessFile();
+        byte[] witness = fixture.readFile(witnessFile.toString());
+        return () -> {
+            fixture.disk.restoreImage(image);
+            fixture.disk.openFile(witnessFile, OpenMode.READ_WRITE).write(ByteBuffer.wrap(witness), 0);
+        };
     }
 
     /** Returns whether the node is stale. */
-    private static boolean assertStaleOrComplete(StorageFixture node, boolean hasWitness, String fault) {
+    private boolean assertStaleOrComplete(boolean hasWitness, String fault) {
         if (!hasWitness) {
-            node.disk.removeWitness();
+            fixture.disk.removeWitness();
         }
-        StorageProcess recovered = node.restartProcess();
-        node.workload.assertValidPrefix(recovered);
+        StorageProcess recovered = fixture.restartProcess();
+        fixture.workload.assertValidPrefix(recovered);
         if (recovered.getStatus() == DiskStatus.STALE) {
             return true;
         }
-        assertThat(node.workload.isComplete(recovered)).as(fault).isTrue();
+        assertThat(fixture.workload.isComplete(recovered)).as(fault).isTrue();
         assertThat(recovered.getStatus()).isEqualTo(hasWitness ? DiskStatus.CURRENT : DiskStatus.UNVERIFIED);
         return false;
     }
