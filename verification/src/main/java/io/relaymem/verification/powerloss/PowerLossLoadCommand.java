@@ -7,6 +7,8 @@ import io.relaymem.verification.CheckedRun;
 import io.relaymem.verification.HandoffTiming;
 import io.relaymem.verification.OutputOptions;
 import io.relaymem.verification.ProgressPrinter;
+import io.relaymem.verification.RunResult;
+import io.relaymem.verification.check.Promise;
 import io.relaymem.verification.history.EventKind;
 import io.relaymem.verification.history.HistoryClock;
 import io.relaymem.verification.workload.WorkloadOptions;
@@ -71,7 +73,7 @@ final class PowerLossLoadCommand implements Callable<Integer> {
         ProgressPrinter progress = output.createProgressPrinter();
         try (PowerLossRound round = new PowerLossRound(
                 options, WorkloadOptions.atRate(rate).withSeed(seed).withWriteFraction(0.7))) {
-            if (round.hasEarlierRounds() && output.printResult(round.verifyEarlierRounds(), Map.of()) != 0) {
+            if (round.hasEarlierRounds() && !verifyEarlierRounds(round)) {
                 return 1;
             }
             progress.printStep("Sending load with seed " + seed + " in phase " + preparePhase(round));
@@ -86,6 +88,14 @@ final class PowerLossLoadCommand implements Callable<Integer> {
             progress.printStep("No power cut within --timeout " + timeoutSeconds + "; killing the nodes");
         }
         return 0;
+    }
+
+    /** A late reply stays in the history, and must not block all later rounds; {@code verify} still fails on it. */
+    private boolean verifyEarlierRounds(PowerLossRound round) {
+        RunResult result = round.verifyEarlierRounds();
+        output.printResult(result, Map.of());
+        return result.promises().stream()
+                .allMatch(promise -> promise.violationCount() == 0 || promise.promise() == Promise.ANSWER_BOUND);
     }
 
     private Phase preparePhase(PowerLossRound round) {
