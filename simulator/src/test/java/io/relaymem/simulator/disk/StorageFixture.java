@@ -1,5 +1,7 @@
 package io.relaymem.simulator.disk;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
 import io.relaymem.storage.DataDirectory;
 import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.StorageLimits;
@@ -11,9 +13,15 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.slf4j.LoggerFactory;
 
 /** A formatted simulated disk with a workload, and direct access to its files. */
 final class StorageFixture {
+    static {
+        // The tests inject thousands of I/O errors, each of which storage logs as a warning.
+        ((Logger) LoggerFactory.getLogger(NodeStorage.class.getPackageName())).setLevel(Level.ERROR);
+    }
+
     final RandomGenerator random;
     final SimulatedDisk disk;
     final DataDirectory directory;
