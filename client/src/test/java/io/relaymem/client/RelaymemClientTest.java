@@ -152,6 +152,18 @@ class RelaymemClientTest {
     }
 
     @Test
+    void recallsAvoidANodeThatRefusesQuickly() {
+        first.setReply("-CLUSTERDOWN OVERLOADED busy\r\n");
+        second.setReply(NO_MEMORIES);
+
+        for (int i = 0; i < 1_000; i++) {
+            assertThat(client.get("u1", "m1")).isEmpty();
+        }
+
+        assertThat(first.dataCommands.size()).isLessThan(450);
+    }
+
+    @Test
     void waitsAtLeastRetryAfter() {
         AtomicInteger attemptCount = new AtomicInteger();
         first.replies = () -> attemptCount.getAndIncrement() == 0

@@ -2,6 +2,7 @@ package io.relaymem.bench.load;
 
 import io.relaymem.bench.workload.Workload.Burst;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The load of one run: Poisson arrivals at {@code rate} requests per second, or a closed loop. */
@@ -9,14 +10,17 @@ public record Traffic(long rate, int durationSeconds, List<Burst> bursts) {
     /** The {@code rate} that selects a closed loop, in which each answer causes the next request. */
     public static final long SATURATION = 0;
 
-    /** Returns traffic that rises in two steps to {@code rate}, so that code not yet compiled builds no backlog. */
-    public static Traffic forWarmup(long rate, int durationSeconds) {
+    private static final int RAMP_STEP_COUNT = 5;
+
+    /** Returns traffic that doubles in equal steps up to {@code rate}, so that uncompiled code builds no backlog. */
+    public static Traffic createRamp(long rate, int durationSeconds) {
+        double stepSeconds = (double) durationSeconds / RAMP_STEP_COUNT;
         return new Traffic(
                 rate,
                 durationSeconds,
-                List.of(
-                        new Burst(0, durationSeconds / 4.0, 0.25),
-                        new Burst(durationSeconds / 4.0, durationSeconds / 4.0, 0.5)));
+                IntStream.range(1, RAMP_STEP_COUNT)
+                        .mapToObj(step -> new Burst(0, step * stepSeconds, 0.5))
+                        .toList());
     }
 
     double computeRateAt(double seconds) {

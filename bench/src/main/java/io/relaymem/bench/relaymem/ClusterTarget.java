@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** A cluster whose processes run on this machine, so that they can be measured, killed and paused. */
 public final class ClusterTarget implements Target {
@@ -112,8 +113,9 @@ public final class ClusterTarget implements Target {
             case PAUSE_FOLLOWER -> "paused a follower, node " + pauseNode(findFollower());
             case WIPE_LEADER -> "wiped the leader, node " + wipeNode(findLeader());
             case WIPE_FOLLOWER -> "wiped a follower, node " + wipeNode(findFollower());
-            case RESTART -> "restarted " + restoreNodes(killedNodes, cluster::startNode);
-            case RESUME -> "resumed " + restoreNodes(pausedNodes, cluster::resumeNode);
+            case RESTART -> "restarted " + restoreNodes(killedNodes, cluster::startNodes);
+            case RESUME ->
+                "resumed " + restoreNodes(pausedNodes, ids -> IntStream.of(ids).forEach(cluster::resumeNode));
         };
     }
 
@@ -159,11 +161,11 @@ public final class ClusterTarget implements Target {
         return nodeId;
     }
 
-    private static String restoreNodes(Set<Integer> nodeIds, Consumer<Integer> restorer) {
+    private static String restoreNodes(Set<Integer> nodeIds, Consumer<int[]> restorer) {
         String description = nodeIds.isEmpty()
                 ? "no node"
                 : nodeIds.stream().map(nodeId -> "node " + nodeId).collect(Collectors.joining(" and "));
-        nodeIds.forEach(restorer);
+        restorer.accept(nodeIds.stream().mapToInt(Integer::intValue).toArray());
         nodeIds.clear();
         return description;
     }

@@ -32,7 +32,8 @@ public final class ReportFormatter {
         List<String> lines = new ArrayList<>();
         lines.add(formatSetup(report.setup()));
         if (report.warmup() != null) {
-            lines.add("Warm-up (" + report.warmup().seconds() + " s, untimed): " + formatInterval(report.warmup()));
+            lines.add("Untimed warm-up of " + report.setup().workload().warmupSeconds() + " s, second half: "
+                    + formatInterval(report.warmup()));
         }
         lines.add("");
         lines.add(TABLE_ROW.formatted(

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param correct no answer was wrong, and the replicas are equal or cannot be compared
  * @param withinLimits the run was correct and met both latency limits
  * @param failures the number of failed requests by cause
- * @param epochBefore the leader's epoch before the warm-up
+ * @param epochBefore the leader's epoch at the start of the timed part
+ * @param warmup the second half of the warm-up
  */
 public record RunReport(
         Setup setup,

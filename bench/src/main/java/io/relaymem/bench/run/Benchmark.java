@@ -87,15 +87,21 @@ public final class Benchmark implements AutoCloseable {
             return null;
         }
         settings.progress().accept("Warming up for " + workload.warmupSeconds() + " s");
-        return IntervalReport.summarizeRun(
-                getGenerator().sendTraffic(Traffic.forWarmup(rate, workload.warmupSeconds()), _ -> {}));
+        // Two stages, so that the deoptimization at the first end of a stage does not fall into the timed part.
+        int rampSeconds = workload.warmupSeconds() / 2;
+        if (rampSeconds > 0) {
+            getGenerator().sendTraffic(Traffic.createRamp(rate, rampSeconds), _ -> {});
+        }
+        Traffic fullRate = new Traffic(rate, workload.warmupSeconds() - rampSeconds, List.of());
+        return IntervalReport.summarizeRun(getGenerator().sendTraffic(fullRate, _ -> {}));
     }
 
     /** Runs the warm-up, the timed part with its bursts and events, and the checks. */
     public RunReport runWorkload(long rate) {
         // The first status request loads many classes, so it precedes the warm-up.
-        Long epochBefore = target.findEpoch().orElse(null);
+        var _ = target.findEpoch();
         IntervalReport warmup = runWarmup(rate);
+        Long epochBefore = target.findEpoch().orElse(null);
         settings.progress()
                 .accept("Measuring for " + workload.durationSeconds() + " s " + ReportFormatter.formatLoad(rate));
         RunData data;

@@ -146,7 +146,11 @@ final class ClusterRouter {
     }
 
     void onRefused(Node node, Call call, ErrorCode code) {
-        if (!code.isRetryable() || code == ErrorCode.OVERLOADED) {
+        if (!code.isRetryable()) {
+            return;
+        }
+        node.getHealth().recordRefusal();
+        if (code == ErrorCode.OVERLOADED) {
             return;
         }
         if (code == ErrorCode.RECOVERING) {

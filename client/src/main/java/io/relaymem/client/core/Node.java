@@ -116,6 +116,7 @@ final class Node {
     /** Opens missing connections, closes broken ones and hedges overdue attempts. */
     void runTimers(long nowNanos, long hedgeDelayNanos) {
         openConnections(nowNanos);
+        health.decayRefusals(nowNanos);
         boolean becameSilent = !silent
                 && inFlightCount > 0
                 && nowNanos - lastProgressNanos > Math.max(MIN_SILENCE_NANOS, 2 * hedgeDelayNanos);

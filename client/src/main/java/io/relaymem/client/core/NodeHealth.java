@@ -16,12 +16,28 @@ final class NodeHealth {
 
     private static final int EXCLUSION_PENALTY = 1 << 20;
 
+    private static final long REFUSAL_HALF_LIFE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private int recentRefusalCount;
+    private long lastDecayNanos;
     private long slowStartEndNanos;
     private long exclusionEndNanos;
 
     NodeHealth(long nowNanos) {
         slowStartEndNanos = nowNanos;
         exclusionEndNanos = nowNanos;
+        lastDecayNanos = nowNanos;
+    }
+
+    /** A refusal counts as an unanswered recall for a while. Otherwise a node that refuses quickly would attract more. */
+    void recordRefusal() {
+        recentRefusalCount++;
+    }
+
+    void decayRefusals(long nowNanos) {
+        long halfLifeCount = (nowNanos - lastDecayNanos) / REFUSAL_HALF_LIFE_NANOS;
+        recentRefusalCount >>= (int) Math.min(halfLifeCount, Integer.SIZE - 1);
+        lastDecayNanos += halfLifeCount * REFUSAL_HALF_LIFE_NANOS;
     }
 
     void beginSlowStart(long nowNanos) {
@@ -34,6 +50,10 @@ final class NodeHealth {
 
     /** Returns the cost to add to the node's count of unanswered recalls for one routing decision. */
     int drawPenalty(long nowNanos) {
+        return recentRefusalCount + drawFailurePenalty(nowNanos);
+    }
+
+    private int drawFailurePenalty(long nowNanos) {
         if (exclusionEndNanos - nowNanos > 0) {
             return EXCLUSION_PENALTY;
         }
