@@ -95,6 +95,17 @@ class BenchmarkTest {
     }
 
     @Test
+    void rateSearchReportsAFullRunWithItsEvents() throws IOException {
+        runBenchmark(new InMemoryTarget(Defect.NONE, true), "--workload main-job --json");
+
+        JsonNode report = parseReport();
+        assertThat(report.get("correct").asBoolean()).isTrue();
+        assertThat(report.at("/setup/offered_rate").asLong()).isPositive();
+        assertThat(report.get("events").findValuesAsText("description"))
+                .containsExactly("HANDOFF", "KILL_LEADER", "RESTART");
+    }
+
+    @Test
     void appliesEventsAndRestartsWhatTheyLeaveStopped() throws IOException {
         InMemoryTarget target = new InMemoryTarget(Defect.NONE, true);
 

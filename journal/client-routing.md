@@ -1,0 +1,46 @@
+# Client routing, retries and hedging
+
+**Problem.** Recall p99 must stay under 5 ms through a killed leader and its restart, and retries must not multiply the
+load. The load generator needs the same behaviour at a few microseconds of CPU per request.
+
+The runs below used 8 vCPUs of which unrelated builds took 23 to 65%. They show behaviour, not speed.
+
+## One core under two interfaces (reasoned)
+
+A future per request costs a cross-thread hand-over and a copy of the answer, and a separate client in the generator
+would measure code that no user runs. So `ClientCore` is confined to one event loop and uses callbacks, and
+`RelaymemClient` wraps it. HTTP is a second `Protocol` under the same core. Netty's Redis codec was rejected because it
+allocates an object per value, and an answer of ten memories has about 90 values.
+
+## Choosing a node for a recall
+
+| Option | Result |
+|---|---|
+| Round robin | Reasoned: a paused node delays a fifth of the recalls until it is detected. |
+| Moving average of latency | Reasoned: a paused node gives no samples, and an avoided node needs probes to be chosen again. |
+| Fewest unanswered recalls | Built first. It needs no samples: a paused node stops receiving recalls once it holds as many as the others. |
+| The same, plus recent refusals | Chosen. |
+
+**Wrong guess:** that `OVERLOADED` needed only backoff. At 40,000 requests/s, the 4 s after a paused follower resumed had
+11,254 failed recalls, all `OVERLOADED`, and the pause itself had none. The explanation, from the code: a node that refuses
+at once has the fewest unanswered recalls, attracts more, and drains the retry budget. A refusal now counts as an
+unanswered recall with a half-life of 50 ms. Excluding the node outright was rejected, because one hot namespace would
+move all traffic from node to node. A test with scripted nodes covers the change; the cluster run was not repeated.
+
+A returning node runs interpreted code, so its share grows as the cube of the time over 15 s (reasoned; not tuned).
+
+## Writes without a leader (reasoned)
+
+Followers redirect to a paused leader until they detect its silence. Retrying each write by itself would cause several
+redirects per write, and leave each in a different backoff when the new leader appears. Instead writes wait in one queue
+and one is sent as a probe every 5 ms. This costs one more round trip after the election.
+
+Measured at 40,000 requests/s: no request failed while the leader was paused, the leader was killed, or a follower was
+paused or wiped.
+
+## Budgets and final errors (reasoned)
+
+Retries after a closed connection or a redirect do not use the budget, because their number is bounded by the requests in
+flight and a leader failure must cause no errors. A write with any unanswered attempt ends as `OUTCOME_UNKNOWN`, unless a
+later attempt returns a result that the cluster stores under the request id. `MEMORY_FULL` on a second attempt does not
+qualify: the first may still commit after a forget has made room.
