@@ -5,6 +5,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
@@ -31,10 +32,15 @@ import java.util.function.Consumer;
 public final class Sockets {
     private static final boolean USE_EPOLL = Epoll.isAvailable();
 
+    /** Serving or closing thousands of ready sockets in one iteration would outlast the election timeout. */
+    private static final int MAX_EVENTS_PER_ITERATION = 256;
+
     private Sockets() {}
 
     static IoHandlerFactory createIoHandlerFactory() {
-        return USE_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        return USE_EPOLL
+                ? EpollIoHandler.newFactory(MAX_EVENTS_PER_ITERATION, DefaultSelectStrategyFactory.INSTANCE)
+                : NioIoHandler.newFactory();
     }
 
     public static Bootstrap createBootstrap(IoLoop loop) {

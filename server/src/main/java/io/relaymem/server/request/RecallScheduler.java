@@ -13,12 +13,17 @@ final class RecallScheduler {
     /** More than the threads, so that a worker finds its next recall without waiting for the loop. */
     private static final int MAX_WORKER_RECALLS = RecallWorkers.THREAD_COUNT + 1;
 
+    /** Connections with few requests have their own queue, so that they do not wait behind deep pipelines. */
+    private static final int MAX_QUIET_IN_FLIGHT_COUNT = 4;
+
     private final RequestProcessor processor;
     private final ReplicaGateway replica;
     private final RecallWorkers workers;
-    private final ArrayDeque<PendingRecall> loopQueue = new ArrayDeque<>();
+    private final ArrayDeque<PendingRecall> busyQueue = new ArrayDeque<>();
+    private final ArrayDeque<PendingRecall> quietQueue = new ArrayDeque<>();
     private final ArrayDeque<PendingRecall> workerQueue = new ArrayDeque<>();
     private int workerRecallCount;
+    private boolean quietQueueSelected;
 
     RecallScheduler(RequestProcessor processor, ReplicaGateway replica, RecallWorkers workers) {
         this.processor = processor;
@@ -28,24 +33,25 @@ final class RecallScheduler {
 
     void enqueueRecall(PendingRecall recall) {
         recall.queuedNanos = processor.getNowNanos();
-        loopQueue.add(recall);
+        boolean isQuiet = recall.connection.inFlightCount <= MAX_QUIET_IN_FLIGHT_COUNT;
+        (isQuiet ? quietQueue : busyQueue).add(recall);
     }
 
     /** A deferred recall has been through the queue already, so it runs next. */
     void resumeDeferredRecall(PendingRecall recall) {
         recall.deferred = false;
         recall.queuedNanos = processor.getNowNanos();
-        loopQueue.addFirst(recall);
+        busyQueue.addFirst(recall);
     }
 
     boolean hasQueuedRecalls() {
-        return !loopQueue.isEmpty();
+        return !busyQueue.isEmpty() || !quietQueue.isEmpty();
     }
 
     void executeRecalls(long timeSliceNanos) {
         long endNanos = processor.refreshTime() + timeSliceNanos;
-        while (!loopQueue.isEmpty() && processor.getNowNanos() - endNanos < 0) {
-            PendingRecall recall = loopQueue.remove();
+        while (hasQueuedRecalls() && processor.getNowNanos() - endNanos < 0) {
+            PendingRecall recall = removeNextRecall();
             if (recall.predecessor != null) {
                 // Otherwise it could return an older state than the recall before it.
                 recall.deferred = true;
@@ -61,6 +67,12 @@ final class RecallScheduler {
                 workers.submitRecall(replica.getEngine(), recall, () -> workerRecallCount--);
             }
         }
+    }
+
+    /** Alternates between the queues, so that neither starves the other. */
+    private PendingRecall removeNextRecall() {
+        quietQueueSelected = busyQueue.isEmpty() || (!quietQueueSelected && !quietQueue.isEmpty());
+        return (quietQueueSelected ? quietQueue : busyQueue).remove();
     }
 
     /** Returns true if {@code recall} can run now, and otherwise refuses or suspends it. */
