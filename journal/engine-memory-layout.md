@@ -1,0 +1,41 @@
+# Off-heap layout and allocation
+
+**Problem.** A node holds up to 35 million memories, in tiny or huge namespaces, and should stay within 1.25 times their
+logical size with no pauses. Figures are from `EngineBenchmark` on a heavily loaded 8-vCPU Zen 5 virtual machine.
+
+## Allocator
+
+| Option | Result |
+|---|---|
+| `Arena.ofShared` | Reasoned: it zeroes whole chunks, and closing needs a handshake with all threads. The simulator closes millions of engines. |
+| `malloc` for each record | Reasoned: a snapshot loads on another thread, and so into another glibc arena than later writes use. |
+| Size classes | Reasoned: memory stays with a class after record sizes change. |
+| Segregated fit with coalescing, in chunks from `aligned_alloc` | Kept. Creating and closing an engine takes 2 to 3 µs. |
+
+**Wrong guess: coalescing is enough.** After forgetting every second memory of 500 bytes and refilling with memories of
+10 KB, no gap fits. At a constant 152 MB of logical bytes, resident memory grew by 109 MB. Now records have their own allocator,
+and when a tenth of it is free but no large block is, each write slides a few records over the gaps. The same test grows by
+47 and 64 MB in two runs. About 18 MB of each figure is request ids; the rest includes the newest chunk's tail, which is
+used before compaction starts. The price is an 8-byte owner pointer per record.
+
+The allocator test that prompted this failed for another reason: chunk sizes were rounded up to a power of two, so the
+reservation doubled at each step. Chunks now add 12 to 25%, and the test fails without compaction.
+
+**Huge pages** cut a cache miss from 305–590 ns to 215–260 ns in a C loop, but the first access to one took up to 9.7 ms.
+Memories use them. The request-id table, which grows under steady load, does not.
+
+**The target is missed for large namespaces:** 1.29 native bytes per logical byte at 1,000 memories per namespace, against
+1.16 at 8. The vector index accounts for 84 of the 146 bytes of overhead. Reasoned: 32-bit record references would save
+about 17.
+
+## Indexes (reasoned)
+
+- **Extendible hashing** for ids, namespaces and request ids: no insertion rehashes more than 832 items, and a snapshot can
+  iterate while the table grows. Incremental rehashing between two tables would need both in memory.
+- **Tag signatures instead of posting lists.** Each write runs on five replicas and already costs 5 µs, mostly in cache
+  misses; up to three list insertions and three removals would add to that. Measured cost of the choice: an absent tag takes 3 µs
+  in 1,000 memories and 376 µs in 100,000.
+- **Separate version and vector indexes.** One array in version order would have holes after forgets, which every search
+  would scan.
+- **Request ids** are 40-byte entries in a FIFO whose bytes are also the snapshot format. The first version accepted a UUIDv7
+  without hyphens; one hexadecimal MD5 hash in 64 would then have been refused as being in the future.
