@@ -5,7 +5,8 @@ import io.relaymem.cluster.ClusterStatus;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.consensus.view.Phase;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -73,28 +74,59 @@ final class ClusterUpCommand implements Runnable {
     @Mixin
     private ReportOutput output = new ReportOutput();
 
+    /** An option's value, and the field of {@link ClusterOptions} that it sets. */
+    private record Setting<T>(
+            String optionName,
+            @Nullable T value,
+            BiConsumer<ClusterOptions.Builder, T> setter,
+            Function<ClusterOptions, T> getter) {
+        void applyTo(ClusterOptions.Builder builder) {
+            if (value != null) {
+                setter.accept(builder, value);
+            }
+        }
+
+        boolean differsFrom(ClusterOptions options) {
+            return value != null && !value.equals(getter.apply(options));
+        }
+    }
+
     @Override
     public void run() {
-        try (LocalCluster cluster = LocalCluster.start(directory.getPath(), applyOptions(ClusterOptions.builder()))) {
-            if (!applyOptions(cluster.getOptions().toBuilder()).equals(cluster.getOptions())) {
-                output.printWarning("the given options differ from those in "
-                        + cluster.getDirectory().resolve("options.json") + "; an existing cluster keeps its own");
-            }
+        ClusterOptions.Builder builder = ClusterOptions.builder();
+        listSettings().forEach(setting -> setting.applyTo(builder));
+        try (LocalCluster cluster = LocalCluster.start(directory.getPath(), builder.build())) {
+            listSettings().stream()
+                    .filter(setting -> setting.differsFrom(cluster.getOptions()))
+                    .forEach(setting -> output.printWarning(
+                            setting.optionName() + " was ignored: an existing cluster keeps its own options"));
             ClusterStatus status = cluster.getClusterStatus();
             output.printReport(status.toJson(), TextReports.formatCluster(status));
         }
     }
 
-    private ClusterOptions applyOptions(ClusterOptions.Builder builder) {
-        Optional.ofNullable(nodeCount).ifPresent(builder::nodeCount);
-        Optional.ofNullable(basePort).ifPresent(builder::basePort);
-        Optional.ofNullable(hosts).ifPresent(builder::hosts);
-        Optional.ofNullable(phase).ifPresent(builder::phase);
-        Optional.ofNullable(maxMemoryBytes).ifPresent(builder::maxMemoryBytes);
-        Optional.ofNullable(leaseMs).ifPresent(builder::leaseMs);
-        Optional.ofNullable(dimension).ifPresent(builder::dimension);
-        Optional.ofNullable(snapshotTriggerBytes).ifPresent(builder::snapshotTriggerBytes);
-        Optional.ofNullable(ioThreadCount).ifPresent(builder::ioThreadCount);
-        return builder.build();
+    private List<Setting<?>> listSettings() {
+        return List.of(
+                new Setting<>("--nodes", nodeCount, ClusterOptions.Builder::nodeCount, ClusterOptions::nodeCount),
+                new Setting<>("--base-port", basePort, ClusterOptions.Builder::basePort, ClusterOptions::basePort),
+                new Setting<>("--hosts", hosts, ClusterOptions.Builder::hosts, ClusterOptions::hosts),
+                new Setting<>("--phase", phase, ClusterOptions.Builder::phase, ClusterOptions::phase),
+                new Setting<>(
+                        "--max-memory",
+                        maxMemoryBytes,
+                        ClusterOptions.Builder::maxMemoryBytes,
+                        ClusterOptions::maxMemoryBytes),
+                new Setting<>("--lease-ms", leaseMs, ClusterOptions.Builder::leaseMs, ClusterOptions::leaseMs),
+                new Setting<>("--dimension", dimension, ClusterOptions.Builder::dimension, ClusterOptions::dimension),
+                new Setting<>(
+                        "--snapshot-trigger",
+                        snapshotTriggerBytes,
+                        ClusterOptions.Builder::snapshotTriggerBytes,
+                        ClusterOptions::snapshotTriggerBytes),
+                new Setting<>(
+                        "--io-threads",
+                        ioThreadCount,
+                        ClusterOptions.Builder::ioThreadCount,
+                        ClusterOptions::ioThreadCount));
     }
 }

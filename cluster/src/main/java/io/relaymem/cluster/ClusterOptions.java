@@ -56,22 +56,6 @@ public record ClusterOptions(
         return new Builder();
     }
 
-    public Builder toBuilder() {
-        return builder()
-                .nodeCount(nodeCount)
-                .basePort(basePort)
-                .hosts(hosts)
-                .phase(phase)
-                .maxMemoryBytes(maxMemoryBytes)
-                .leaseMs(leaseMs)
-                .dimension(dimension)
-                .snapshotTriggerBytes(snapshotTriggerBytes)
-                .ioThreadCount(ioThreadCount)
-                .proxyPeers(proxyPeers)
-                .jvmOptions(jvmOptions)
-                .classPathPrefix(classPathPrefix);
-    }
-
     List<Integer> listNodeIds() {
         return IntStream.rangeClosed(1, nodeCount).boxed().toList();
     }

@@ -1,0 +1,54 @@
+package io.relaymem.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.relaymem.cli.support.ProgramResult;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.stream.Stream;
+
+/** Runs {@code relaymem} commands. Arguments are converted with {@code toString}. */
+final class Commands {
+    private Commands() {}
+
+    static ProgramResult runCommand(Object... arguments) {
+        StringWriter output = new StringWriter();
+        StringWriter errorOutput = new StringWriter();
+        int exitCode = Main.createCommandLine()
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(errorOutput))
+                .execute(Arrays.stream(arguments).map(Object::toString).toArray(String[]::new));
+        return new ProgramResult(exitCode, output.toString(), errorOutput.toString());
+    }
+
+    /** Pipes the output through {@code cat}, which exits only if no node has inherited the pipe. */
+    static ProgramResult runInNewProcess(Object... arguments) {
+        Stream<Object> prefix = Stream.of(
+                "bash",
+                "-o",
+                "pipefail",
+                "-c",
+                "\"$@\" | cat",
+                "bash",
+                Path.of(System.getProperty("java.home"), "bin", "java"),
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName());
+        return ProgramResult.runProgram(new ProcessBuilder(Stream.concat(prefix, Arrays.stream(arguments))
+                .map(Object::toString)
+                .toList()));
+    }
+
+    static void assertOneLineError(ProgramResult result, String... expectedParts) {
+        assertThat(result.exitCode())
+                .as("exit status; output: %s", result.output())
+                .isNotZero();
+        assertThat(result.errorOutput())
+                .startsWith("relaymem: ")
+                .hasLineCount(1)
+                .contains(expectedParts);
+    }
+}

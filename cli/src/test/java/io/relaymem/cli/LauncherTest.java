@@ -1,0 +1,101 @@
+package io.relaymem.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.relaymem.cli.support.ProgramResult;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the {@code relaymem} script in a small project, with scripts in place of Maven and the JDK. */
+class LauncherTest {
+    @TempDir
+    Path temporaryDirectory;
+
+    private Path projectDirectory;
+    private Path jdkDirectory;
+    private Path launcherLink;
+
+    @BeforeEach
+    void createProject() throws IOException {
+        projectDirectory = temporaryDirectory.resolve("a project");
+        jdkDirectory = temporaryDirectory.resolve("a jdk");
+        writeFile(projectDirectory.resolve("relaymem"), Files.readString(Path.of("../relaymem")));
+        writeFile(projectDirectory.resolve("pom.xml"), "");
+        writeFile(projectDirectory.resolve("cli/pom.xml"), "");
+        writeSource("first");
+        writeFile(jdkDirectory.resolve("release"), "JAVA_VERSION=\"25.0.1\"\n");
+        writeFile(jdkDirectory.resolve("bin/javac"), "");
+        writeFile(jdkDirectory.resolve("bin/java"), """
+                #!/bin/sh
+                while [ "$1" != -jar ]; do shift; done
+                shift
+                printf '%s\\n' "$@"
+                """);
+        writeFile(jdkDirectory.resolve("bin/mvn"), """
+                #!/bin/sh
+                echo build | tee -a builds.txt
+                grep -qv invalid cli/src/main/Source && mkdir -p cli/target && cp cli/src/main/Source cli/target/relaymem.jar
+                """);
+        launcherLink =
+                Files.createSymbolicLink(temporaryDirectory.resolve("link"), projectDirectory.resolve("relaymem"));
+    }
+
+    @Test
+    void concurrentCommandsShareOneBuildAndKeepTheirArguments() {
+        List<ProgramResult> results =
+                IntStream.range(0, 4).parallel().mapToObj(_ -> runLauncher()).toList();
+
+        assertThat(results)
+                .allSatisfy(result ->
+                        assertThat(result.requireOutput().lines().skip(1)).containsExactly("cluster", "two words"));
+        assertThat(projectDirectory.resolve("builds.txt")).hasContent("build");
+    }
+
+    @Test
+    void changedSourceGetsANewJarAndLeavesTheOldOne() throws IOException {
+        Path firstJar = findLaunchedJar();
+        writeSource("second");
+
+        assertThat(findLaunchedJar()).hasContent("second");
+        assertThat(firstJar).hasContent("first");
+    }
+
+    @Test
+    void failedBuildDoesNotRunAnOutdatedJar() throws IOException {
+        findLaunchedJar();
+        writeSource("invalid");
+
+        ProgramResult result = runLauncher();
+        assertThat(result.exitCode()).isOne();
+        assertThat(result.output()).isEmpty();
+        assertThat(result.errorOutput()).contains("the build failed");
+    }
+
+    private Path findLaunchedJar() {
+        return Path.of(runLauncher().requireOutput().lines().findFirst().orElseThrow());
+    }
+
+    private ProgramResult runLauncher() {
+        ProcessBuilder builder = new ProcessBuilder("bash", launcherLink.toString(), "cluster", "two words");
+        builder.environment().put("JAVA_HOME", temporaryDirectory.toString());
+        builder.environment().put("PATH", jdkDirectory.resolve("bin") + File.pathSeparator + System.getenv("PATH"));
+        return ProgramResult.runProgram(builder);
+    }
+
+    private void writeSource(String content) throws IOException {
+        writeFile(projectDirectory.resolve("cli/src/main/Source"), content);
+    }
+
+    private static void writeFile(Path file, String content) throws IOException {
+        Files.createDirectories(file.getParent());
+        assertThat(Files.writeString(file, content).toFile().setExecutable(true))
+                .isTrue();
+    }
+}
