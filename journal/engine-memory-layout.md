@@ -22,7 +22,15 @@ The allocator test that prompted this failed for another reason: chunk sizes wer
 reservation doubled at each step. Chunks now add 12 to 25%, and the test fails without compaction.
 
 **Huge pages** cut a cache miss from 305–590 ns to 215–260 ns in a C loop, but the first access to one took up to 9.7 ms.
-Memories use them. The request-id table, which grows under steady load, does not.
+Memories use them. The request-id table, which grows under steady load, does not. This is a real trade-off:
+
+| | Huge pages | 4 KiB pages |
+|---|---|---|
+| Search, list, get, write, side by side, µs | 20.6, 7.9, 1.2, 10.4 | 21.9, 9.3, 1.4, 12.8 |
+| 100 writes while growing to 8 million memories: p50, p99, maximum, ms | 0.37, 1.6, 18.7 | 0.35, 1.2, 3.2 |
+
+Huge pages stay, because the stalls need net growth and a node's size is mostly level. If latency during growth matters more,
+pass `false` to both allocators in `EngineState`.
 
 **The target is missed for large namespaces:** 1.29 native bytes per logical byte at 1,000 memories per namespace, against
 1.16 at 8. The vector index accounts for 84 of the 146 bytes of overhead. Reasoned: 32-bit record references would save
@@ -39,3 +47,10 @@ about 17.
   would scan.
 - **Request ids** are 40-byte entries in a FIFO whose bytes are also the snapshot format. The first version accepted a UUIDv7
   without hyphens; one hexadecimal MD5 hash in 64 would then have been refused as being in the future.
+
+## Scale
+
+One engine held 36 million memories of 45 logical bytes without vectors, in 37,502 namespaces, and 18 million request ids:
+4.7 GB in use and 5.0 GB resident. All of 100,000 sampled gets and repeated writes were right. While it grew, 100 writes of two
+memories took 0.39 ms at the median, 5.8 ms at p99 and 29 ms at most. Forget-all of 3.6 million memories took 2.6 ms, and of
+800,000 took 2.4 to 2.9 ms, on code that had run only once. 20 GB of full-size memories was not tried.
