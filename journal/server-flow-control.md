@@ -26,9 +26,12 @@ linearizable recall before it.
 
 **What failed.** The first version read 2,048 requests ahead whatever their dependencies. In the first checked demo,
 about 1,500 commands spent their deadline behind earlier commands and got `NO_QUORUM` from a healthy leader. Now a
-connection is not read beyond 32 blocked runs, and a request with under 400 ms left is refused as `OVERLOADED` before the
-replica sees it. The cost: the 2 s start when the node parses a request, so the tail of a very deep pipeline takes longer
-as its client sees it. If requests time out while the connection is not being read, its backlog is refused at once.
+request with under 350 ms left is refused as `OVERLOADED` before the replica sees it.
+
+The second version (commit ddab587) also stopped reading a connection at 32 blocked runs, so that a deep pipeline was
+slowed instead of refused. That only moved the wait into the socket: in one chaos run, the client saw 229 ordered replies
+after 2.0 to 2.7 s. It was removed. The same run saw expiry replies after up to 1.97 s, so the deadline went from 1.8 to
+1.65 s. Beyond 2,048 open requests the wait in the socket remains; if requests then time out, the backlog is refused at once.
 
 **A bug that a socket test found.** A client sent a deep pipeline and half-closed. Resuming reads after the end of input
 made `epoll_ctl` fail, and the remaining replies were lost. Reads are no longer resumed after the end of input.

@@ -1,7 +1,9 @@
 package io.relaymem.server;
 
 import io.netty.util.ResourceLeakDetector;
+import io.relaymem.engine.EngineWarmup;
 import io.relaymem.server.config.ConfigException;
+import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
 import io.relaymem.storage.StorageException;
 import java.nio.file.Path;
@@ -32,9 +34,14 @@ public final class NodeMain {
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         Node node;
         try {
-            node = new Node(NodeConfigFile.readConfig(configFile), NodeMain::haltProcess);
+            NodeConfig config = NodeConfigFile.readConfig(configFile);
+            node = new Node(config, NodeMain::haltProcess);
             node.startListening();
             node.loadData();
+            Thread.ofPlatform()
+                    .name("warm-up")
+                    .daemon()
+                    .start(() -> EngineWarmup.run(config.settings().dimension()));
         } catch (ConfigException | StorageException e) {
             System.err.println("relaymem: " + e.getMessage());
             return EXIT_FAILURE;

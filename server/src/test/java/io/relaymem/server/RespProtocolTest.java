@@ -183,14 +183,18 @@ class RespProtocolTest {
 
     @Test
     void appliesADeepPipelineInOrderAfterTheClientHalfCloses() throws IOException {
-        int roundCount = 200;
+        int roundCount = 10;
+        // More replies than a connection may have open wait behind each write, so reading pauses in every round.
+        int pingCount = 2_500;
         client.sendLines(IntStream.range(0, roundCount)
-                .mapToObj(round -> "MEM.REMEMBER deep m REQID r%d TEXT %d\r\nMEM.GET deep m".formatted(round, round))
+                .mapToObj(round -> "MEM.REMEMBER deep m REQID r%d TEXT %d\r\nMEM.GET deep m".formatted(round, round)
+                        + "\r\nPING".repeat(pingCount))
                 .toArray(String[]::new));
         client.shutDownOutput();
         for (int round = 0; round < roundCount; round++) {
             Object writeIndex = getElement(client.readValue(), 1);
             assertThat(getElement(client.readValue(), 2, 0, 1)).isEqualTo(writeIndex);
+            assertThat(client.readValues(pingCount)).containsOnly("+PONG");
         }
         assertThat(client.isAtEndOfStream()).isTrue();
     }

@@ -33,9 +33,6 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
     private static final long MAX_REQUEST_HEAP_BYTES = 16 << 20;
 
-    /** A pipeline that alternates writes and recalls is read slowly instead of exceeding its deadlines. */
-    private static final int MAX_BLOCKED_RUNS = 32;
-
     /** High, because many Redis clients send a whole pipeline before they read its first reply. */
     private static final long MAX_REPLY_BYTES = 32 << 20;
 
@@ -263,6 +260,8 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
         }
         if (state == State.DRAINING && replies.getOpenSlotCount() == 0) {
             state = State.LINGERING;
+            // Resuming the input may have added replies since the flush above.
+            output.flush();
             channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ignored -> shutDownOutput());
         }
         updateBufferedBytes();
@@ -308,7 +307,6 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
 
     private boolean isSaturated() {
         return replies.getOpenSlotCount() >= MAX_OPEN_REPLIES
-                || order.getBlockedRunCount() >= MAX_BLOCKED_RUNS
                 || inFlightBytes >= MAX_REQUEST_HEAP_BYTES
                 || output.getQueuedBytes() + replies.getHeldBytes() >= MAX_REPLY_BYTES;
     }

@@ -10,12 +10,6 @@ import java.util.Collection;
  */
 final class NamespaceOrder {
     private final LongObjectHashMap<PendingRequest> lastRequests = new LongObjectHashMap<>();
-    private int blockedRunCount;
-
-    /** Returns the number of runs that have not started. Each needs another round trip to a quorum. */
-    int getBlockedRunCount() {
-        return blockedRunCount;
-    }
 
     /** Appends {@code request}, and returns whether it may start at once. */
     boolean addRequest(PendingRequest request) {
@@ -24,9 +18,7 @@ final class NamespaceOrder {
             last.successor = request;
             request.predecessor = last;
         }
-        request.beginsRun = last != null && !canOverlap(last, request);
-        request.started = last == null || (last.started && !request.beginsRun);
-        blockedRunCount += request.beginsRun ? 1 : 0;
+        request.started = last == null || (last.started && canOverlap(last, request));
         return request.started;
     }
 
@@ -62,7 +54,6 @@ final class NamespaceOrder {
         PendingRequest request = first;
         do {
             request.started = true;
-            blockedRunCount -= request.beginsRun ? 1 : 0;
             unblocked.add(request);
             request = request.successor;
         } while (request != null && canOverlap(first, request));

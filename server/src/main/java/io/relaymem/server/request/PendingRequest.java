@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * and its completion, when the replica's thread sets the outcome.
  */
 abstract sealed class PendingRequest permits PendingWrite, PendingRecall {
-    /** Leaves 200 ms of the promised 2 s for the network and for scheduling. */
-    private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_800);
+    /** Leaves 350 ms of the promised 2 s for the network and for scheduling. */
+    private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_650);
 
     final ClientConnection connection;
     final RequestKind kind;
@@ -37,7 +37,6 @@ abstract sealed class PendingRequest permits PendingWrite, PendingRecall {
     @Nullable
     PendingRequest successor;
 
-    boolean beginsRun;
     boolean started;
     boolean followsUnknownOutcome;
 

@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 /** Executes one loop's recalls that have passed their read barrier, in time slices, or passes them to the workers. */
 final class RecallScheduler {
     /** With the replica's 1 s limit on a barrier, this keeps a recall within its deadline in a FIFO queue. */
-    private static final long MAX_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+    private static final long MAX_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(650);
 
     /** More than the threads, so that a worker finds its next recall without waiting for the loop. */
     private static final int MAX_WORKER_RECALLS = RecallWorkers.THREAD_COUNT + 1;

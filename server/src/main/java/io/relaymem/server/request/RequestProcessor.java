@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestProcessor {
     /** With less time left, the replica would report a timeout in a local queue as a lost leader or quorum. */
-    private static final long MIN_REPLICA_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final long MIN_REPLICA_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
 
     /** Limits each of an iteration's two parsing phases, so that a flood of requests cannot delay heartbeats. */
     private static final long MAX_PARSING_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
