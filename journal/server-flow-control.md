@@ -35,6 +35,7 @@ after 2.0 to 2.7 s. It was removed. The same run saw expiry replies after up to 
 
 **A bug that a socket test found.** A client sent a deep pipeline and half-closed. Resuming reads after the end of input
 made `epoll_ctl` fail, and the remaining replies were lost. Reads are no longer resumed after the end of input.
+A deeper version of the test found a second one: replies that resumed input produced were not flushed before the close.
 
 ## Unread replies
 
