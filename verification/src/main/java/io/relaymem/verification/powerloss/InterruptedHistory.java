@@ -1,7 +1,6 @@
 package io.relaymem.verification.powerloss;
 
 import io.relaymem.verification.history.Attempt;
-import io.relaymem.verification.history.DigestSample;
 import io.relaymem.verification.history.Event;
 import io.relaymem.verification.history.EventKind;
 import io.relaymem.verification.history.HistoryClock;
@@ -25,7 +24,7 @@ import java.util.stream.Stream;
 final class InterruptedHistory {
     private final Set<WriteIntent> unansweredIntents = new HashSet<>();
     private final Set<WriteCall> unknownWrites = new HashSet<>();
-    private final Set<WriteCall> unverifiedWrites = new HashSet<>();
+    private final Set<WriteCall> decidedWrites = new HashSet<>();
     private final Set<String> namespaces = new HashSet<>();
     private final Map<Integer, Long> lastReplyTimeByNode = new TreeMap<>();
 
@@ -42,8 +41,7 @@ final class InterruptedHistory {
             case WriteIntent intent -> unansweredIntents.add(intent);
             case Attempt attempt -> addAttempt(attempt);
             case ViewSample sample -> lastReplyTimeByNode.merge(sample.node(), sample.start(), Math::max);
-            // A digest comparison is the last step of each verification.
-            case DigestSample _ -> unverifiedWrites.clear();
+
             default -> {}
         }
     }
@@ -58,7 +56,7 @@ final class InterruptedHistory {
             unknownWrites.add(write);
         } else if (attempt.reply().isFinal()) {
             unknownWrites.remove(write);
-            unverifiedWrites.add(write);
+            decidedWrites.add(write);
         }
     }
 
@@ -90,8 +88,8 @@ final class InterruptedHistory {
         return List.copyOf(unknownWrites);
     }
 
-    /** Returns the writes that got a result since the last verification. */
-    List<WriteCall> getUnverifiedWrites() {
-        return List.copyOf(unverifiedWrites);
+    /** Returns the writes of all rounds that got a final reply. */
+    List<WriteCall> getDecidedWrites() {
+        return List.copyOf(decidedWrites);
     }
 }

@@ -89,7 +89,7 @@ final class PowerLossRound implements AutoCloseable {
         Workload workload = run.getWorkload();
         workload.completeWrites(earlierRounds.getUnknownWrites());
         workload.readBack(earlierRounds.getNamespaces());
-        workload.completeWrites(earlierRounds.getUnverifiedWrites());
+        workload.completeWrites(earlierRounds.getDecidedWrites());
         run.compareDigests();
         return RunResult.create(writer.readFile(HistoryChecker::checkFile), null, MAY_LACK_EVIDENCE);
     }
