@@ -1,0 +1,37 @@
+# Configuring the peers fairly
+
+**Problem.** A comparison says little if a peer is limited by its client or by a default setting.
+
+All figures are single 3 s runs with 10,000 memories, on 8 vCPUs of which other processes used 75 to 92%. Only large
+differences in CPU per request mean much. They are not results; repeat them on an idle machine.
+
+## Redis
+
+| Workload, at saturation | Setting | Requests/s | CPU µs per request |
+|---|---|---|---|
+| `steady` | `VSIM` on a thread per search, the default | 1,208 | 568 |
+| `steady` | `VSIM NOTHREAD` (chosen) | 9,994 | 156 |
+| `point` | 2 I/O threads; the primary and two replicas sync | 22,415 | 17.3 |
+| `point` | 2 I/O threads; three replicas sync | 17,904 | 18.6 |
+| `point` | 1 I/O thread; three replicas sync (chosen) | 132,354 | 2.8 |
+
+- The first guess, 2 I/O threads on 8 cores, lost. Contention for cores may explain all of that, so the count can be overridden.
+  The `steady` rows also had 2.
+- Syncing three replicas instead of the primary gained nothing at saturation. At 2,000 requests/s it gave a recall p50 of
+  29 ms against 151 ms, as expected when the main thread does not wait for the disk. It was chosen for the latency limit.
+- Reasoned, not measured: `EF 32` trades search accuracy for speed, in Redis's favor; a loaded function replaced `EVAL`,
+  which sent and hashed the script for every write; indexes that a workload never reads are not maintained.
+
+## The client (reasoned)
+
+Lettuce, jetcd and SOFAJRaft's RPC client each have their own threads, which compete with the nodes for cores, and they
+send one command per request. One driver on the generator's event loop instead combines requests into `MGET`, `MSET` or a
+transaction. That is the cheapest path that each server offers, and it keeps reads linearizable where they were.
+
+## SOFAJRaft and etcd (reasoned)
+
+- Reads go to all nodes through ReadIndex. Lease reads would be faster but depend on clocks, which relaymem's do not.
+  Leader-only reads, and Parallel GC against ZGC, remain to be measured.
+- An etcd follower forwards writes to a dead leader without an error. The client therefore shortens its timeout to 250 ms
+  during a failover, so that the write gap measures the election and not the client.
+- etcd is 3.4.16, the newest build that was available from conda-forge. Later versions may be faster.

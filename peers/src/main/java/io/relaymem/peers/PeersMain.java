@@ -1,0 +1,35 @@
+package io.relaymem.peers;
+
+import io.relaymem.peers.etcd.EtcdPeer;
+import io.relaymem.peers.plot.PlotCommand;
+import io.relaymem.peers.redis.RedisPeer;
+import io.relaymem.peers.sofajraft.SofaJraftPeer;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The entry point of {@code relaymem peers}. It has its own jar, so that the product does not contain the peers' libraries. */
+@Command(
+        name = "relaymem peers",
+        mixinStandardHelpOptions = true,
+        description = "Measure other systems under relaymem's load generator.")
+public final class PeersMain {
+    private PeersMain() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    static CommandLine createCommandLine() {
+        return new CommandLine(new PeersMain())
+                .addSubcommand("redis", new PeerCommand(new RedisPeer()))
+                .addSubcommand("sofajraft", new PeerCommand(new SofaJraftPeer()))
+                .addSubcommand("etcd", new PeerCommand(new EtcdPeer()))
+                .addSubcommand(new PlotCommand())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionExceptionHandler((exception, command, _) -> {
+                    command.getErr().println("error: " + Objects.requireNonNullElse(exception.getMessage(), exception));
+                    return 1;
+                });
+    }
+}
