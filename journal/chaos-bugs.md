@@ -33,8 +33,8 @@ figures, and widens every race. None showed a lost write, a stale recall or a wr
   replies. In seed 5, 92% of the late replies were ordered.
 - **Cause** (inferred from that pattern). With fix 1, the server stops reading a deep pipeline, and starts a request's
   deadline when it parses it. Unread commands age in the socket, and then get a whole deadline of their own.
-- **Proposed fix.** Keep reading and refuse the excess, or count the deadline from when reading was suspended. The
-  deadline of 1.8 s also leaves little margin: its errors reached the client after 1.83 to 1.97 s.
+- **Fix.** The server keeps reading up to 2,048 open requests, and answers `OVERLOADED` after 1.3 s in a local queue. The
+  deadline went from 1.8 s, whose errors reached the client after 1.83 to 1.97 s, to 1.65 s.
 
 ## 4. The digest report counted no node as equal
 
@@ -42,3 +42,10 @@ figures, and widens every race. None showed a lost write, a stale recall or a wr
   `NO EVIDENCE`. A check that looked only for differences would have passed.
 - **Cause.** The cluster tool read the field `comparison`, and the server sends `result`.
 - **Fix.** The tool reads `result`. Every checked run requires five equal digests through that code.
+
+## 5. A new cluster on an oversubscribed machine answers late in its first seconds
+
+With all fixes above, `chaos --seed 1 --duration 20 --rate 1000` at a load average of about 40 still had 199 replies
+after 2 to 3 s. All were sent in the first 4 s of load, to all nodes and over all protocols; none was late during the later
+faults. The suspected cause is class loading and compilation in six JVMs that each get a fraction of a core. The check's
+bound and the workload were left unchanged.
