@@ -31,3 +31,16 @@ wrong data.
 - **Starting a node costs about 3.8 s of CPU** until the cluster serves: 1.8 s in the main thread and 1.7 s in the JIT
   compilers. In one start, 0.75 s of the first 2.2 s passed before the node's own code ran, while Logback loaded 549
   classes. A class-data archive or a programmatic logging configuration should shorten restarts; neither was tried.
+
+## A peer link that never reconnected
+
+After nodes 1 and 2 restarted, the links from 3 to 2 and from 5 to 1 stayed down for the whole 60 s timeout. Node 5 led,
+so node 1 never saw a leader. Redialing was a chain of timers, each started by the previous channel's close. After a
+failed write, Netty can report the close later than that timer fires: the timer saw a healthy connection and the chain
+ended. `PeerTransportTest.reconnectsIfAWriteFailsDuringALongIteration` reproduces it. The periodic tick now dials whenever
+a link has no connection, so reconnecting no longer depends on the order of events.
+
+## Open: late replies around a start
+
+In a second run at a load average of 18 to 43, two scenarios still had replies after more than 2 s. In the one that was
+analysed, all of them (up to 3.9 s) were sent to nodes that were starting, or within 2 s after all five had started.

@@ -29,6 +29,13 @@ public record ClusterStatus(List<Member> members) {
             return status != null && status.servesRecalls();
         }
 
+        private String summarizeState() {
+            String view = status == null
+                    ? ""
+                    : " (phase " + status.json().path("phase").asText() + ", leader " + status.leader() + ")";
+            return "node " + node.id() + " " + describeState() + view;
+        }
+
         /** Returns {@code serving}, {@code not-serving}, {@code unresponsive}, {@code paused} or {@code stopped}. */
         public String describeState() {
             if (status != null) {
@@ -81,9 +88,7 @@ public record ClusterStatus(List<Member> members) {
     }
 
     String summarizeStates() {
-        return members.stream()
-                        .map(member -> "node " + member.node().id() + " " + member.describeState())
-                        .collect(Collectors.joining(", "))
+        return members.stream().map(Member::summarizeState).collect(Collectors.joining(", "))
                 + (findLeader().isPresent() ? "" : "; no node accepts writes")
                 + findQuorumProblem().map(problem -> "; " + problem).orElse("");
     }

@@ -82,14 +82,12 @@ final class PeerLink {
 
     /** Silence is counted in ticks, so that a pause of this process does not count. */
     void handleTick() {
-        if (connection == null) {
-            return;
-        }
-        if (!sentSinceTick) {
+        if (connection != null && !sentSinceTick) {
             connection.sendKeepAlive();
         }
         sentSinceTick = false;
         silentTickCount = Math.min(silentTickCount + 1, MAX_SILENT_TICKS);
+        // Also without a connection: the redial timer can run before Netty has reported the close.
         dialIfNeeded();
     }
 

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -73,6 +74,25 @@ class PeerTransportTest {
         assertDelivery(first, second);
 
         first.loop.stop();
+        assertThat(takeNext(second.disconnections)).isEqualTo(1);
+        assertDelivery(second, new Endpoint(configs.get(0)));
+    }
+
+    /** After a failed write, Netty reports the close two tasks later, so an overdue redial timer runs before that. */
+    @Test
+    void reconnectsIfAWriteFailsDuringALongIteration() throws Exception {
+        Endpoint first = new Endpoint(configs.get(0));
+        Endpoint second = new Endpoint(configs.get(1));
+        assertDelivery(second, first);
+
+        second.runInNextStep(() -> {
+            first.loop.stop();
+            for (int writeCount = 0; writeCount < 5; writeCount++) {
+                second.transport.send(1, new Envelope(2, 7, new Message.DigestReport(1, 2)));
+                second.transport.flush();
+                LockSupport.parkNanos(20_000_000);
+            }
+        });
         assertThat(takeNext(second.disconnections)).isEqualTo(1);
         assertDelivery(second, new Endpoint(configs.get(0)));
     }
@@ -134,6 +154,7 @@ class PeerTransportTest {
         private final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
         private final BlockingQueue<Integer> disconnections = new LinkedBlockingQueue<>();
         private final IoLoop loop = new IoLoop("peer-test", fatalErrors::add);
+        private final List<Runnable> stepActions = new ArrayList<>();
         private final PeerTransport transport;
         private final int nodeId;
 
@@ -142,6 +163,8 @@ class PeerTransportTest {
             transport = new PeerTransport(config, loop, this);
             loops.add(loop);
             loop.start(() -> {
+                stepActions.forEach(Runnable::run);
+                stepActions.clear();
                 transport.flush();
                 return Long.MAX_VALUE;
             });
@@ -155,6 +178,10 @@ class PeerTransportTest {
                 return !receiver.messages.isEmpty();
             });
             return receiver.messages.remove();
+        }
+
+        void runInNextStep(Runnable action) {
+            loop.execute(() -> stepActions.add(action));
         }
 
         void sendAs(int senderId, int receiverId, Message message) {
