@@ -42,5 +42,5 @@ a link has no connection, so reconnecting no longer depends on the order of even
 
 ## Open: late replies around a start
 
-In a second run at a load average of 18 to 43, two scenarios still had replies after more than 2 s. In the one that was
+In a second run at a load average of 18 to 43, three scenarios still had replies after more than 2 s. In the one that was
 analysed, all of them (up to 3.9 s) were sent to nodes that were starting, or within 2 s after all five had started.
