@@ -6,9 +6,12 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.TreeMap;
 
-/** Recycles the buffers of both logs. It never holds more than the logs' peak size. */
+/** Recycles the buffers of both logs. Their capacity stays close to the logs' peak size, whatever the entry sizes. */
 public final class ChunkPool {
     private static final int MIN_DIRECT_BYTES = 64 << 10;
+    private static final int LARGE_ENTRY_BYTES = 64 << 10;
+    /** A buffer for one entry of just over half a chunk would be half unused. */
+    private static final int LARGE_ENTRIES_PER_BUFFER = 4;
 
     private final int chunkBytes;
     private final TreeMap<Integer, Deque<ByteBuffer>> freeBuffersByCapacity = new TreeMap<>();
@@ -21,7 +24,8 @@ public final class ChunkPool {
         return chunkBytes;
     }
 
-    ByteBuffer acquireBuffer(int minBytes) {
+    ByteBuffer acquireBuffer(int entryBytes) {
+        int minBytes = entryBytes < LARGE_ENTRY_BYTES ? entryBytes : LARGE_ENTRIES_PER_BUFFER * entryBytes;
         for (Deque<ByteBuffer> freeBuffers :
                 freeBuffersByCapacity.tailMap(minBytes).values()) {
             if (!freeBuffers.isEmpty()) {
@@ -29,6 +33,7 @@ public final class ChunkPool {
             }
         }
         int capacity = Math.ceilDiv(minBytes, chunkBytes) * chunkBytes;
+        discardFreeBuffers(capacity);
         ByteBuffer buffer =
                 chunkBytes >= MIN_DIRECT_BYTES ? ByteBuffer.allocateDirect(capacity) : ByteBuffer.allocate(capacity);
         return buffer.order(ByteOrder.LITTLE_ENDIAN);
@@ -38,5 +43,15 @@ public final class ChunkPool {
         freeBuffersByCapacity
                 .computeIfAbsent(buffer.capacity(), _ -> new ArrayDeque<>())
                 .push(buffer);
+    }
+
+    /** Leaves about {@code byteCount} bytes to the garbage collector, which runs before direct memory is exhausted. */
+    private void discardFreeBuffers(int byteCount) {
+        int remainingBytes = byteCount;
+        for (Deque<ByteBuffer> freeBuffers : freeBuffersByCapacity.values()) {
+            while (remainingBytes > 0 && !freeBuffers.isEmpty()) {
+                remainingBytes -= freeBuffers.pop().capacity();
+            }
+        }
     }
 }
