@@ -251,11 +251,15 @@ public final class Replica {
         reads.expireReads(nowNanos);
     }
 
-    /** Writes stop from the intent until the fence, so the leader must not have much of the legacy log to fetch. */
+    /**
+     * Writes stop from the intent until the fence, so the leader should not have much of the legacy log to fetch. Without
+     * a lease holder that sends it that log, only the fetch can catch it up.
+     */
     private boolean isHandoffReady() {
-        return digests.findKnownDifference() == 0
+        boolean isCatchingUp = state.getLayer(Layer.LEGACY).getLeaderId() != ClusterView.NO_NODE
                 && peers.getApplyLag(context.getNowNanos())
-                        <= context.getLimits().applyBatchCount();
+                        > context.getLimits().applyBatchCount();
+        return digests.findKnownDifference() == 0 && !isCatchingUp;
     }
 
     private Leader getLeader(Layer layer) {

@@ -50,6 +50,7 @@ public final class MigrationRequests {
         }
     }
 
+    private final ReplicaState state;
     private final ReplicaContext context;
     private final AppliedState applied;
     private final PeerTable peers;
@@ -59,6 +60,7 @@ public final class MigrationRequests {
 
     public MigrationRequests(
             ReplicaState state, PeerTable peers, ControlRequests controlRequests, DigestTable digests) {
+        this.state = state;
         this.context = state.getContext();
         this.applied = state.getApplied();
         this.peers = peers;
@@ -128,7 +130,7 @@ public final class MigrationRequests {
         if (request.step == null) {
             return EntryType.DIGEST_CHECK;
         }
-        if (!applied.isRaftEnabled()) {
+        if (!state.isRaftKnownEnabled()) {
             // Any entry of the legacy log proves that Raft is still disabled, and not merely on this node.
             return request.step == MigrationStep.START ? EntryType.RAFT_ENABLED : EntryType.DIGEST_CHECK;
         }

@@ -23,7 +23,7 @@ public final class VoteRules implements ElectionRules {
 
     @Override
     public boolean canCampaign() {
-        return state.getApplied().isRaftEnabled() || state.getEpoch(Layer.RAFT) > 0;
+        return state.isRaftKnownEnabled();
     }
 
     @Override

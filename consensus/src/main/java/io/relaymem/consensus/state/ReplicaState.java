@@ -123,6 +123,11 @@ public final class ReplicaState {
                 : status;
     }
 
+    /** Returns whether {@code RAFT_ENABLED} is committed. A Raft term proves that before this node has applied it. */
+    public boolean isRaftKnownEnabled() {
+        return applied.isRaftEnabled() || getEpoch(Layer.RAFT) > 0;
+    }
+
     /** Returns whether the seal forbids this node to take part in {@code layer}. */
     public boolean isRefusing(Layer layer) {
         return layer == Layer.LEGACY && hardState.sealed();

@@ -2,9 +2,11 @@ package io.relaymem.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.simulator.cluster.MigrationAttempt;
+import io.relaymem.simulator.event.EventQueue;
 import org.junit.jupiter.api.Test;
 
 /** Operator commands are judged by the phase at their own log entry. */
@@ -28,5 +30,30 @@ class MigrationCommandTest extends Scenario {
 
         assertThat(abort.getOutcome()).isInstanceOf(MigrationOutcome.Blocked.class);
         assertThat(script.waitForAnswer(handoff).isDone()).isTrue();
+    }
+
+    @Test
+    void laggingRaftLeaderHandsOffWithoutALeaseHolder() {
+        script.enterShadowPhase(C, A);
+        holdMessages(selectAppends(Layer.LEGACY).to(A));
+        int writeCount = 2 * getState(A).getContext().getLimits().applyBatchCount();
+        for (int count = 0; count < writeCount; count++) {
+            script.submitWrite(C);
+        }
+        script.commitWrite(C);
+        script.replicateLogs();
+        script.runOnly(A, B, D).runFor(EventQueue.SECOND);
+        assertThat(getState(B).getApplied().getClientIndex()).isGreaterThan(writeCount);
+
+        script.completeMigrationStep(B, MigrationStep.HANDOFF);
+    }
+
+    @Test
+    void nodeThatMissedTheStartHandsOffWithoutALeaseHolder() {
+        script.runOnly(A, B, C, D).enterShadowPhase(C, A);
+        script.runOnly(A, B, E).replicateLogs();
+        assertThat(getState(E).getApplied().isRaftEnabled()).isFalse();
+
+        script.completeMigrationStep(E, MigrationStep.HANDOFF);
     }
 }
