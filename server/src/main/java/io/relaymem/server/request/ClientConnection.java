@@ -158,6 +158,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     protected final void closeNow() {
         state = State.CLOSED;
         channel.close();
+        updateBufferedBytes();
     }
 
     @Override

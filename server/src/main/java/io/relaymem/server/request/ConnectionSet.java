@@ -46,7 +46,7 @@ final class ConnectionSet {
             flushQueue.remove().flushAndResume();
         }
         if (budget.getExcessBufferedBytes() > 0) {
-            evictLargestConnection();
+            evictLargestConnections();
         }
     }
 
@@ -55,17 +55,24 @@ final class ConnectionSet {
         List.copyOf(connections).forEach(connection -> connection.checkTimeouts(nowNanos));
     }
 
-    /** One connection may take the node over its budget, so that the largest legal reply can always be sent. */
-    private void evictLargestConnection() {
-        connections.stream()
+    /**
+     * Closes as many connections as necessary, because one iteration reads from hundreds. One connection may take the
+     * node over its budget, so that the largest legal reply can always be sent.
+     */
+    private void evictLargestConnections() {
+        List<ClientConnection> largestFirst = connections.stream()
                 .filter(connection -> connection.getBufferedBytes() > 0)
-                .max(Comparator.comparingLong(ClientConnection::getBufferedBytes))
-                .filter(largest -> budget.getExcessBufferedBytes() > largest.getBufferedBytes())
-                .ifPresent(largest -> {
-                    LOGGER.warn(
-                            "Client buffers are full; closing a connection with {} buffered bytes",
-                            largest.getBufferedBytes());
-                    largest.closeNow();
-                });
+                .sorted(Comparator.comparingLong(ClientConnection::getBufferedBytes)
+                        .reversed())
+                .toList();
+        for (ClientConnection connection : largestFirst) {
+            if (budget.getExcessBufferedBytes() <= connection.getBufferedBytes()) {
+                return;
+            }
+            LOGGER.warn(
+                    "Client buffers are full; closing a connection with {} buffered bytes",
+                    connection.getBufferedBytes());
+            connection.closeNow();
+        }
     }
 }
