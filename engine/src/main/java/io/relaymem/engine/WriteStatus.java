@@ -31,6 +31,10 @@ public enum WriteStatus {
 
     /** Returns the client's error for a failed {@code request}. {@code count} is that of its {@link ApplyResult}. */
     public RequestException toException(WriteRequest request, int count) {
+        if ((this == NOT_FOUND || this == VERSION_MISMATCH) && !canOperationFail(request, count)) {
+            // The stored result belongs to other contents with the same 32-bit hash.
+            return REQUEST_ID_CONFLICT.toException(request, 0);
+        }
         String requestId = "request_id " + quoteText(request.requestId());
         return switch (this) {
             case OK -> throw new IllegalStateException("status OK is not an error");
@@ -60,6 +64,11 @@ public enum WriteStatus {
                         ErrorCode.INVALID_ARGUMENT,
                         "the write cannot be decoded; check that all nodes have the same version and dimension");
         };
+    }
+
+    private static boolean canOperationFail(WriteRequest request, int operationIndex) {
+        return operationIndex < request.operations().size()
+                && !(request.operations().get(operationIndex) instanceof Operation.ForgetAll);
     }
 
     private String describeFailedOperation(WriteRequest request, int operationIndex) {

@@ -75,6 +75,14 @@ final class MemoryEngineTest {
                 .hasFieldOrPropertyWithValue("code", ErrorCode.VERSION_MISMATCH);
     }
 
+    @Test
+    void storedFailureThatDoesNotFitTheRequestIsAConflict() {
+        assertThat(WriteStatus.NOT_FOUND.toException(createWrite("n", "r", createForget("a")), 1))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.REQUEST_ID_CONFLICT);
+        assertThat(WriteStatus.VERSION_MISMATCH.toException(createWrite("n", "r", new Operation.ForgetAll()), 0))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.REQUEST_ID_CONFLICT);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"", "0", "not a cursor", "AQEAAAAAAAAAbTEAAAAA"})
     void refusesMalformedCursor(String cursor) {
