@@ -2,7 +2,7 @@
 
 **Problem.** A comparison says little if a peer is limited by its client or by a default setting.
 
-All figures are single 3 s runs with 10,000 memories, on 8 vCPUs of which other processes used 75 to 92%. Only large
+All figures are single 3 s runs with 10,000 memories, on 8 vCPUs of which other processes used 53 to 92%. Only large
 differences in CPU per request mean much. They are not results; repeat them on an idle machine.
 
 ## Redis
@@ -28,10 +28,28 @@ Lettuce, jetcd and SOFAJRaft's RPC client each have their own threads, which com
 send one command per request. One driver on the generator's event loop instead combines requests into `MGET`, `MSET` or a
 transaction. That is the cheapest path that each server offers, and it keeps reads linearizable where they were.
 
-## SOFAJRaft and etcd (reasoned)
+## SOFAJRaft and etcd
+
+| `point` at saturation, after a 2 s warm-up | Requests/s | CPU µs per request |
+|---|---|---|
+| SOFAJRaft, ZGC | 10,667 | 206 |
+| SOFAJRaft, Parallel GC (chosen) | 32,418 | 101 |
+| SOFAJRaft, ZGC, reads only on the leader | 29,264 | 62 |
+| etcd | 35,616 | 34 |
+
+The JVMs were probably still compiling, so these rows do not settle either choice.
 
 - Reads go to all nodes through ReadIndex. Lease reads would be faster but depend on clocks, which relaymem's do not.
-  Leader-only reads, and Parallel GC against ZGC, remain to be measured.
+  Leader-only reads looked cheaper above, and should be measured again on warm nodes.
 - An etcd follower forwards writes to a dead leader without an error. The client therefore shortens its timeout to 250 ms
   during a failover, so that the write gap measures the election and not the client.
 - etcd is 3.4.16, the newest build that was available from conda-forge. Later versions may be faster.
+
+## Open problems
+
+One 9 s run of `main-job` at 500 requests/s for each:
+
+- SOFAJRaft returned one wrong answer of 10,945: a memory was absent 1.7 s after its write was acknowledged. The final
+  read-back was correct. Reading the library's ReadIndex path and our node revealed no cause. It may be in either.
+- etcd's write gap was 1.2 s, but requests took up to 5 s after the restart. The likely cause is that our client sends
+  to a member that accepts connections before it serves them.

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 /** Five JVMs that each run a {@link MapNode}. */
 public final class SofaJraftPeer implements Peer {
     private static final List<String> JVM_OPTIONS = List.of(
-            "-XX:+UseZGC",
+            "-XX:+UseParallelGC",
             "-Xms1g",
             "-Xmx2g",
             "-XX:+AlwaysPreTouch",
