@@ -36,20 +36,16 @@ public record ClusterSettings(
             200 * EventQueue.MICROSECOND,
             0);
 
-    public ClusterSettings withNodeCount(int value) {
-        return withReplica(value, timeouts, logLimits, engine);
-    }
-
     public ClusterSettings withTimeouts(Timeouts value) {
-        return withReplica(nodeCount, value, logLimits, engine);
+        return withReplica(value, logLimits, engine);
     }
 
     public ClusterSettings withLogLimits(LogLimits value) {
-        return withReplica(nodeCount, timeouts, value, engine);
+        return withReplica(timeouts, value, engine);
     }
 
     public ClusterSettings withEngine(EngineOptions value) {
-        return withReplica(nodeCount, timeouts, logLimits, value);
+        return withReplica(timeouts, logLimits, value);
     }
 
     public ReplicaConfig createReplicaConfig(int nodeId) {
@@ -60,10 +56,9 @@ public record ClusterSettings(
         return nodeCount / 2 + 1;
     }
 
-    private ClusterSettings withReplica(
-            int newNodeCount, Timeouts newTimeouts, LogLimits newLimits, EngineOptions newEngine) {
+    private ClusterSettings withReplica(Timeouts newTimeouts, LogLimits newLimits, EngineOptions newEngine) {
         return new ClusterSettings(
-                newNodeCount,
+                nodeCount,
                 newTimeouts,
                 newLimits,
                 newEngine,

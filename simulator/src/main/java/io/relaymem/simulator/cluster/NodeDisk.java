@@ -2,7 +2,6 @@ package io.relaymem.simulator.cluster;
 
 import io.relaymem.simulator.disk.DiskImage;
 import io.relaymem.simulator.disk.SimulatedDisk;
-import java.util.function.Consumer;
 
 /** Injects faults into one node's disk, and remembers them until a process start has recovered from them. */
 public final class NodeDisk {
@@ -45,13 +44,6 @@ public final class NodeDisk {
     public void flipRandomBit() {
         node.reportAction("bit flipped");
         altered |= device.flipRandomBit();
-    }
-
-    /** Lets {@code damage} change the files directly. */
-    public void alterFiles(Consumer<SimulatedDisk> damage) {
-        node.reportAction("files altered");
-        damage.accept(device);
-        altered = true;
     }
 
     public void failNextSync() {

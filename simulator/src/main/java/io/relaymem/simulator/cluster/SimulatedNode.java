@@ -56,7 +56,7 @@ public final class SimulatedNode {
         return disk;
     }
 
-    public StorageConfig getStorageConfig() {
+    StorageConfig getStorageConfig() {
         return storageConfig;
     }
 

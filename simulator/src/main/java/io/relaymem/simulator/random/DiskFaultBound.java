@@ -20,6 +20,7 @@ final class DiskFaultBound implements ClusterObserver {
     private final DiskStatus[] durableStatuses;
     private final boolean[] hasOldDisk;
     private final boolean[] isRecovering;
+    private boolean exceeded;
 
     DiskFaultBound(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -31,6 +32,8 @@ final class DiskFaultBound implements ClusterObserver {
 
     @Override
     public void onStarted(SimulatedNode node, RecoveryDiagnosis diagnosis) {
+        exceeded |= (node.getDisk().isWiped() && !permitsWipe(node))
+                || (node.getDisk().isAltered() && !permitsAlteration(node));
         int nodeId = node.getId();
         durableStatuses[nodeId] = node.getLowestStatus();
         isRecovering[nodeId] = true;
@@ -49,6 +52,11 @@ final class DiskFaultBound implements ClusterObserver {
                 hasOldDisk[nodeId] = false;
             });
         }
+    }
+
+    /** Returns whether a scripted fault has ever ignored the bound. */
+    boolean isExceeded() {
+        return exceeded;
     }
 
     boolean permitsWipe(SimulatedNode target) {

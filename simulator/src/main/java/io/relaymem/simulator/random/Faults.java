@@ -35,13 +35,12 @@ final class Faults implements ClusterObserver {
     private final List<Consumer<SimulatedNode>> storageFaults = new ArrayList<>();
     private final List<Consumer<SimulatedNode>> allFaults = new ArrayList<>();
 
-    Faults(SimulatedCluster cluster, Schedule schedule) {
+    Faults(SimulatedCluster cluster, Schedule schedule, DiskFaultBound bound) {
         this.cluster = cluster;
         this.network = cluster.getNetwork();
         this.random = cluster.getRandom();
         this.schedule = schedule;
-        this.bound = new DiskFaultBound(cluster);
-        cluster.addObserver(bound);
+        this.bound = bound;
         addWithRandomWeights(
                 storageFaults,
                 List.of(

@@ -16,6 +16,7 @@ public final class RandomActivity {
     private final SeededRandom random;
     private final Schedule schedule;
     private final Workload workload;
+    private final DiskFaultBound diskFaultBound;
     private final Faults faults;
     private final AimedFaults aimedFaults;
     private final CoarseSteps coarseSteps;
@@ -26,9 +27,11 @@ public final class RandomActivity {
         this.random = cluster.getRandom();
         this.schedule = new Schedule(cluster);
         this.workload = new Workload(cluster, schedule);
-        this.faults = new Faults(cluster, schedule);
+        this.diskFaultBound = new DiskFaultBound(cluster);
+        this.faults = new Faults(cluster, schedule, diskFaultBound);
         this.aimedFaults = new AimedFaults(cluster, schedule, faults);
         this.coarseSteps = new CoarseSteps(script, schedule, workload);
+        cluster.addObserver(diskFaultBound);
         cluster.addObserver(faults);
         cluster.addObserver(aimedFaults);
     }
@@ -92,6 +95,11 @@ public final class RandomActivity {
         }
         check.endFaults().requireProgress();
         return true;
+    }
+
+    /** Returns whether the script's own disk faults went beyond what the protocol tolerates. */
+    public boolean isDiskFaultBoundExceeded() {
+        return diskFaultBound.isExceeded();
     }
 
     void runRandomPrefix() {

@@ -21,6 +21,7 @@ import io.relaymem.simulator.network.Interceptor;
 import io.relaymem.simulator.network.MessageFilter;
 import io.relaymem.simulator.script.LivenessCheck;
 import io.relaymem.simulator.script.Script;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 
 /**
@@ -41,7 +42,8 @@ abstract class Scenario {
     static final ClusterSettings FREQUENT_SNAPSHOTS =
             LONG_LEASE.withLogLimits(new LogLimits(4096, 4096, 1 << 16, 1 << 20, 64, 1000, 1000, SECOND));
 
-    Script script = new Script(ClusterSettings.DEFAULT, 1);
+    Function<ClusterSettings, Script> scriptFactory = settings -> new Script(settings, 1);
+    Script script = scriptFactory.apply(ClusterSettings.DEFAULT);
 
     @AfterEach
     void requireProgress() {
@@ -53,7 +55,7 @@ abstract class Scenario {
     /** Replaces the cluster. It must be the first step. */
     void useSettings(ClusterSettings settings) {
         script.close();
-        script = new Script(settings, 1);
+        script = scriptFactory.apply(settings);
     }
 
     SimulatedNode getNode(int nodeId) {

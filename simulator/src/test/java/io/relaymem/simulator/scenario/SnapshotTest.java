@@ -18,6 +18,21 @@ import org.junit.jupiter.api.Test;
 /** Snapshots and compaction must lose nothing that the log established, whenever a node crashes. */
 class SnapshotTest extends Scenario {
     @Test
+    void idleLeaderThatCannotReadItsSnapshotIsReplaced() {
+        useSettings(FREQUENT_SNAPSHOTS);
+        script.enterRaftPhase(A);
+        script.runOnly(A, B, C, D);
+        commitWrites(A, 30);
+        script.runFor(SECOND);
+        getNode(A).setDiskStalled(true);
+        script.runAll().allowElections();
+        script.runFor(6 * SECOND);
+
+        assertThat(getNode(A).getView().acceptsWrites()).isFalse();
+        assertThat(script.waitForAnswer(script.submitRecall(E)).isServed()).isTrue();
+    }
+
+    @Test
     void compactionInShadowKeepsRaftsLogVoteAndEnablement() {
         useSettings(FREQUENT_SNAPSHOTS);
         script.enterShadowPhase(C, A);

@@ -1,0 +1,33 @@
+# Bugs that random runs found
+
+Random runs have found no violation of safety so far. The bug that a scenario found is in
+[scenarios-and-mutations.md](scenarios-and-mutations.md). Seeds refer to the commit before each fix.
+
+## An idle leader with a hung disk offered its snapshot for ever
+
+- **How it showed.** Seeds 4405, 4780 and 7155 of 8,000, once the liveness check kept a minority's disks hung: a healthy
+  follower refused recalls with `REPLICA_BEHIND`, and restarted its download from the leader at each timeout.
+- **Cause.** Only an outstanding fsync counted as a stalled disk. An idle leader has none, so it kept leading although it could
+  not read the snapshot that the follower needed. Each repeated chunk request also asked storage for another read.
+- **The whole kind.** By reading the code, the source of a fetch had the same flaw: it answered each retry with a snapshot
+  offer, which the candidate or the leader of the handoff counted as progress, so that round never timed out.
+- **Fix.** `SnapshotReads` tracks outstanding reads. A node whose reads make no progress for two contact timeouts steps down,
+  does not campaign, answers no round and no fetch, and starts no further reads. Rejected, reasoned: a periodic fsync as a
+  probe, which costs an idle node I/O and misses a disk on which only reads hang.
+
+## A digest check timed out although it had its result
+
+- **How it showed.** Seed 63, with a node that could send but not receive: every check ended in `NO_LEADER`.
+- **Cause.** The node looked reachable, so the check waited for its digest. If the command's timeout came first, it discarded
+  the digests that had arrived. With the production timeouts this needs a check whose entry commits in the last 2 s.
+- **Fix.** At its timeout, a check whose entry was applied returns what it has, with the missing nodes unverified.
+
+## False alarms
+
+- **Leader completeness** (seeds 4274, 19816 and 21749). The invariant required a new leader to hold every committed entry of
+  a lower epoch. A delayed confirmation can make a node the leader of epoch 12 after epoch 13 has committed an entry of epoch 1;
+  that leader can commit nothing. Raft's property is about the epoch in which the entry committed, and the invariant now
+  records that epoch. The corrected check still catches `copy_ignores_term`, `fetch_truncates_first` and
+  `commit_earlier_epoch`.
+- **Healthy nodes** (most of 1,878 failures in 10,000 seeds). The liveness check left one healthy node out of its list, and
+  failed whenever that node was the leader.
