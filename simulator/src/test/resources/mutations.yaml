@@ -533,3 +533,11 @@
     - in: engine.WriteApplier
       from: "requestTimeMs <= requestIds.getEvictedRequestTimeMs()"
       to: "false"
+
+- name: hung_read_ignored
+  rule: A leader that cannot read its snapshot steps down
+  test: scenario.SnapshotTest#idleLeaderThatCannotReadItsSnapshotIsReplaced
+  edits:
+    - in: consensus.state.SnapshotReads
+      from: "return pendingCount > 0"
+      to: "return pendingCount < 0"
