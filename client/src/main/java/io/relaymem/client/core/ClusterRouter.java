@@ -1,6 +1,7 @@
 package io.relaymem.client.core;
 
 import io.relaymem.api.ErrorCode;
+import io.relaymem.api.NamespaceHash;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,12 +11,13 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the node for each attempt within one cluster. Writes go to the leader. Recalls go to the node with the fewest
- * unanswered recalls, so that each node's share is inversely proportional to its latency.
+ * Chooses the node for each attempt within one cluster. Writes go to the leader. The recalls of a namespace prefer one
+ * node, whose CPU caches then hold its data, unless another node has a third fewer unanswered recalls.
  */
 final class ClusterRouter {
     private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-    private static final int PREVIOUS_NODE_PENALTY = 1 << 22;
+    private static final int AFFINITY_BONUS = 8;
+private static final int PREVIOUS_NODE_PENALTY = 1 << 22;
     private static final int SILENCE_PENALTY = 1 << 24;
 
     private final ClientCore core;
@@ -25,7 +27,7 @@ final class ClusterRouter {
     private final ArrayDeque<Call> anyNodeQueue = new ArrayDeque<>();
     private @Nullable Node leader;
     private long nextProbeNanos;
-    private int firstCandidate;
+    
 
     ClusterRouter(ClientCore core, long nowNanos) {
         this.core = core;
@@ -91,11 +93,9 @@ final class ClusterRouter {
         Node best = null;
         int lowestCost = Integer.MAX_VALUE;
         int nodeCount = nodes.size();
-        // Rotating the first candidate spreads ties evenly.
-        firstCandidate = firstCandidate + 1 < nodeCount ? firstCandidate + 1 : 0;
-        for (int i = firstCandidate; i < firstCandidate + nodeCount; i++) {
-            Node node = nodes.get(i < nodeCount ? i : i - nodeCount);
-            int cost = node.getInFlightRecallCount()
+        int preferredIndex = Math.floorMod(NamespaceHash.computeHash(call.request.namespace()), nodeCount);
+for (int i = preferredIndex; i < preferredIndex + nodeCount; i++) { Node node = nodes.get(i < nodeCount ? i : i - nodeCount); int load = node.getInFlightRecallCount();
+int cost = (i == preferredIndex ? load : load + load / 2 + AFFINITY_BONUS)
                     + node.getHealth().drawPenalty(nowNanos)
                     + (node.equals(call.lastNode) ? PREVIOUS_NODE_PENALTY : 0)
                     + (node.isSilent() ? SILENCE_PENALTY : 0);
