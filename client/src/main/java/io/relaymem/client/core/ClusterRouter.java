@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class ClusterRouter {
     private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final int AFFINITY_BONUS = 8;
-private static final int PREVIOUS_NODE_PENALTY = 1 << 22;
+    private static final int PREVIOUS_NODE_PENALTY = 1 << 22;
     private static final int SILENCE_PENALTY = 1 << 24;
 
     private final ClientCore core;
@@ -27,7 +27,6 @@ private static final int PREVIOUS_NODE_PENALTY = 1 << 22;
     private final ArrayDeque<Call> anyNodeQueue = new ArrayDeque<>();
     private @Nullable Node leader;
     private long nextProbeNanos;
-    
 
     ClusterRouter(ClientCore core, long nowNanos) {
         this.core = core;
@@ -94,8 +93,10 @@ private static final int PREVIOUS_NODE_PENALTY = 1 << 22;
         int lowestCost = Integer.MAX_VALUE;
         int nodeCount = nodes.size();
         int preferredIndex = Math.floorMod(NamespaceHash.computeHash(call.request.namespace()), nodeCount);
-for (int i = preferredIndex; i < preferredIndex + nodeCount; i++) { Node node = nodes.get(i < nodeCount ? i : i - nodeCount); int load = node.getInFlightRecallCount();
-int cost = (i == preferredIndex ? load : load + load / 2 + AFFINITY_BONUS)
+        for (int i = preferredIndex; i < preferredIndex + nodeCount; i++) {
+            Node node = nodes.get(i < nodeCount ? i : i - nodeCount);
+            int load = node.getInFlightRecallCount();
+            int cost = (i == preferredIndex ? load : load + load / 2 + AFFINITY_BONUS)
                     + node.getHealth().drawPenalty(nowNanos)
                     + (node.equals(call.lastNode) ? PREVIOUS_NODE_PENALTY : 0)
                     + (node.isSilent() ? SILENCE_PENALTY : 0);

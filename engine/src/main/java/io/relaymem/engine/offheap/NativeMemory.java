@@ -3,10 +3,15 @@ package io.relaymem.engine.offheap;
 import com.dynatrace.hash4j.hashing.ByteAccess;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.nio.ByteOrder;
+import java.util.Objects;
+import org.agrona.UnsafeApi;
 
-/** Little-endian access to native memory by absolute address. Callers guarantee that an address is allocated. */
+/**
+ * Access to native memory by absolute address, on a little-endian CPU. Callers guarantee that an address is allocated.
+ *
+ * <p>Scalar access does not use {@link MemorySegment}: each such access inlines about twenty methods, which is slow until
+ * it is optimized and multiplies the compile time. See journal/engine-native-access.md.
+ */
 public final class NativeMemory {
     /** The null address. */
     public static final long NULL = 0;
@@ -14,17 +19,13 @@ public final class NativeMemory {
     /** The whole address space. It is a constant, so the JIT compiler removes its liveness and thread checks. */
     public static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
-    private static final ValueLayout.OfChar UINT16 = ValueLayout.JAVA_CHAR_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-    private static final ValueLayout.OfInt INT32 = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-    private static final ValueLayout.OfLong INT64 = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-
-    private static final ValueLayout.OfFloat FLOAT32 =
-            ValueLayout.JAVA_FLOAT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    private static final long BYTE_ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(byte[].class);
+    private static final long FLOAT_ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(float[].class);
 
     private static final ByteAccess<MemorySegment> HASH_ACCESS = new ByteAccess<>() {
         @Override
         public byte getByte(MemorySegment unused, long address) {
-            return ADDRESS_SPACE.get(ValueLayout.JAVA_BYTE, address);
+            return UnsafeApi.getByte(address);
         }
 
         @Override
@@ -41,58 +42,59 @@ public final class NativeMemory {
     private NativeMemory() {}
 
     public static int getUnsignedByte(long address) {
-        return ADDRESS_SPACE.get(ValueLayout.JAVA_BYTE, address) & 0xFF;
+        return UnsafeApi.getByte(address) & 0xFF;
     }
 
     public static void putByte(long address, int value) {
-        ADDRESS_SPACE.set(ValueLayout.JAVA_BYTE, address, (byte) value);
+        UnsafeApi.putByte(address, (byte) value);
     }
 
     public static int getUnsignedShort(long address) {
-        return ADDRESS_SPACE.get(UINT16, address);
+        return UnsafeApi.getChar(address);
     }
 
     public static void putShort(long address, int value) {
-        ADDRESS_SPACE.set(UINT16, address, (char) value);
+        UnsafeApi.putChar(address, (char) value);
     }
 
     public static int getInt(long address) {
-        return ADDRESS_SPACE.get(INT32, address);
+        return UnsafeApi.getInt(address);
     }
 
     public static void putInt(long address, int value) {
-        ADDRESS_SPACE.set(INT32, address, value);
+        UnsafeApi.putInt(address, value);
     }
 
     public static long getLong(long address) {
-        return ADDRESS_SPACE.get(INT64, address);
+        return UnsafeApi.getLong(address);
     }
 
     public static void putLong(long address, long value) {
-        ADDRESS_SPACE.set(INT64, address, value);
+        UnsafeApi.putLong(address, value);
     }
 
     public static void clearBytes(long address, long length) {
-        ADDRESS_SPACE.asSlice(address, length).fill((byte) 0);
+        UnsafeApi.setMemory(address, length, (byte) 0);
     }
 
     /** Copies between ranges that may overlap. */
     public static void copyBytes(long source, long target, long length) {
-        MemorySegment.copy(
-                ADDRESS_SPACE, ValueLayout.JAVA_BYTE, source, ADDRESS_SPACE, ValueLayout.JAVA_BYTE, target, length);
+        UnsafeApi.copyMemory(source, target, length);
     }
 
     public static void copyFromArray(byte[] source, int offset, long target, int length) {
-        MemorySegment.copy(source, offset, ADDRESS_SPACE, ValueLayout.JAVA_BYTE, target, length);
+        Objects.checkFromIndexSize(offset, length, source.length);
+        UnsafeApi.copyMemory(source, BYTE_ARRAY_OFFSET + offset, null, target, length);
     }
 
     public static void copyToArray(long source, byte[] target, int offset, int length) {
-        MemorySegment.copy(ADDRESS_SPACE, ValueLayout.JAVA_BYTE, source, target, offset, length);
+        Objects.checkFromIndexSize(offset, length, target.length);
+        UnsafeApi.copyMemory(null, source, target, BYTE_ARRAY_OFFSET + offset, length);
     }
 
     /** Fills {@code target} with float32 values. */
     public static void copyFloats(long source, float[] target) {
-        MemorySegment.copy(ADDRESS_SPACE, FLOAT32, source, target, 0, target.length);
+        UnsafeApi.copyMemory(null, source, target, FLOAT_ARRAY_OFFSET, (long) target.length * Float.BYTES);
     }
 
     public static byte[] readBytes(long address, int length) {
