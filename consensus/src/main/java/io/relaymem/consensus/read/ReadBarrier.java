@@ -11,6 +11,7 @@ import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.DiskStatus;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -51,7 +52,9 @@ public final class ReadBarrier {
         this.context = state.getContext();
         this.applied = state.getApplied();
         this.isLoadingSnapshot = isLoadingSnapshot;
-        this.endRound = new EndBarrierRound(state, peers);
+        this.endRound = Boolean.getBoolean("relaymem.readIndex")
+                ? new ReadIndexRound(state, peers)
+                : new EndBarrierRound(state, peers);
         this.namespaceRoundNanos = context.getNowNanos();
     }
 
@@ -73,6 +76,11 @@ public final class ReadBarrier {
     }
 
     public void onRequest(int nodeId, Message.Barrier request) {
+        if (endRound instanceof ReadIndexRound round
+                && Arrays.equals(request.namespaceHashes(), ReadIndexRound.REQUEST_MARKER)) {
+            round.addRequest(nodeId, request.roundId());
+            return;
+        }
         context.send(nodeId, createReply(request));
     }
 
@@ -89,6 +97,13 @@ public final class ReadBarrier {
 
     /** Allows the recalls that are ready and starts the next round. Returns the nanoseconds until a timer is due. */
     public long poll(long nowNanos) {
+        long delayNanos = pollReads(nowNanos);
+        return endRound instanceof ReadIndexRound round
+                ? Math.min(delayNanos, round.pollConfirmation(nowNanos))
+                : delayNanos;
+    }
+
+    private long pollReads(long nowNanos) {
         if (isLoadingSnapshot.getAsBoolean()) {
             return Long.MAX_VALUE;
         }
