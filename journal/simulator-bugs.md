@@ -15,6 +15,18 @@ Random runs have found no violation of safety so far. The bug that a scenario fo
   does not campaign, answers no round and no fetch, and starts no further reads. Rejected, reasoned: a periodic fsync as a
   probe, which costs an idle node I/O and misses a disk on which only reads hang.
 
+## The leader of a handoff waited for ever for a download to its hung disk
+
+- **How it showed.** Seed 80637, the only failure in 100,000: all nodes stayed in `sealing`, so no write was possible, although
+  a healthy quorum existed.
+- **Cause.** The previous fix did not cover the whole kind: it looked at the source of a transfer, not at the receiver. The Raft
+  leader had sealed a quorum and needed a snapshot for its fetch when its disk hung. It had no fsync outstanding, and each
+  repeated offer restarted the round's timeout. By reading the code, a full disk had the same effect.
+- **Fix.** A node that fetches a snapshot records its hard state at each offer, so an fsync reveals a hung disk. A node that
+  fails to store a download does not lead for two contact timeouts. With either fault, offers no longer count as progress.
+  The liveness check now also keeps a minority's disks full. Rejected, reasoned: a timeout on storing and loading, which for
+  20 GB can take minutes on a healthy disk.
+
 ## A digest check timed out although it had its result
 
 - **How it showed.** Seed 63, with a node that could send but not receive: every check ended in `NO_LEADER`.

@@ -34,7 +34,7 @@ as a fence is appended.
 
 The first liveness check ended all faults, kept at most a minority stopped, and allowed 100 election timeouts. It found
 nothing in 28,000 runs. Keeping a minority half alive (hung disk, or able only to send or only to receive) and allowing 25
-timeouts found two bugs in the next 8,000 seeds; see [simulator-bugs.md](simulator-bugs.md).
+timeouts found two bugs in the next 8,000 seeds, and a third within 100,000; see [simulator-bugs.md](simulator-bugs.md).
 
 ## How much a clean run shows
 
@@ -70,5 +70,5 @@ about unknown bugs of the same depth.
 
 A seed has about 8,700 events and 7 simulated seconds. The profile is flat: `Replica.poll` with its callees 36%, storage 20%,
 the calls to the observers 15%, the event queue 8%, and the codec with the network 8%. No single change promised more than a
-tenth, so nothing was tuned. A warm JVM needs about 20 ms of CPU for a seed on the loaded machine, and the first 1,000 seeds
+tenth, so nothing was tuned. A run of 100,000 seeds needed 11 ms of CPU for each, and the first 1,000 seeds
 need 60 ms each because of compilation.

@@ -541,3 +541,19 @@
     - in: consensus.state.SnapshotReads
       from: "return pendingCount > 0"
       to: "return pendingCount < 0"
+
+- name: hung_download_ignored
+  rule: A leader whose disk hangs during a fetch steps down
+  test: scenario.SnapshotTest#handoffLeaderWhoseDiskHangsDuringItsDownloadIsReplaced
+  edits:
+    - in: consensus.election.QuorumRound
+      from: "state.recordHardState(state.getHardState());"
+      to: ""
+
+- name: failed_download_ignored
+  rule: A leader that cannot store a fetched snapshot steps down
+  test: scenario.SnapshotTest#handoffLeaderWhoseDiskIsTooFullForItsDownloadIsReplaced
+  edits:
+    - in: consensus.state.ReplicaState
+      from: "context.getNowNanos() - storeFailureEndNanos < 0"
+      to: "false"

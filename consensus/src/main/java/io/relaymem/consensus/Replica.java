@@ -120,7 +120,7 @@ public final class Replica {
             case Message.Fetch request -> LegacyFetch.serveRequest(state, sender, request, snapshots.getLatest());
             case Message.FetchReply reply -> getRound(reply.kind()).onFetchReply(reply);
             case Message.FetchSnapshot reply -> {
-                if (getRound(reply.kind()).acceptFetchProgress(reply.roundId())) {
+                if (getRound(reply.kind()).acceptSnapshotOffer(reply.roundId())) {
                     snapshots.onOffer(sender, reply.snapshot());
                 }
             }

@@ -179,7 +179,7 @@ public final class Election {
         return !state.isLeader(layer)
                 && rules.canCampaign()
                 && state.getStatus(layer) != DiskStatus.STALE
-                && !state.isDiskStalled();
+                && !state.hasDiskFault();
     }
 
     private boolean supportsOther(int candidateId) {

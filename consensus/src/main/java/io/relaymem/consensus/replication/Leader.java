@@ -128,7 +128,7 @@ public final class Leader {
         if (silenceNanos
                 > Math.max(2 * timeouts.getContactNanos(), layer == Layer.LEGACY ? timeouts.leaseNanos() : 0)) {
             state.clearLeader(layer, "no quorum acknowledges its entries");
-        } else if (state.isDiskStalled() && silenceNanos < timeouts.electionNanos()) {
+        } else if (state.hasDiskFault() && silenceNanos < timeouts.electionNanos()) {
             state.clearLeader(layer, "its disk is stalled");
         }
     }

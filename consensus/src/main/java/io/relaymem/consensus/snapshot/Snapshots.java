@@ -213,6 +213,7 @@ public final class Snapshots {
     private void onChunkStored(SnapshotDescriptor snapshot, boolean stored) {
         chunkProgressNanos = context.getNowNanos();
         if (!stored) {
+            state.onDownloadNotStored();
             failDownload("a chunk could not be written");
         } else if (downloadedBytes < snapshot.byteCount()) {
             requestChunk();
@@ -226,6 +227,7 @@ public final class Snapshots {
 
     private void onDownloadCommitted(SnapshotDescriptor snapshot, boolean committed) {
         if (!committed) {
+            state.onDownloadNotStored();
             failDownload("the snapshot could not be verified and stored");
             return;
         }

@@ -33,6 +33,8 @@ public final class ReplicaState {
     /** Until this time, an unverified node acts and reports as stale. */
     private long actStaleUntilNanos;
 
+    private long storeFailureEndNanos;
+
     /** Starts from recovered state, all of which is durable. */
     public ReplicaState(
             ReplicaContext context,
@@ -44,6 +46,7 @@ public final class ReplicaState {
         this.wal = context.ports().wal();
         this.syncQueue = new SyncQueue(context);
         this.snapshotReads = new SnapshotReads(context);
+        this.storeFailureEndNanos = context.getNowNanos();
         this.hardState = hardState;
         this.legacy = legacy;
         this.raft = raft;
@@ -68,9 +71,14 @@ public final class ReplicaState {
         return snapshotReads;
     }
 
-    /** Returns whether an fsync or a snapshot read has been outstanding for so long that this node should not lead. */
-    public boolean isDiskStalled() {
-        return syncQueue.isStalled() || snapshotReads.isStalled();
+    /** Returns whether this node should not lead: an fsync or a snapshot read hangs, or a download was not stored. */
+    public boolean hasDiskFault() {
+        return syncQueue.isStalled() || snapshotReads.isStalled() || context.getNowNanos() - storeFailureEndNanos < 0;
+    }
+
+    /** Keeps this node from leading for long enough that another can be elected. */
+    public void onDownloadNotStored() {
+        storeFailureEndNanos = context.getNowNanos() + 2 * context.getTimeouts().getContactNanos();
     }
 
     public HardState getHardState() {

@@ -89,12 +89,13 @@ final class Faults implements ClusterObserver {
         random.drawElement(storageFaults).accept(node);
     }
 
-    /** Stops, pauses or half disconnects {@code node}, or stalls its disk. A node that still sends can disturb the others. */
+    /** Stops, pauses or half disconnects {@code node}, or stalls or fills its disk. A node that still sends can disturb the others. */
     void makeUnavailable(SimulatedNode node) {
-        switch (random.nextInt(6)) {
+        switch (random.nextInt(7)) {
             case 0 -> node.crashProcess(CrashKind.PROCESS);
             case 1 -> node.pauseProcess();
             case 2, 3 -> node.setDiskStalled(true);
+            case 4 -> node.getDisk().setFull(true);
             default -> blockOneDirection(node);
         }
     }

@@ -6,17 +6,33 @@ import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.HardState;
+import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.CrashKind;
+import io.relaymem.simulator.cluster.MigrationAttempt;
 import io.relaymem.simulator.cluster.RecallAttempt;
 import io.relaymem.simulator.cluster.SimulatedNode;
+import io.relaymem.simulator.network.Interceptor;
+import io.relaymem.simulator.network.MessageFilter;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** Snapshots and compaction must lose nothing that the log established, whenever a node crashes. */
 class SnapshotTest extends Scenario {
+    @Test
+    void handoffLeaderWhoseDiskHangsDuringItsDownloadIsReplaced() {
+        requireHandoffDespite(node -> node.setDiskStalled(true));
+    }
+
+    @Test
+    void handoffLeaderWhoseDiskIsTooFullForItsDownloadIsReplaced() {
+        requireHandoffDespite(node -> node.getDisk().setFull(true));
+    }
+
     @Test
     void idleLeaderThatCannotReadItsSnapshotIsReplaced() {
         useSettings(FREQUENT_SNAPSHOTS);
@@ -104,5 +120,26 @@ class SnapshotTest extends Scenario {
             assertThat(node.getEngine().getDigest())
                     .isEqualTo(getNode(A).getEngine().getDigest());
         });
+    }
+
+    /** The Raft leader E has sealed a quorum and needs a snapshot for its fetch when {@code diskFault} begins. */
+    private void requireHandoffDespite(Consumer<SimulatedNode> diskFault) {
+        useSettings(FREQUENT_SNAPSHOTS);
+        script.enterShadowPhase(A, E);
+        script.runOnly(A, B, C, D);
+        commitWrites(A, 30);
+        holdMessages(selectAppends(LEGACY).to(E));
+        Interceptor offers = holdMessages(MessageFilter.ofType(Message.FetchSnapshot.class));
+        MigrationAttempt handoff = script.runAll().getCluster().submitMigration(B, MigrationStep.HANDOFF);
+        script.runUntil("the fetch needs a snapshot", offers::hasPackets);
+        script.replicateLogs();
+
+        diskFault.accept(getNode(E));
+        offers.releasePackets();
+        script.allowElections();
+        script.getCluster().getEvents().runUntil(() -> !getNode(E).isLeader(RAFT), 3 * SECOND);
+        assertThat(getNode(E).isLeader(RAFT)).isFalse();
+        assertThat(getNode(E).isRunning()).isTrue();
+        assertThat(script.waitForAnswer(handoff).isDone()).isTrue();
     }
 }
