@@ -43,3 +43,6 @@ Random runs have found no violation of safety so far. The bug that a scenario fo
   `commit_earlier_epoch`.
 - **Healthy nodes** (most of 1,878 failures in 10,000 seeds). The liveness check left one healthy node out of its list, and
   failed whenever that node was the leader.
+- **A leader with a full disk** (seed 12; 2,217 of 100,000 seeds failed). The expiry check looked for the leader among the
+  healthy nodes, but a leader with a full disk can work on in its prewritten WAL segments. The check now requires the expiry
+  on every healthy node, whoever leads.

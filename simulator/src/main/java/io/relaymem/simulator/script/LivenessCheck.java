@@ -102,7 +102,7 @@ public final class LivenessCheck {
         waitUntil(
                 "the due memories have expired",
                 () -> nodes.stream()
-                        .anyMatch(node -> node.getView().acceptsWrites()
+                        .allMatch(node -> node.getView().servesRecalls()
                                 && node.getEngine().getNextExpiryMs() > nowMs));
         waitUntil(
                 "all nodes have applied the history and agree on the phase and the leader", () -> haveConverged(nodes));
