@@ -36,7 +36,8 @@ and the API's description, by an author who wrote none of the product. It has it
   twice as much as a node, with 2.7 s in that client's selector threads and 8 s in the JIT compilers. It was replaced by
   `HttpURLConnection` in streaming mode, which does not retry a POST. The gain by itself was not measured.
 - The demo first sent 2,000 requests/s on any machine. Its six JVMs used 74 s of CPU time in 20 s, half of it for
-  compilation, which two cores cannot supply. It now sends 200 requests/s per core.
+  compilation, which two cores cannot supply. The rate was then cut to 200 per core. That weakened the test, so it was
+  restored; see [cold-start.md](cold-start.md).
 - `power-loss load` first stopped at any violation. One late reply in the first round then blocked all later rounds,
   because it stays in the history. It now continues after late replies only; `verify` still fails on them.
 

@@ -18,6 +18,9 @@ import io.relaymem.server.status.EventCounters;
 import io.relaymem.server.status.NodeMetrics;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -32,6 +35,8 @@ public final class Node implements AutoCloseable {
 
     /** The time slice while the replica has more to do, which gives applying priority over recalls. */
     private static final long REDUCED_TIME_SLICE_NANOS = 50_000;
+
+    private static final long MAX_LISTEN_DELAY_MS = 3_000;
 
     private final NodeConfig config;
     private final List<IoLoop> loops;
@@ -69,8 +74,27 @@ public final class Node implements AutoCloseable {
         operatorEndpoints = new OperatorEndpoints(host, host, new NodeMetrics(counters, budget, events));
     }
 
-    /** Starts to listen. The node answers status, and refuses data requests until {@link #loadData} has finished. */
-    public void startListening() {
+    /**
+     * Starts the node, and returns when its data is loaded. Clients are accepted once it is, or after a short delay, so
+     * that a node with much data can report its progress.
+     */
+    public void start() {
+        connectPeers();
+        CompletableFuture<?> loading = CompletableFuture.runAsync(
+                this::loadData, Thread.ofPlatform().name("load").daemon()::start);
+        try {
+            loading.copy()
+                    .completeOnTimeout(null, MAX_LISTEN_DELAY_MS, TimeUnit.MILLISECONDS)
+                    .join();
+            listenForClients();
+            loading.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    /** Starts the event loops and the peer connections. */
+    public void connectPeers() {
         NodeAddress address = config.getNode(config.nodeId());
         InetSocketAddress respAddress = Sockets.resolveAddress(address.host(), address.respPort());
         if (!respAddress.getAddress().isLoopbackAddress()) {
@@ -81,6 +105,13 @@ public final class Node implements AutoCloseable {
         processors.stream()
                 .skip(1)
                 .forEach(processor -> processor.getLoop().start(() -> runClientIteration(processor)));
+        host.connectPeers();
+    }
+
+    /** Opens the client ports. The node answers status, and refuses data requests until {@link #loadData} has finished. */
+    public void listenForClients() {
+        NodeAddress address = config.getNode(config.nodeId());
+        InetSocketAddress respAddress = Sockets.resolveAddress(address.host(), address.respPort());
         Sockets.bindListener(
                 "RESP",
                 respAddress,
@@ -91,7 +122,6 @@ public final class Node implements AutoCloseable {
                 new InetSocketAddress(respAddress.getAddress(), address.httpPort()),
                 clientLoops,
                 channel -> HttpConnection.initializeChannel(channel, getProcessor(channel), config, operatorEndpoints));
-        host.connectPeers();
         LOGGER.info(
                 "Node {} listens on {}: RESP port {}, HTTP port {}, peer port {}",
                 address.id(),

@@ -36,8 +36,7 @@ public final class NodeMain {
         try {
             NodeConfig config = NodeConfigFile.readConfig(configFile);
             node = new Node(config, NodeMain::haltProcess);
-            node.startListening();
-            node.loadData();
+            node.start();
             Thread.ofPlatform()
                     .name("warm-up")
                     .daemon()

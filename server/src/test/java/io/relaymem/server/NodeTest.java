@@ -94,7 +94,7 @@ class NodeTest {
                 file, TestConfigs.createConfigs(directory, 1, 1).getFirst());
         Files.writeString(file, Files.readString(file).replace("127.0.0.1", "0.0.0.0"));
         try (Node node = new Node(NodeConfigFile.readConfig(file), error -> {})) {
-            assertThatThrownBy(node::startListening).hasMessageContaining("0.0.0.0 is not a loopback address");
+            assertThatThrownBy(node::start).hasMessageContaining("0.0.0.0 is not a loopback address");
         }
     }
 
@@ -104,7 +104,7 @@ class NodeTest {
         try (ServerSocket occupant =
                         new ServerSocket(config.getNode(1).httpPort(), 1, InetAddress.getLoopbackAddress());
                 Node node = new Node(config, error -> {})) {
-            assertThatThrownBy(node::startListening)
+            assertThatThrownBy(node::start)
                     .hasMessageContaining("cannot listen for HTTP on 127.0.0.1:" + occupant.getLocalPort());
         }
     }

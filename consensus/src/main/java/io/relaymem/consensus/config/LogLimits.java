@@ -22,7 +22,7 @@ public record LogLimits(
         long snapshotMaxBytes,
         long snapshotIntervalNanos) {
     public static final LogLimits DEFAULT =
-            new LogLimits(1 << 20, 256 << 10, 2 << 20, 32 << 20, 512, 16 << 20, 512 << 20, 30_000_000_000L);
+            new LogLimits(256 << 10, 256 << 10, 2 << 20, 32 << 20, 512, 16 << 20, 512 << 20, 30_000_000_000L);
 
     /** Returns these limits with another snapshot trigger. */
     public LogLimits withSnapshotTrigger(long minBytes, long intervalNanos) {

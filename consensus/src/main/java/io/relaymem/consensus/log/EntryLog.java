@@ -12,7 +12,7 @@ public final class EntryLog {
     /** Bounds the cost of {@link #findLastWrite}. */
     private static final int MAX_SCAN_COUNT = 1024;
 
-    private static final int CHUNK_BYTES_PER_BUCKET = 64;
+    private static final int CHUNK_BYTES_PER_BUCKET = 32;
 
     private record ControlEntry(long index, EntryType type, long token) {}
 

@@ -36,6 +36,7 @@ public final class HashIndex {
     private static final int ITEM_SHIFT = Long.SIZE - Allocator.ADDRESS_BITS;
     private static final long SLOT_HASH_MASK = (1L << (ITEM_SHIFT + 3)) - 1;
 
+    private final Prefetcher prefetcher = new Prefetcher();
     private final Allocator allocator;
     private final Hasher64 hasher;
     private final int keyOffset;
@@ -156,6 +157,8 @@ public final class HashIndex {
         if (localDepth == getInt(table + DEPTH)) {
             doubleDirectory(table);
         }
+        // Rehashing reads every item, and the items are scattered.
+        visitSlots(segment, slot -> prefetcher.prefetchLine(getItem(slot) + keyOffset));
         long splitBit = Long.MIN_VALUE >>> localDepth;
         long low = allocateSegment(MAX_SEGMENT_SLOTS, localDepth + 1);
         long high = allocateSegment(MAX_SEGMENT_SLOTS, localDepth + 1);

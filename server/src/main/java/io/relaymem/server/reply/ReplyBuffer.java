@@ -6,6 +6,9 @@ import io.relaymem.api.Limits;
 import io.relaymem.engine.ByteView;
 import io.relaymem.server.loop.ChannelOutput;
 import java.io.OutputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +19,8 @@ import java.util.List;
  */
 public final class ReplyBuffer extends OutputStream {
     private static final int ARRAY_BYTES = 2 * Limits.MAX_TEXT_BYTES;
-    private static final int MAX_LONG_DIGITS = 19;
+    private static final long WORD_RADIX = 100_000_000;
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final byte[] NO_PREFIX = new byte[0];
 
     private final byte[] array = new byte[ARRAY_BYTES];
@@ -65,20 +69,28 @@ public final class ReplyBuffer extends OutputStream {
         position += view.getLength();
     }
 
-    /** Writes the non-negative {@code value} in decimal, padded with zeros to {@code minDigitCount} digits. */
+    /** Writes the non-negative {@code value} in decimal, padded with zeros to {@code minDigitCount} (1 to 8) digits. */
     public void writeDecimal(long value, int minDigitCount) {
-        int digitCount = 1;
-        for (long bound = 10; digitCount < MAX_LONG_DIGITS && value >= bound; bound *= 10) {
-            digitCount++;
+        if (value >= WORD_RADIX) {
+            writeDecimal(value / WORD_RADIX, 1);
+            writeDigits(value % WORD_RADIX, Long.BYTES);
+        } else {
+            writeDigits(value, minDigitCount);
         }
-        digitCount = Math.max(digitCount, minDigitCount);
-        reserveBytes(digitCount);
-        long remainder = value;
-        for (int index = position + digitCount - 1; index >= position; index--) {
-            array[index] = (byte) ('0' + remainder % 10);
-            remainder /= 10;
-        }
-        position += digitCount;
+    }
+
+    /** Computes up to eight digits in the bytes of one word. A loop over the digits would mispredict its exit. */
+    private void writeDigits(long value, int minDigitCount) {
+        long halves = (value / 10_000) | ((value % 10_000) << 32);
+        // Each multiplication and shift divides every lane, first by 100 and then by 10.
+        long hundreds = ((halves * 10_486) >>> 20) & 0x0000_007F_0000_007FL;
+        long pairs = hundreds | ((halves - 100 * hundreds) << 16);
+        long tens = ((pairs * 103) >>> 10) & 0x000F_000F_000F_000FL;
+        long digits = tens | ((pairs - 10 * tens) << 8);
+        int zeroCount = Math.min(Long.numberOfTrailingZeros(digits) / Byte.SIZE, Long.BYTES - minDigitCount);
+        reserveBytes(Long.BYTES);
+        WORD.set(array, position, (digits | 0x3030_3030_3030_3030L) >>> (zeroCount * Byte.SIZE));
+        position += Long.BYTES - zeroCount;
     }
 
     public void writeLineEnd() {

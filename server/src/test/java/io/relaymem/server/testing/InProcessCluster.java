@@ -26,7 +26,8 @@ public final class InProcessCluster implements AutoCloseable {
             NodeStorage.format(new LocalDisk(), config.toStorageConfig());
             Node node = new Node(config, fatalErrors::add);
             nodes.add(node);
-            node.startListening();
+            node.connectPeers();
+            node.listenForClients();
         }
     }
 

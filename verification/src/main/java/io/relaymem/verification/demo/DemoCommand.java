@@ -20,9 +20,7 @@ import picocli.CommandLine.Mixin;
         description =
                 "Migrates five nodes from the legacy lease to Raft under load and faults, and checks every answer.")
 public final class DemoCommand implements Callable<Integer> {
-    /** Six JVMs share the cores, and for most of the demo their compilers use half of the CPU time. */
-    private static final int REQUESTS_PER_SECOND =
-            200 * Math.min(Runtime.getRuntime().availableProcessors(), 10);
+    private static final int REQUESTS_PER_SECOND = 2_000;
 
     @Mixin
     private final OutputOptions output = new OutputOptions();
