@@ -27,6 +27,16 @@ Random runs have found no violation of safety so far. The bug that a scenario fo
   The liveness check now also keeps a minority's disks full. Rejected, reasoned: a timeout on storing and loading, which for
   20 GB can take minutes on a healthy disk.
 
+## A lagging Raft leader with a hung disk blocked the handoff
+
+- **How it showed.** Seed 15774, after the previous fix: writes continued in `shadow`, but every handoff timed out.
+- **Cause.** The same kind for the third time. The idle Raft leader was downloading a snapshot as a legacy follower, not in a
+  fetch, when its disk hung. It kept leading Raft, and refused the intent because its legacy log was behind. Both earlier
+  fixes had followed the protocol's paths, and each missed one.
+- **Fix.** The rule now follows the disk operations: WAL writes and snapshot reads have timeouts, and while any other snapshot
+  operation is outstanding, the node probes its disk with an fsync once in each election timeout. This replaced the probe at
+  each offer. An idle node still does no I/O; a permanent probe would grow its WAL without ever causing a snapshot (reasoned).
+
 ## A digest check timed out although it had its result
 
 - **How it showed.** Seed 63, with a node that could send but not receive: every check ended in `NO_LEADER`.

@@ -34,7 +34,7 @@ as a fence is appended.
 
 The first liveness check ended all faults, kept at most a minority stopped, and allowed 100 election timeouts. It found
 nothing in 28,000 runs. Keeping a minority half alive (hung disk, or able only to send or only to receive) and allowing 25
-timeouts found two bugs in the next 8,000 seeds, and a third within 100,000; see [simulator-bugs.md](simulator-bugs.md).
+timeouts found two bugs in the next 8,000 seeds, and two more in later runs of up to 100,000; see [simulator-bugs.md](simulator-bugs.md).
 
 ## How much a clean run shows
 

@@ -546,8 +546,8 @@
   rule: A leader whose disk hangs during a fetch steps down
   test: scenario.SnapshotTest#handoffLeaderWhoseDiskHangsDuringItsDownloadIsReplaced
   edits:
-    - in: consensus.election.QuorumRound
-      from: "state.recordHardState(state.getHardState());"
+    - in: consensus.snapshot.Snapshots
+      from: "probeDiskIfDue(nowNanos);"
       to: ""
 
 - name: failed_download_ignored

@@ -154,12 +154,7 @@ public final class QuorumRound {
 
     /** Returns whether the active fetch should download the offered snapshot. With a faulty disk, the round times out. */
     public boolean acceptSnapshotOffer(long replyRoundId) {
-        boolean accepted = !state.hasDiskFault() && acceptFetchProgress(replyRoundId);
-        if (accepted) {
-            // Storing a snapshot can take any time, so only an fsync reveals that the disk hangs meanwhile.
-            state.recordHardState(state.getHardState());
-        }
-        return accepted;
+        return !state.hasDiskFault() && acceptFetchProgress(replyRoundId);
     }
 
     /** Returns whether {@code replyRoundId} names the active fetch, and if so, restarts the timeout. */

@@ -37,6 +37,7 @@ public final class Snapshots {
     private Activity activity = Activity.IDLE;
     private long nextSnapshotNanos;
     private long retryNanos;
+    private long lastProbeNanos;
 
     /** Until this time a peer is assumed to be downloading, so the latest snapshot should not be replaced. */
     private long servingEndNanos;
@@ -58,6 +59,7 @@ public final class Snapshots {
         this.installListener = installListener;
         this.retryNanos = context.getNowNanos();
         this.servingEndNanos = retryNanos;
+        this.lastProbeNanos = retryNanos;
         // The nodes take turns, so that a quorum is never busy with snapshots at the same time.
         this.nextSnapshotNanos =
                 retryNanos + context.getLimits().snapshotIntervalNanos() / context.getNodeCount() * context.getNodeId();
@@ -81,6 +83,7 @@ public final class Snapshots {
     }
 
     public void runTimers(long nowNanos) {
+        probeDiskIfDue(nowNanos);
         if (activity == Activity.AWAITING_CHUNK) {
             if (nowNanos - chunkProgressNanos > 2 * context.getTimeouts().getContactNanos()) {
                 failDownload("the source is silent");
@@ -148,6 +151,17 @@ public final class Snapshots {
 
     private static String describe(SnapshotDescriptor snapshot) {
         return "index=" + snapshot.metadata().getClientIndex() + " bytes=" + snapshot.byteCount();
+    }
+
+    /** Writing or loading a snapshot can take any time, so only an fsync reveals that the disk hangs meanwhile. */
+    private void probeDiskIfDue(long nowNanos) {
+        if (activity == Activity.IDLE || activity == Activity.AWAITING_CHUNK) {
+            lastProbeNanos = nowNanos;
+        } else if (nowNanos - lastProbeNanos >= context.getTimeouts().electionNanos()
+                && !state.getSyncQueue().isStalled()) {
+            lastProbeNanos = nowNanos;
+            state.recordHardState(state.getHardState());
+        }
     }
 
     private boolean isSnapshotDue(long nowNanos) {
