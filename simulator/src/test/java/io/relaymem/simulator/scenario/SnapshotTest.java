@@ -24,6 +24,20 @@ import org.junit.jupiter.api.Test;
 /** Snapshots and compaction must lose nothing that the log established, whenever a node crashes. */
 class SnapshotTest extends Scenario {
     @Test
+    void laggingRaftLeaderWithAHungDiskDoesNotBlockTheHandoff() {
+        useSettings(FREQUENT_SNAPSHOTS);
+        script.enterShadowPhase(A, E);
+        script.runOnly(A, B, C, D);
+        commitWrites(A, 100);
+        getNode(E).setDiskStalled(true);
+        script.runAll().allowElections();
+        script.replicateLogs();
+
+        MigrationAttempt handoff = script.getCluster().submitMigration(B, MigrationStep.HANDOFF);
+        assertThat(script.waitForAnswer(handoff).isDone()).isTrue();
+    }
+
+    @Test
     void handoffLeaderWhoseDiskHangsDuringItsDownloadIsReplaced() {
         requireHandoffDespite(node -> node.setDiskStalled(true));
     }
