@@ -29,9 +29,11 @@ class SnapshotTest extends Scenario {
         script.enterShadowPhase(A, E);
         script.runOnly(A, B, C, D);
         commitWrites(A, 100);
+        Interceptor chunks = holdMessages(MessageFilter.ofType(Message.ChunkReply.class));
+        script.runAll().runFor(SECOND);
         getNode(E).setDiskStalled(true);
-        script.runAll().allowElections();
-        script.replicateLogs();
+        chunks.releasePackets();
+        script.allowElections();
 
         MigrationAttempt handoff = script.getCluster().submitMigration(B, MigrationStep.HANDOFF);
         assertThat(script.waitForAnswer(handoff).isDone()).isTrue();
