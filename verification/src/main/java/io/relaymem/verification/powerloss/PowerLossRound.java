@@ -38,7 +38,7 @@ final class PowerLossRound implements AutoCloseable {
             throw new IllegalArgumentException(
                     "--history " + options.historyFile + " must be outside --dir " + options.directory);
         }
-        boolean exists = Files.exists(options.directory.resolve("cluster.json"));
+        boolean exists = hasCluster(options);
         if (exists && !Files.exists(options.historyFile)) {
             throw new IllegalArgumentException("--dir " + options.directory + " holds a cluster, but --history "
                     + options.historyFile + " does not exist; use a new directory for a new test");
@@ -52,20 +52,42 @@ final class PowerLossRound implements AutoCloseable {
             throw new ClusterException("--history " + options.historyFile + " has earlier rounds, but --dir "
                     + options.directory + " holds no cluster");
         }
-        cluster = LocalCluster.start(
-                options.directory,
-                ClusterOptions.builder()
-                        .basePort(FreePorts.findBasePort())
-                        .snapshotTriggerBytes(1 << 20)
-                        .build());
+        cluster = startCluster(options);
         run = new CheckedRun(cluster, load, writer);
         run.recordEvent(EventKind.START, cluster.getNodeIds(), "");
     }
 
+    /** A failed restart leaves the nodes running for an operator's recovery, but no node may outlive a round. */
+    private static LocalCluster startCluster(RoundOptions options) {
+        try {
+            return LocalCluster.start(
+                    options.directory,
+                    ClusterOptions.builder()
+                            .basePort(FreePorts.findBasePort())
+                            .snapshotTriggerBytes(1 << 20)
+                            .build());
+        } catch (RuntimeException e) {
+            if (hasCluster(options)) {
+                try (LocalCluster failed = LocalCluster.open(options.directory)) {
+                    killAllNodes(failed);
+                }
+            }
+            throw e;
+        }
+    }
+
+    private static boolean hasCluster(RoundOptions options) {
+        return Files.exists(options.directory.resolve("cluster.json"));
+    }
+
+    private static void killAllNodes(LocalCluster cluster) {
+        cluster.killNodes(
+                cluster.getNodeIds().stream().mapToInt(Integer::intValue).toArray());
+    }
+
     private static void prepareRestart(RoundOptions options) {
         try (LocalCluster stopped = LocalCluster.open(options.directory)) {
-            stopped.killNodes(
-                    stopped.getNodeIds().stream().mapToInt(Integer::intValue).toArray());
+            killAllNodes(stopped);
             if (!options.keepsWitnesses) {
                 stopped.getNodeIds().forEach(nodeId -> stopped.getDisk(nodeId).removeWitness());
             }

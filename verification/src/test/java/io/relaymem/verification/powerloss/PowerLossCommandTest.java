@@ -48,6 +48,20 @@ class PowerLossCommandTest {
     }
 
     @Test
+    void failedRestartLeavesNoNodeRunning() throws IOException {
+        runRound(0, "load", "--rate=1000", "--timeout=0");
+        Path dataDirectory = directory.resolve("cluster/node5/data");
+        Files.move(dataDirectory, directory.resolve("moved-data"));
+        Files.createFile(dataDirectory);
+
+        runRound(1, "verify");
+
+        try (LocalCluster cluster = LocalCluster.open(directory.resolve("cluster"))) {
+            assertThat(cluster.getNodeIds()).noneMatch(cluster::isRunning);
+        }
+    }
+
+    @Test
     void writeInFlightAndTornLastLineSurviveAKilledRecorder() throws IOException {
         Path file = directory.resolve("history.jsonl");
         WriteCall write = new WriteCall("user", "request", List.of(Mutation.createForgetAll()));
