@@ -9,7 +9,6 @@ import io.relaymem.server.http.OperatorEndpoints;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.loop.Sockets;
 import io.relaymem.server.request.ClientBudget;
-import io.relaymem.server.request.RecallPartition;
 import io.relaymem.server.request.RecallWorkers;
 import io.relaymem.server.request.RequestCounters;
 import io.relaymem.server.request.RequestProcessor;
@@ -40,8 +39,6 @@ public final class Node implements AutoCloseable {
 
     private final NodeConfig config;
     private final List<IoLoop> loops;
-    private final List<IoLoop> clientLoops;
-    private final RecallPartition[] partitions;
     private final ReplicaHost host;
     private final RecallWorkers recallWorkers;
     private final List<RequestProcessor> processors;
@@ -50,9 +47,7 @@ public final class Node implements AutoCloseable {
     /** Creates a node. After a call to {@code onFatalError}, from any thread, the node must not continue. */
     public Node(NodeConfig config, Consumer<Throwable> onFatalError) {
         this.config = config;
-        loops = IntStream.range(
-                        0,
-                        Integer.getInteger("relaymem.loops", config.settings().ioThreads()))
+        loops = IntStream.range(0, config.settings().ioThreads())
                 .mapToObj(index -> new IoLoop(index == 0 ? "replica" : "io-" + index, onFatalError))
                 .toList();
         EventCounters events = new EventCounters();
@@ -62,13 +57,6 @@ public final class Node implements AutoCloseable {
         processors = loops.stream()
                 .map(loop -> new RequestProcessor(loop, config, host, budget, recallWorkers))
                 .toList();
-        int firstClientLoop = Boolean.getBoolean("relaymem.dedicated") ? 1 : 0;
-        clientLoops = loops.subList(firstClientLoop, loops.size());
-        partitions = processors.stream()
-                .skip(Boolean.getBoolean("relaymem.partitioned") ? firstClientLoop : loops.size())
-                .map(processor -> new RecallPartition(processor, host))
-                .toArray(RecallPartition[]::new);
-        processors.forEach(processor -> processor.setPartitions(partitions));
         List<RequestCounters> counters =
                 processors.stream().map(RequestProcessor::getCounters).toList();
         operatorEndpoints = new OperatorEndpoints(host, host, new NodeMetrics(counters, budget, events));
@@ -115,12 +103,12 @@ public final class Node implements AutoCloseable {
         Sockets.bindListener(
                 "RESP",
                 respAddress,
-                clientLoops,
+                loops,
                 channel -> channel.pipeline().addLast(new RespConnection(channel, getProcessor(channel), host)));
         Sockets.bindListener(
                 "HTTP",
                 new InetSocketAddress(respAddress.getAddress(), address.httpPort()),
-                clientLoops,
+                loops,
                 channel -> HttpConnection.initializeChannel(channel, getProcessor(channel), config, operatorEndpoints));
         LOGGER.info(
                 "Node {} listens on {}: RESP port {}, HTTP port {}, peer port {}",
@@ -148,9 +136,6 @@ public final class Node implements AutoCloseable {
         RequestProcessor local = processors.getFirst();
         local.flushSubmissions();
         long waitNanos = host.poll();
-        for (int index = partitions.length - 1; index >= 0; index--) {
-            partitions[index].flushRecalls();
-        }
         // In reverse, so that the other loops get their work before this one starts on its own.
         for (int index = processors.size() - 1; index >= 0; index--) {
             processors.get(index).flushCompletions();

@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Obtains a barrier: the highest durable end position in a majority of current nodes. It asks only as many peers as it
  * needs, and the others if those are slow.
  */
-class EndBarrierRound {
-    private static final boolean ASK_ALL_PEERS = Boolean.getBoolean("relaymem.askAll");
+final class EndBarrierRound {
     private static final long HEDGE_DELAY_NANOS = 2_000_000;
     private static final long[] NO_NAMESPACES = {};
 
@@ -55,8 +54,8 @@ class EndBarrierRound {
         countReply(context.getNodeId(), state.getDurableLegacyStatus(), state.getDurableEnd());
         int missingCount = context.config().getMajority() - 1;
         for (int nodeId : peersByPreference) {
-            if ((missingCount > 0 || ASK_ALL_PEERS)
-                    && (!awaited[nodeId] || ASK_ALL_PEERS)
+            if (missingCount > 0
+                    && !awaited[nodeId]
                     && peers.isReachable(nodeId, nowNanos)
                     && peers.getReport(nodeId).legacyStatus() == DiskStatus.CURRENT) {
                 sendRequest(nodeId);

@@ -11,7 +11,6 @@ import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.DiskStatus;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -52,9 +51,7 @@ public final class ReadBarrier {
         this.context = state.getContext();
         this.applied = state.getApplied();
         this.isLoadingSnapshot = isLoadingSnapshot;
-        this.endRound = Boolean.getBoolean("relaymem.readIndex")
-                ? new ReadIndexRound(state, peers)
-                : new EndBarrierRound(state, peers);
+        this.endRound = new EndBarrierRound(state, peers);
         this.namespaceRoundNanos = context.getNowNanos();
     }
 
@@ -76,11 +73,6 @@ public final class ReadBarrier {
     }
 
     public void onRequest(int nodeId, Message.Barrier request) {
-        if (endRound instanceof ReadIndexRound round
-                && Arrays.equals(request.namespaceHashes(), ReadIndexRound.REQUEST_MARKER)) {
-            round.addRequest(nodeId, request.roundId());
-            return;
-        }
         context.send(nodeId, createReply(request));
     }
 
@@ -97,13 +89,6 @@ public final class ReadBarrier {
 
     /** Allows the recalls that are ready and starts the next round. Returns the nanoseconds until a timer is due. */
     public long poll(long nowNanos) {
-        long delayNanos = pollReads(nowNanos);
-        return endRound instanceof ReadIndexRound round
-                ? Math.min(delayNanos, round.pollConfirmation(nowNanos))
-                : delayNanos;
-    }
-
-    private long pollReads(long nowNanos) {
         if (isLoadingSnapshot.getAsBoolean()) {
             return Long.MAX_VALUE;
         }

@@ -17,8 +17,6 @@ import java.util.function.LongSupplier;
 public final class IoLoop implements Executor {
     private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private static final long SPIN_NANOS = 1_000 * Long.getLong("relaymem.spinMicros", 0);
-
     private final Thread thread;
     private final ManualIoEventLoop eventLoop;
     private final Consumer<Throwable> onFatalError;
@@ -93,19 +91,9 @@ public final class IoLoop implements Executor {
             long waitNanos = step.getAsLong();
             if (waitNanos <= 0) {
                 eventLoop.runNow();
-            } else if (SPIN_NANOS == 0 || !spinUntilReady(Math.min(waitNanos, SPIN_NANOS))) {
-                eventLoop.run(Math.clamp(waitNanos - SPIN_NANOS, 1, MAX_WAIT_NANOS));
+            } else {
+                eventLoop.run(Math.min(waitNanos, MAX_WAIT_NANOS));
             }
         }
-    }
-
-    private boolean spinUntilReady(long durationNanos) {
-        long endNanos = System.nanoTime() + durationNanos;
-        do {
-            if (eventLoop.runNow() > 0) {
-                return true;
-            }
-        } while (System.nanoTime() - endNanos < 0);
-        return false;
     }
 }

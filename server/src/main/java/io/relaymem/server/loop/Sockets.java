@@ -18,9 +18,6 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.channel.uring.IoUringIoHandler;
-import io.netty.channel.uring.IoUringServerSocketChannel;
-import io.netty.channel.uring.IoUringSocketChannel;
 import io.netty.util.NetUtil;
 import io.relaymem.server.config.ConfigException;
 import java.net.InetAddress;
@@ -33,7 +30,6 @@ import java.util.function.Consumer;
 
 /** Creates listening and outgoing sockets on {@link IoLoop}s: with epoll where it is available, otherwise with NIO. */
 public final class Sockets {
-    private static final boolean USE_IO_URING = Boolean.getBoolean("relaymem.ioUring");
     private static final boolean USE_EPOLL = Epoll.isAvailable();
 
     /** Serving or closing thousands of ready sockets in one iteration would outlast the election timeout. */
@@ -42,9 +38,6 @@ public final class Sockets {
     private Sockets() {}
 
     static IoHandlerFactory createIoHandlerFactory() {
-        if (USE_IO_URING) {
-            return IoUringIoHandler.newFactory();
-        }
         return USE_EPOLL
                 ? EpollIoHandler.newFactory(MAX_EVENTS_PER_ITERATION, DefaultSelectStrategyFactory.INSTANCE)
                 : NioIoHandler.newFactory();
@@ -53,10 +46,7 @@ public final class Sockets {
     public static Bootstrap createBootstrap(IoLoop loop) {
         return new Bootstrap()
                 .group(loop.getEventLoop())
-                .channel(
-                        USE_IO_URING
-                                ? IoUringSocketChannel.class
-                                : USE_EPOLL ? EpollSocketChannel.class : NioSocketChannel.class);
+                .channel(USE_EPOLL ? EpollSocketChannel.class : NioSocketChannel.class);
     }
 
     /** Resolves {@code host} now, so that no event loop waits for DNS. */
@@ -73,10 +63,7 @@ public final class Sockets {
             String protocol, InetSocketAddress address, List<IoLoop> loops, Consumer<SocketChannel> initializer) {
         ChannelFuture binding = new ServerBootstrap()
                 .group(loops.getFirst().getEventLoop(), createGroup(loops))
-                .channel(
-                        USE_IO_URING
-                                ? IoUringServerSocketChannel.class
-                                : USE_EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .channel(USE_EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override

@@ -30,11 +30,6 @@ final class PendingRecall extends PendingRequest implements ReadSubmission {
 
     @Override
     public void allow() {
-        RecallPartition[] partitions = connection.processor.partitions;
-        if (partitions.length > 0 && !format.isOrdered()) {
-            partitions[Math.floorMod(namespaceHash, partitions.length)].addRecall(this);
-            return;
-        }
         connection.processor.addCompletion(this);
     }
 

@@ -35,7 +35,6 @@ public final class RequestProcessor {
     final ConnectionSet connections;
     final RequestAdmission admission;
     final RecallScheduler recalls;
-    RecallPartition[] partitions = {};
 
     private final IoLoop loop;
     private final NodeConfig config;
@@ -60,10 +59,6 @@ public final class RequestProcessor {
         completions = new BatchQueue<>(loop, this::handleCompletions);
         recalls = new RecallScheduler(this, replica, workers);
         loop.scheduleRepeatedly(connections::checkTimeouts, 1_000);
-    }
-
-    public void setPartitions(RecallPartition[] partitions) {
-        this.partitions = partitions;
     }
 
     public IoLoop getLoop() {
