@@ -103,12 +103,12 @@ public final class Node implements AutoCloseable {
         Sockets.bindListener(
                 "RESP",
                 respAddress,
-                loops,
+                getClientLoops(),
                 channel -> channel.pipeline().addLast(new RespConnection(channel, getProcessor(channel), host)));
         Sockets.bindListener(
                 "HTTP",
                 new InetSocketAddress(respAddress.getAddress(), address.httpPort()),
-                loops,
+                getClientLoops(),
                 channel -> HttpConnection.initializeChannel(channel, getProcessor(channel), config, operatorEndpoints));
         LOGGER.info(
                 "Node {} listens on {}: RESP port {}, HTTP port {}, peer port {}",
@@ -148,6 +148,10 @@ public final class Node implements AutoCloseable {
     private static long runClientIteration(RequestProcessor processor) {
         processor.flushSubmissions();
         return processor.processRequests(RECALL_TIME_SLICE_NANOS) ? 0 : Long.MAX_VALUE;
+    }
+
+    private List<IoLoop> getClientLoops() {
+        return loops.subList(loops.size() - config.settings().countClientLoops(), loops.size());
     }
 
     private RequestProcessor getProcessor(Channel channel) {

@@ -31,6 +31,9 @@ public record NodeSettings(
             TimeUnit.NANOSECONDS.toMillis(LogLimits.DEFAULT.snapshotIntervalNanos()),
             20_000);
 
+    /** From this many loops on, clients delay the replica by more than its loop adds in capacity (journal/threads.md). */
+    private static final int MIN_THREADS_FOR_DEDICATED_REPLICA = 3;
+
     public NodeSettings {
         ConfigChecks.requireRange("dimension", dimension, 1, Limits.MAX_DIMENSION);
         ConfigChecks.requireRange("max_memory_bytes", maxMemoryBytes, 1, 1L << 42);
@@ -39,6 +42,11 @@ public record NodeSettings(
         ConfigChecks.requireRange("snapshot_min_bytes", snapshotMinBytes, 1, 1L << 40);
         ConfigChecks.requireRange("snapshot_interval_ms", snapshotIntervalMs, 0, 86_400_000);
         ConfigChecks.requireRange("max_connections", maxConnections, 1, 1_000_000);
+    }
+
+    /** Returns how many of the {@code ioThreads} loops serve client connections. */
+    public int countClientLoops() {
+        return ioThreads < MIN_THREADS_FOR_DEDICATED_REPLICA ? ioThreads : ioThreads - 1;
     }
 
     /** Returns the settings with the default in place of each null argument. */

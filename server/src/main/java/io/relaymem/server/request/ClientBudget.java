@@ -57,7 +57,7 @@ public final class ClientBudget {
 
     /** Returns the heap that the unfinished requests of one loop may occupy. */
     long getRequestBytesPerLoop() {
-        return budgetBytes / settings.ioThreads();
+        return budgetBytes / settings.countClientLoops();
     }
 
     /** Clients must not take the last file descriptors: failing to open a WAL segment would halt the node. */
