@@ -40,7 +40,7 @@ public final class NodeMain {
             Thread.ofPlatform()
                     .name("warm-up")
                     .daemon()
-                    .start(() -> EngineWarmup.run(config.settings().dimension()));
+                    .start(() -> NodeWarmup.warmUp(config.settings().dimension()));
         } catch (ConfigException | StorageException e) {
             System.err.println("relaymem: " + e.getMessage());
             return EXIT_FAILURE;

@@ -1,0 +1,29 @@
+package io.relaymem.server;
+
+import java.util.List;
+import com.google.common.reflect.ClassPath;
+import com.google.common.reflect.Reflection;
+import io.relaymem.engine.EngineWarmup;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** Does the JVM's one-time work in the background, before a handoff, an election or a client waits for it. */
+final class NodeWarmup {
+    private static final List<String> PRELOADED_PACKAGES = List.of("io.relaymem.api.", "io.relaymem.consensus.", "io.relaymem.engine.", "io.relaymem.server.");
+
+    private NodeWarmup() {}
+
+    static void warmUp(int dimension) {
+        initializeClasses();
+        EngineWarmup.run(dimension);
+    }
+
+    /** Optimized code is discarded when it first reaches a class that was not initialized at its compilation. */
+    private static void initializeClasses() {
+        try {
+            ClassPath.from(NodeWarmup.class.getClassLoader()).getAllClasses().stream()
+                    .filter(type -> PRELOADED_PACKAGES.stream().anyMatch(type.getName()::startsWith))
+                    .forEach(type -> Reflection.initialize(type.load()));
+        } catch (IOException error) { throw new UncheckedIOException("cannot list the classes of the class path", error); }
+    }
+}
