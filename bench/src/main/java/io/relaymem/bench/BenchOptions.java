@@ -25,8 +25,8 @@ import picocli.CommandLine.ParameterException;
 public final class BenchOptions {
     private static final long MAX_RATE = 100_000_000;
     private static final int MAX_THREAD_COUNT = 256;
-    private static final long RATE_PER_THREAD = 300_000;
-    private static final int CORES_PER_THREAD = 6;
+    private static final long RATE_PER_THREAD = 150_000;
+    private static final int CORES_PER_THREAD = 4;
     private static final int MIN_CORES_PER_THREAD = 4;
 
     @Option(

@@ -83,7 +83,7 @@ public final class Replica {
         migrationRequests = new MigrationRequests(state, peers, controlRequests, digests);
         rejoin = new Rejoin(state, controlRequests);
         applier = new Applier(state, writes, rejoin, digests, migrationRequests);
-        reads = new ReadBarrier(state, peers, snapshots::isLoading);
+        reads = new ReadBarrier(state, snapshots::isLoading);
         views = new ViewPublisher(state, peers, this::getLeader, snapshots);
         nextTimersNanos = context.getNowNanos();
     }

@@ -1,7 +1,6 @@
 package io.relaymem.server;
 
 import io.netty.util.ResourceLeakDetector;
-import io.relaymem.engine.EngineWarmup;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;

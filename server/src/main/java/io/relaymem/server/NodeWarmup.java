@@ -1,15 +1,16 @@
 package io.relaymem.server;
 
-import java.util.List;
 import com.google.common.reflect.ClassPath;
 import com.google.common.reflect.Reflection;
 import io.relaymem.engine.EngineWarmup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 
 /** Does the JVM's one-time work in the background, before a handoff, an election or a client waits for it. */
 final class NodeWarmup {
-    private static final List<String> PRELOADED_PACKAGES = List.of("io.relaymem.api.", "io.relaymem.consensus.", "io.relaymem.engine.", "io.relaymem.server.");
+    private static final List<String> PRELOADED_PACKAGES =
+            List.of("io.relaymem.api.", "io.relaymem.consensus.", "io.relaymem.engine.", "io.relaymem.server.");
 
     private NodeWarmup() {}
 
@@ -24,6 +25,8 @@ final class NodeWarmup {
             ClassPath.from(NodeWarmup.class.getClassLoader()).getAllClasses().stream()
                     .filter(type -> PRELOADED_PACKAGES.stream().anyMatch(type.getName()::startsWith))
                     .forEach(type -> Reflection.initialize(type.load()));
-        } catch (IOException error) { throw new UncheckedIOException("cannot list the classes of the class path", error); }
+        } catch (IOException error) {
+            throw new UncheckedIOException("cannot list the classes of the class path", error);
+        }
     }
 }

@@ -2,83 +2,49 @@ package io.relaymem.consensus.read;
 
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.Message;
-import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.Quorum;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.DiskStatus;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Obtains a barrier: the highest durable end position in a majority of current nodes. It asks only as many peers as it
- * needs, and the others if those are slow.
- */
+/** Obtains a barrier: the highest durable end position in the first majority of current nodes to reply. */
 final class EndBarrierRound {
-    private static final long HEDGE_DELAY_NANOS = 2_000_000;
     private static final long[] NO_NAMESPACES = {};
 
     private final ReplicaState state;
     private final ReplicaContext context;
-    private final PeerTable peers;
-
-    /** Ring neighbours come first. They also ask this node, so requests and replies share packets. */
-    private final int[] peersByPreference;
-
-    /** Whether a peer owes a reply. Such a peer is asked again only by a hedge. */
-    private final boolean[] awaited;
-
     private Quorum quorum;
     private Position barrier = Position.ORIGIN;
     private long roundId;
-    private long hedgeNanos;
+    private long requestNanos;
 
-    EndBarrierRound(ReplicaState state, PeerTable peers) {
+    EndBarrierRound(ReplicaState state) {
         this.state = state;
         this.context = state.getContext();
-        this.peers = peers;
         this.quorum = new Quorum(context.config());
         this.roundId = context.ports().random().nextLong();
-        this.awaited = new boolean[context.getNodeCount() + 1];
-        this.peersByPreference = new int[context.getNodeCount() - 1];
-        Arrays.setAll(peersByPreference, rank -> {
-            int distance = rank % 2 == 0 ? rank / 2 + 1 : -(rank / 2 + 1);
-            return Math.floorMod(context.getNodeId() - 1 + distance, context.getNodeCount()) + 1;
-        });
     }
 
     void start(long nowNanos) {
         roundId++;
         quorum = new Quorum(context.config());
         barrier = Position.ORIGIN;
-        countReply(context.getNodeId(), state.getDurableLegacyStatus(), state.getDurableEnd());
-        int missingCount = context.config().getMajority() - 1;
-        for (int nodeId : peersByPreference) {
-            if (missingCount > 0
-                    && !awaited[nodeId]
-                    && peers.isReachable(nodeId, nowNanos)
-                    && peers.getReport(nodeId).legacyStatus() == DiskStatus.CURRENT) {
-                sendRequest(nodeId);
-                missingCount--;
-            }
-        }
-        hedgeNanos = missingCount > 0 ? nowNanos : nowNanos + HEDGE_DELAY_NANOS;
+        requestNanos = nowNanos;
+        requestIfDue(nowNanos);
     }
 
-    /** Asks all peers if the replies are overdue. Returns the nanoseconds until it would do so again. */
-    long hedgeIfDue(long nowNanos) {
-        if (nowNanos - hedgeNanos >= 0) {
+    /** Asks all nodes, at first and after each timeout. Returns the nanoseconds until it would do so again. */
+    long requestIfDue(long nowNanos) {
+        if (nowNanos - requestNanos >= 0) {
             countReply(context.getNodeId(), state.getDurableLegacyStatus(), state.getDurableEnd());
-            for (int nodeId : peersByPreference) {
-                sendRequest(nodeId);
-            }
-            hedgeNanos = nowNanos + context.getTimeouts().heartbeatNanos();
+            context.broadcast(new Message.Barrier(roundId, NO_NAMESPACES));
+            requestNanos = nowNanos + context.getTimeouts().heartbeatNanos();
         }
-        return hedgeNanos - nowNanos;
+        return requestNanos - nowNanos;
     }
 
     void onReply(int nodeId, Message.BarrierReply reply) {
-        awaited[nodeId] = false;
         if (reply.roundId() == roundId) {
             countReply(nodeId, reply.status(), reply.durableEnd());
         }

@@ -6,7 +6,6 @@ import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.state.AppliedState;
-import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.DiskStatus;
@@ -46,12 +45,12 @@ public final class ReadBarrier {
     private Position checkedApplied = Position.ORIGIN;
     private Position checkedEnd = Position.ORIGIN;
 
-    public ReadBarrier(ReplicaState state, PeerTable peers, BooleanSupplier isLoadingSnapshot) {
+    public ReadBarrier(ReplicaState state, BooleanSupplier isLoadingSnapshot) {
         this.state = state;
         this.context = state.getContext();
         this.applied = state.getApplied();
         this.isLoadingSnapshot = isLoadingSnapshot;
-        this.endRound = new EndBarrierRound(state, peers);
+        this.endRound = new EndBarrierRound(state);
         this.namespaceRoundNanos = context.getNowNanos();
     }
 
@@ -104,8 +103,8 @@ public final class ReadBarrier {
             startRound(nowNanos);
             finishRound(end, nowNanos);
         }
-        long hedgeDelayNanos = roundReads.isEmpty() ? Long.MAX_VALUE : endRound.hedgeIfDue(nowNanos);
-        return Math.min(hedgeDelayNanos, startNamespaceRoundIfDue(nowNanos));
+        long retryDelayNanos = roundReads.isEmpty() ? Long.MAX_VALUE : endRound.requestIfDue(nowNanos);
+        return Math.min(retryDelayNanos, startNamespaceRoundIfDue(nowNanos));
     }
 
     public void expireReads(long nowNanos) {

@@ -31,10 +31,14 @@ public final class UpperBounds {
     }
 
     private static void computeMaxima(float[] bounds, int length, int firstGroup, int groupCount, float[] maxima) {
-FloatVector.fromArray(FLOATS, bounds, firstGroup).intoArray(maxima, firstGroup);
-// The maximum passes through the array: without type speculation, a vector carried between iterations is boxed.
-for (int offset = firstGroup + groupCount; offset < length; offset += groupCount) {
-FloatVector.fromArray(FLOATS, bounds, offset).max(FloatVector.fromArray(FLOATS, maxima, firstGroup)).intoArray(maxima, firstGroup); } }
+        FloatVector.fromArray(FLOATS, bounds, firstGroup).intoArray(maxima, firstGroup);
+        // The maximum passes through the array: without type speculation, a vector carried between iterations is boxed.
+        for (int offset = firstGroup + groupCount; offset < length; offset += groupCount) {
+            FloatVector.fromArray(FLOATS, bounds, offset)
+                    .max(FloatVector.fromArray(FLOATS, maxima, firstGroup))
+                    .intoArray(maxima, firstGroup);
+        }
+    }
 
     private static float bisectThreshold(float[] bounds, int length, float minThreshold, int count) {
         float low = minThreshold;
