@@ -56,11 +56,6 @@ final class EndBarrierRound {
         return quorum.hasCurrentMajority() ? barrier : null;
     }
 
-    private void sendRequest(int nodeId) {
-        awaited[nodeId] = true;
-        context.send(nodeId, new Message.Barrier(roundId, NO_NAMESPACES));
-    }
-
     private void countReply(int nodeId, DiskStatus status, Position durableEnd) {
         if (status == DiskStatus.CURRENT && !quorum.hasCurrentMajority()) {
             quorum.add(nodeId, status);
