@@ -44,3 +44,10 @@ Retries after a closed connection or a redirect do not use the budget, because t
 flight and a leader failure must cause no errors. A write with any unanswered attempt ends as `OUTCOME_UNKNOWN`, unless a
 later attempt returns a result that the cluster stores under the request id. `MEMORY_FULL` on a second attempt does not
 qualify: the first may still commit after a forget has made room.
+
+## Namespace affinity
+
+The first profile of the nodes was dominated by cache misses: 15% of their CPU was in prefetch loops alone. With
+least-loaded routing, all five nodes keep their own copy of every hot namespace in the CPU caches. Each namespace now
+prefers one node, and spills to another when that has a third fewer unanswered recalls. The gain is reasoned: the runs
+before the change shared the machine with other work, so it was not measured by itself.

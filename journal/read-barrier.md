@@ -50,3 +50,6 @@ ReadIndex lost. It saves 14% of the CPU, but its second round trip more than dou
 its leader was 90% busy, and it needs a leader.
 
 Commit `f319bf7` adds the variants and the script, and commit `49fe2ef` removes them.
+
+The barrier now asks all peers. Lease reads were rejected without a build: they trust a clock, and a paused holder's
+clock can stop.
