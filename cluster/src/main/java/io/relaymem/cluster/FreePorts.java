@@ -15,7 +15,9 @@ public final class FreePorts {
     /** The searched ranges lie below the ephemeral ports, which outgoing connections take at any time. */
     private static final int FIRST_BASE_PORT = 10_000;
 
-    private static final int RANGE_COUNT = 100;
+    /** The ephemeral ports start at 32,768 by default, but at 16,384 on some hosts. */
+    private static final int RANGE_COUNT = (16_384 - FIRST_BASE_PORT) / ClusterOptions.PORT_COUNT;
+
     private static final int MAX_RESERVATION_COUNT = 4;
     private static final Deque<ServerSocket> RESERVATIONS = new ArrayDeque<>();
 

@@ -20,7 +20,7 @@ public final class TestConfigs {
 
     // Below the ephemeral range, so that no outgoing connection takes a port between its check and its use.
     private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt(30_000, 32_000));
+            new AtomicInteger(ThreadLocalRandom.current().nextInt(2_000, 4_000));
 
     private TestConfigs() {}
 
