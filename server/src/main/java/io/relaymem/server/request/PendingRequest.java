@@ -6,7 +6,6 @@ import io.relaymem.api.parse.RequestKind;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.server.reply.ReplyFormat;
 import io.relaymem.server.reply.ReplyQueue;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,15 +13,13 @@ import org.jspecify.annotations.Nullable;
  * and its completion, when the replica's thread sets the outcome.
  */
 abstract sealed class PendingRequest permits PendingWrite, PendingRecall {
-    /** Leaves 350 ms of the promised 2 s for the network and for scheduling. */
-    private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_650);
-
     final ClientConnection connection;
     final RequestKind kind;
     final ReplyFormat format;
     final ReplyQueue.Slot slot;
     final long namespaceHash;
     final long receivedNanos;
+    private final long deadlineNanos;
 
     /** An estimate of the heap that the request occupies. */
     final int heapBytes;
@@ -47,6 +44,7 @@ abstract sealed class PendingRequest permits PendingWrite, PendingRecall {
         slot = connection.replies.reserveSlot(format.isOrdered());
         namespaceHash = NamespaceHash.computeHash(request.namespace());
         receivedNanos = connection.processor.getNowNanos();
+        deadlineNanos = receivedNanos + connection.processor.timeout.getTimeoutNanos();
         heapBytes = 384 + 2 * wireBytes;
     }
 
@@ -58,6 +56,6 @@ abstract sealed class PendingRequest permits PendingWrite, PendingRecall {
     }
 
     public final long getDeadlineNanos() {
-        return receivedNanos + TIMEOUT_NANOS;
+        return deadlineNanos;
     }
 }

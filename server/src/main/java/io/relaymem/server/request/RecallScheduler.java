@@ -10,6 +10,8 @@ final class RecallScheduler {
     /** With the replica's 1 s limit on a barrier, this keeps a recall within its deadline in a FIFO queue. */
     private static final long MAX_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(650);
 
+    private static final long EXPIRY_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
     /** More than the threads, so that a worker finds its next recall without waiting for the loop. */
     private static final int MAX_WORKER_RECALLS = RecallWorkers.THREAD_COUNT + 1;
 
@@ -22,6 +24,8 @@ final class RecallScheduler {
     private final ArrayDeque<PendingRecall> busyQueue = new ArrayDeque<>();
     private final ArrayDeque<PendingRecall> quietQueue = new ArrayDeque<>();
     private final ArrayDeque<PendingRecall> workerQueue = new ArrayDeque<>();
+    private final ArrayDeque<PendingRecall> expiredQueue = new ArrayDeque<>();
+    private long lastExpiryScanNanos = System.nanoTime();
     private int workerRecallCount;
     private boolean quietQueueSelected;
 
@@ -41,16 +45,20 @@ final class RecallScheduler {
     void resumeDeferredRecall(PendingRecall recall) {
         recall.deferred = false;
         recall.queuedNanos = processor.getNowNanos();
-        busyQueue.addFirst(recall);
+        (isExpired(recall) ? expiredQueue : busyQueue).addFirst(recall);
     }
 
     boolean hasQueuedRecalls() {
+        return hasRunnableRecalls() || !expiredQueue.isEmpty();
+    }
+
+    private boolean hasRunnableRecalls() {
         return !busyQueue.isEmpty() || !quietQueue.isEmpty();
     }
 
     void executeRecalls(long timeSliceNanos) {
         long endNanos = processor.refreshTime() + timeSliceNanos;
-        while (hasQueuedRecalls() && processor.getNowNanos() - endNanos < 0) {
+        while (hasRunnableRecalls() && processor.getNowNanos() - endNanos < 0) {
             PendingRecall recall = removeNextRecall();
             if (recall.predecessor != null) {
                 // Otherwise it could return an older state than the recall before it.
@@ -66,6 +74,31 @@ final class RecallScheduler {
                 workerRecallCount++;
                 workers.submitRecall(replica.getEngine(), recall, () -> workerRecallCount--);
             }
+        }
+        refuseExpiredRecalls();
+    }
+
+    /** Runs outside the time slice, which on a slow loop covers one recall. The queues are not in deadline order. */
+    private void refuseExpiredRecalls() {
+        if (processor.getNowNanos() - lastExpiryScanNanos > EXPIRY_SCAN_INTERVAL_NANOS) {
+            lastExpiryScanNanos = processor.getNowNanos();
+            collectExpiredRecalls(busyQueue);
+            collectExpiredRecalls(quietQueue);
+            collectExpiredRecalls(workerQueue);
+        }
+        for (PendingRecall recall = expiredQueue.poll(); recall != null; recall = expiredQueue.poll()) {
+            if (recall.predecessor != null) {
+                recall.deferred = true;
+            } else {
+                processor.failRequest(recall, Refusals.OVERLOADED);
+            }
+        }
+    }
+
+    private void collectExpiredRecalls(ArrayDeque<PendingRecall> queue) {
+        for (int remaining = queue.size(); remaining > 0; remaining--) {
+            PendingRecall recall = queue.remove();
+            (isExpired(recall) ? expiredQueue : queue).add(recall);
         }
     }
 

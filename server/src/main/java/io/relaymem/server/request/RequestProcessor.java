@@ -31,6 +31,7 @@ public final class RequestProcessor {
     private static final long MAX_PARSING_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     final ReplyBuffer replyBuffer = new ReplyBuffer();
+    final RequestTimeout timeout = new RequestTimeout();
     final ClientBudget budget;
     final ConnectionSet connections;
     final RequestAdmission admission;
@@ -89,6 +90,7 @@ public final class RequestProcessor {
 
     /** Passes this iteration's new requests to the replica. */
     public void flushSubmissions() {
+        refreshTime();
         submissions.flush();
     }
 
@@ -105,6 +107,8 @@ public final class RequestProcessor {
         parsingTimed = false;
         connections.flushConnections();
         parsingTimed = false;
+        refreshTime();
+        timeout.endIteration();
         return recalls.hasQueuedRecalls() || !submissions.isEmpty() || connections.hasScheduledFlush();
     }
 
@@ -115,6 +119,7 @@ public final class RequestProcessor {
 
     long refreshTime() {
         nowNanos = System.nanoTime();
+        timeout.recordActivity(nowNanos);
         return nowNanos;
     }
 
@@ -161,6 +166,9 @@ public final class RequestProcessor {
         for (PendingRequest request = unblockedRequests.poll(); request != null; request = unblockedRequests.poll()) {
             if (request.followsUnknownOutcome) {
                 failRequest(request, Refusals.PREDECESSOR_UNDECIDED);
+            } else if (isTooLateForReplica(request, nowNanos)) {
+                // Through the replica, each request of a dependent chain would take another iteration.
+                failRequest(request, Refusals.OVERLOADED);
             } else {
                 startRequest(request);
             }
@@ -173,9 +181,9 @@ public final class RequestProcessor {
     }
 
     private void submitToReplica(List<PendingRequest> requests) {
-        long earliestDeadlineNanos = System.nanoTime() + MIN_REPLICA_NANOS;
+        long submissionNanos = System.nanoTime();
         for (PendingRequest request : requests) {
-            if (request.getDeadlineNanos() - earliestDeadlineNanos < 0) {
+            if (isTooLateForReplica(request, submissionNanos)) {
                 request.refuse(Refusal.OVERLOADED);
                 continue;
             }
@@ -184,6 +192,10 @@ public final class RequestProcessor {
                 case PendingWrite write -> replica.submitWrite(write);
             }
         }
+    }
+
+    private static boolean isTooLateForReplica(PendingRequest request, long submissionNanos) {
+        return request.getDeadlineNanos() - submissionNanos < MIN_REPLICA_NANOS;
     }
 
     private void handleCompletions(List<PendingRequest> requests) {

@@ -22,6 +22,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,6 +36,8 @@ class RequestOrderTest {
     private final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
     private final IoLoop loop = new IoLoop("test", fatalErrors::add);
     private final MemoryEngine engine = new MemoryEngine(EngineOptions.of(TestConfigs.DIMENSION, 1 << 20));
+    private final AtomicInteger iterationCount = new AtomicInteger();
+    private volatile long timeSliceNanos = 1_000_000;
     private SocketClient client;
 
     @BeforeEach
@@ -56,9 +61,10 @@ class RequestOrderTest {
                 new ClientBudget(config.settings()),
                 new RecallWorkers(fatalErrors::add));
         loop.start(() -> {
+            iterationCount.incrementAndGet();
             processor.flushSubmissions();
             processor.flushCompletions();
-            return processor.processRequests(1_000_000) ? 0 : Long.MAX_VALUE;
+            return processor.processRequests(timeSliceNanos) ? 0 : Long.MAX_VALUE;
         });
         int port = config.getNode(1).respPort();
         Sockets.bindListener(
@@ -143,6 +149,40 @@ class RequestOrderTest {
         assertThat(client.readValue()).asString().startsWith("[2, -CLUSTERDOWN NO_QUORUM");
         applyWrite(unorderedWrite, 2);
         assertThat(client.readValue()).isEqualTo(List.of(0L, List.of(1L, 2L, 0L)));
+    }
+
+    @Test
+    void refusesAnExpiredChainWithoutAnIterationForEachRequest() throws Exception {
+        int chainLength = 100;
+        client.sendLines(IntStream.rangeClosed(0, chainLength)
+                .mapToObj(index -> index % 2 == 0 ? "MEM.FORGET a m REQID " + index : "MEM.GET a m")
+                .toArray(String[]::new));
+        client.sendLines("MEM.GET b m");
+        WriteSubmission firstWrite = takeWrite();
+        // The recall on the other namespace shows that the whole chain was parsed.
+        takeRead();
+        TimeUnit.NANOSECONDS.sleep(new RequestTimeout().getTimeoutNanos());
+
+        iterationCount.set(0);
+        applyWrite(firstWrite, 1);
+        assertThat(client.readValue()).isEqualTo(List.of(1L, 1L, 0L));
+        assertOverloadedReplies(chainLength);
+        assertThat(iterationCount).hasValueLessThan(chainLength / 2);
+    }
+
+    @Test
+    void refusesExpiredRecallsOutsideTheTimeSlice() throws Exception {
+        timeSliceNanos = 0;
+        client.sendLines("MEM.GET a m", "MEM.GET a m");
+        ReadSubmission first = takeRead();
+        loop.execute(takeRead()::allow);
+        loop.execute(first::allow);
+        assertOverloadedReplies(2);
+    }
+
+    private void assertOverloadedReplies(int replyCount) throws IOException {
+        assertThat(client.readValues(replyCount))
+                .allSatisfy(reply -> assertThat(reply).asString().contains("OVERLOADED"));
     }
 
     private void applyWrite(WriteSubmission write, long index) {
