@@ -143,7 +143,7 @@ class RelaymemClientTest {
         Set<Object> sockets = new HashSet<>();
 
         for (int i = 0; i < 5_000 && sockets.size() < 8; i++) {
-            assertThat(client.recall("u1", Query.list()).index()).isEqualTo(9);
+            assertThat(client.recall("u" + i, Query.list()).index()).isEqualTo(9);
             sockets.addAll(first.dataSockets);
             sockets.addAll(second.dataSockets);
         }
@@ -157,7 +157,7 @@ class RelaymemClientTest {
         second.setReply(NO_MEMORIES);
 
         for (int i = 0; i < 1_000; i++) {
-            assertThat(client.get("u1", "m1")).isEmpty();
+            assertThat(client.get("u" + i, "m1")).isEmpty();
         }
 
         assertThat(first.dataCommands.size()).isLessThan(450);
