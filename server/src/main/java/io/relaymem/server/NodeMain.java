@@ -1,7 +1,6 @@
 package io.relaymem.server;
 
 import io.netty.util.ResourceLeakDetector;
-import io.relaymem.engine.EngineWarmup;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
@@ -35,13 +34,12 @@ public final class NodeMain {
         Node node;
         try {
             NodeConfig config = NodeConfigFile.readConfig(configFile);
-            NodeWarmup.preloadClasses(config.settings().dimension());
             node = new Node(config, NodeMain::haltProcess);
             node.start();
             Thread.ofPlatform()
                     .name("warm-up")
                     .daemon()
-                    .start(() -> EngineWarmup.run(config.settings().dimension()));
+                    .start(() -> NodeWarmup.warmUp(config.settings().dimension()));
         } catch (ConfigException | StorageException e) {
             System.err.println("relaymem: " + e.getMessage());
             return EXIT_FAILURE;
