@@ -49,3 +49,55 @@ With all fixes above, `chaos --seed 1 --duration 20 --rate 1000` at a load avera
 after 2 to 3 s. All were sent in the first 4 s of load, to all nodes and over all protocols; none was late during the later
 faults. The suspected cause is class loading and compilation in six JVMs that each get a fraction of a core. The check's
 bound and the workload were left unchanged.
+
+## The long campaign
+
+Seeds 1001 to 1024 ran with `--duration 160`, and 1101 to 1104 with `--duration 30 --rate 0`: four at a time, each on 8 of
+32 virtual AMD EPYC cores, at load averages of 60 to 80. Each seed ran once, and no check changed. The 27 runs that started
+lasted 96 minutes, with 920 planned faults, 27 handoffs, 24.0 million requests and 4.3 million acknowledged writes. Only the
+2 s bound was violated.
+
+| Commit | Seeds | Requests | Failed seeds (late replies) |
+|---|---|---|---|
+| b8b3d5b | 1001 to 1008, 1101, 1102 | 7,784,802 | 1001 (4), 1002 (115), 1004 (302), 1005 (15); 1101 did not start |
+| 51148a6, with fixes 6 and 7 | 1009 to 1016, 1103 | 7,508,958 | 1014 (10) |
+| af9b5c4, with the experiment of 8 | 1017 to 1024, 1104 | 8,733,841 | 1017 (1), 1020 (2) |
+
+Seeds 1002, 1005, 1008, 1011, 1014, 1017, 1020 and 1023 had `--rate 10000`, and the others up to 1024 had 3000.
+
+## 6. The free ports overlapped the ephemeral range
+
+- **How it showed.** In seed 1101, a node could not bind port 18113, which had been free seconds earlier.
+- **Cause** (inferred). That host's ephemeral ports start at 16,384, so an outgoing connection could take the port.
+- **Fix.** The search ends below 16,384. A host whose range starts lower still has the race.
+
+## 7. A slow event loop refused one expired request per iteration
+
+- **How it showed.** Every late request was sent within 1.9 s after a restarted node had opened its ports. Status requests
+  then took 20 to 800 ms, and `OVERLOADED` replies left at a few per iteration, up to 2.9 s after their requests.
+- **Causes.** An expired request behind another on its namespace went to the replica to be refused, so a chain needed an
+  iteration per link. Expired recalls were refused within the time slice for execution, which in interpreted code covers
+  about one recall. The timeout also ignored the iterations before parsing.
+- **Fix.** An expired chain is refused in one iteration, expired recalls are collected every 20 ms outside the time slice, and
+  `RequestTimeout` subtracts four times the slowest recent iteration. The three were measured only together, and on other
+  seeds: 436 late replies in 9 runs before, and 13 in 18 runs after.
+- **Rejected, reasoned.** Counting from the start of a connection's backlog would expire everything under sustained
+  saturation. A short timeout during a node's first seconds would refuse requests on a fast machine too.
+
+## 8. Open: a node that has just started can still answer late
+
+Seed 1014 had ten HTTP replies after up to 2.07 s in a node's first second. In seeds 1017 and 1020, the three late requests
+(2.1 and 2.5 s) were sent within 20 ms after SIGCONT, to nodes that had opened their ports 7 and 2 s earlier and had a backlog in
+their sockets. Both of seed 1020 were successful recalls, and where they waited is unknown. The check exempts a node until its
+`START` event, which follows the opening of its ports; about 190 further replies in those 18 runs took up to 2.7 s, most of
+them sent in that interval.
+
+Class loading was a mostly wrong guess. Commit af9b5c4 loaded the project's classes and the HTTP and JSON libraries before the
+node started, and the next commit removed that:
+
+| | 51148a6 | af9b5c4 |
+|---|---|---|
+| Slowest status or health request in a node's first second, median of each run | 186 to 307 ms | 131 to 236 ms |
+| The same, maximum of all runs | 1,174 ms | 1,388 ms |
+| Typical restart of five nodes | 3.8 s | 4.3 s |
+| Failed runs | 1 of 9 | 2 of 9 |
