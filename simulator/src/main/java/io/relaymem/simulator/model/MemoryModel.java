@@ -34,7 +34,7 @@ public final class MemoryModel {
         return result;
     }
 
-    /** Removes the {@code maxCount} memories that expired first. */
+    /** Removes the {@code maxCount} memories that expired first. Ties leave in the reverse of list order. */
     public void applyExpiry(long index, long timestampMs, int maxCount) {
         List<DueMemory> dueMemories = new ArrayList<>();
         for (String namespace : states.keySet()) {
@@ -45,7 +45,10 @@ public final class MemoryModel {
             }
         }
         dueMemories.sort(Comparator.comparing(
-                DueMemory::memory, Comparator.comparingLong(Memory::expiresAtMs).thenComparingLong(Memory::version)));
+                DueMemory::memory,
+                Comparator.comparingLong(Memory::expiresAtMs)
+                        .thenComparingLong(Memory::version)
+                        .thenComparing(Memory::id, Comparator.reverseOrder())));
         for (DueMemory due : dueMemories.subList(0, Math.min(maxCount, dueMemories.size()))) {
             Map<String, Memory> memories = new TreeMap<>(getMemories(due.namespace, index));
             memories.remove(due.memory.id());
