@@ -49,7 +49,7 @@ public sealed interface Message {
      * @param attempt increases whenever the leader changes its guess of the follower's log
      * @param sentNanos the leader's monotonic time, which the reply returns
      * @param needsReply false if the message only announces {@code commitIndex}
-     * @param hasCurrentQuorum whether the leader is current and has recent acknowledgements from a current majority
+     * @param hasCurrentQuorum whether the leader is current and is committing with a current majority
      */
     record Append(
             long epoch,

@@ -31,11 +31,13 @@ public final class Rejoin {
         if (incarnation != state.getContext().incarnation()) {
             return;
         }
-        state.markCurrent(layer, ReplicaListener.Event.REJOINED);
-        // Before RaftEnabled nobody campaigns, so the lost disk cannot have held a Raft vote or entry.
+        // Before RaftEnabled nobody campaigns, so the lost disk cannot have held a Raft vote or entry. This record
+        // comes
+        // first: after a crash between the two, only a lower legacy status makes the node ask again.
         if (layer == Layer.LEGACY && !state.getApplied().isRaftEnabled()) {
             state.markCurrent(Layer.RAFT, ReplicaListener.Event.REJOINED);
         }
+        state.markCurrent(layer, ReplicaListener.Event.REJOINED);
         coverLegacyAfterFence();
     }
 

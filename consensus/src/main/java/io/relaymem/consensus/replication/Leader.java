@@ -37,6 +37,7 @@ public final class Leader {
     private final Map<Integer, FollowerStream> streams = new LinkedHashMap<>();
     private Acknowledgements acknowledgements;
     private long startIndex;
+    private long commitProgressNanos;
     private long ownAcknowledgementNanos;
 
     public Leader(
@@ -61,6 +62,7 @@ public final class Leader {
             }
         }
         startIndex = log.getLastIndex() + 1;
+        commitProgressNanos = context.getNowNanos();
         appendControlEntry(
                 EntryType.LEADER_START, 0, context.ports().stateMachine().encodeSettings());
         context.reportEvent(ReplicaListener.Event.BECAME_LEADER, "layer=" + layer + " epoch=" + state.getEpoch(layer));
@@ -109,7 +111,12 @@ public final class Leader {
         if (nowNanos - ownAcknowledgementNanos >= context.getTimeouts().heartbeatNanos()) {
             acknowledgeOwnLog();
         }
+        if (layerState.getCommitIndex() == log.getLastIndex()) {
+            commitProgressNanos = nowNanos;
+        }
+        // Current nodes that answer but cannot commit would keep the unverified ones out for ever.
         boolean hasCurrentQuorum = state.getStatus(layer) == DiskStatus.CURRENT
+                && nowNanos - commitProgressNanos < context.getTimeouts().getContactNanos()
                 && acknowledgements
                         .countSince(nowNanos - context.getTimeouts().getContactNanos())
                         .hasCurrentMajority();
@@ -186,6 +193,9 @@ public final class Leader {
         long quorumIndex = acknowledgements.findQuorumIndex(layerState.getCommitIndex());
         // Counting replicas commits only entries of the leader's own epoch (Raft paper, section 5.4.2).
         if (quorumIndex >= startIndex) {
+            if (quorumIndex > layerState.getCommitIndex()) {
+                commitProgressNanos = context.getNowNanos();
+            }
             layerState.advanceCommitIndex(quorumIndex);
         }
     }
