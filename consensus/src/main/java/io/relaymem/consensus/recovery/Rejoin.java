@@ -31,12 +31,11 @@ public final class Rejoin {
         if (incarnation != state.getContext().incarnation()) {
             return;
         }
-        // Before RaftEnabled nobody campaigns, so the lost disk cannot have held a Raft vote or entry. This record
-        // comes
-        // first: after a crash between the two, only a lower legacy status makes the node ask again.
+        // Before RaftEnabled nobody campaigns, so the lost disk cannot have held a Raft vote or entry.
         if (layer == Layer.LEGACY && !state.getApplied().isRaftEnabled()) {
             state.markCurrent(Layer.RAFT, ReplicaListener.Event.REJOINED);
         }
+        // Last, so that a node that crashes between the two WAL records requests another entry in this layer.
         state.markCurrent(layer, ReplicaListener.Event.REJOINED);
         coverLegacyAfterFence();
     }
