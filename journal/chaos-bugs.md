@@ -89,7 +89,7 @@ Seeds 1002, 1005, 1008, 1011, 1014, 1017, 1020 and 1023 had `--rate 10000`, and 
 Seed 1014 had ten HTTP replies after up to 2.07 s in a node's first second. In seeds 1017 and 1020, the three late requests
 (2.1 and 2.5 s) were sent within 20 ms after SIGCONT, to nodes that had opened their ports 7 and 2 s earlier and had a backlog in
 their sockets. Both of seed 1020 were successful recalls, and where they waited is unknown. The check exempts a node until its
-`START` event, which follows the opening of its ports; about 190 further replies in those 18 runs took up to 2.7 s, most of
+`START` event, which follows the opening of its ports; about 200 further replies in those 18 runs took up to 2.7 s, most of
 them sent in that interval.
 
 Class loading was a mostly wrong guess. Commit af9b5c4 loaded the project's classes and the HTTP and JSON libraries before the
@@ -101,3 +101,17 @@ node started, and the next commit removed that:
 | The same, maximum of all runs | 1,174 ms | 1,388 ms |
 | Typical restart of five nodes | 3.8 s | 4.3 s |
 | Failed runs | 1 of 9 | 2 of 9 |
+
+## 9. Open: the demo misses the 2 s bound on few cores
+
+These runs of `taskset -c CPUS ./relaymem demo` used commit 51148a6 on the same machine. The first began during the last chaos
+run, and the other seven ran together, each on its own cores. All passed the other 19 checks. The first acknowledged fewer
+than 25 writes/s for its first 10 s of load, and needed over 20 s to restart a node.
+
+| Cores | `-XX:TieredStopAtLevel=1` | Late replies | Duration |
+|---|---|---|---|
+| 2 | No | 2,213 and 282 | 101 and 103 s |
+| 2 | Nodes | 61 and 232 | 77 and 76 s |
+| 2 | Nodes and recorder | 700 and 1,091 | 78 and 77 s |
+| 4 | No | 1,339 | 71 s |
+| 8 | No | 0 | 57 s |

@@ -44,6 +44,27 @@ Random runs have found no violation of safety so far. The bug that a scenario fo
   the digests that had arrived. With the production timeouts this needs a check whose entry commits in the last 2 s.
 - **Fix.** At its timeout, a check whose entry was applied returns what it has, with the missing nodes unverified.
 
+## A power loss split a rejoin
+
+- **How it showed.** Seed 927811 of 1,000,000: in the legacy phase, a node stayed `current` in the legacy layer and
+  `unverified` in Raft.
+- **Cause.** A legacy `Rejoin` entry writes one WAL record for each layer, and a power loss kept only the first. The node then
+  requested an entry only from Raft, which had no leader yet.
+- **Fix.** The entry's own layer is recorded last, so the node requests another entry there. That seed and seeds 1 to 100,000
+  pass.
+
+## A lagging current node with a full disk blocked the unverified nodes
+
+- **How it showed.** Seeds 347649, 742415, 849346, 917667 and 945571 of 1,000,000 on commit 51148a6. In each, a lagging node
+  that is current in Raft has a full disk, and two healthy nodes are unverified. A majority plus one hold the leader's whole
+  log, but it does not commit.
+- **Cause** (from the traces of 347649 and 849346, and the code). `Leader.flush` sets `hasCurrentQuorum` from recent
+  acknowledgements, even if one comes from a node that cannot store the snapshot it needs. The unverified nodes therefore keep
+  acting as stale, and their acknowledgements do not count.
+- **Fix.** Since commit 96a7684, the flag also requires that the commit index advanced within the contact timeout, or covers the
+  whole log. All five seeds pass. The flag also protects against two undetectable old disks, so that protection now ends if the
+  current nodes cannot commit for that long (reasoned).
+
 ## False alarms
 
 - **Leader completeness** (seeds 4274, 19816 and 21749). The invariant required a new leader to hold every committed entry of
@@ -56,3 +77,6 @@ Random runs have found no violation of safety so far. The bug that a scenario fo
 - **A leader with a full disk** (seed 12; 2,217 of 100,000 seeds failed). The expiry check looked for the leader among the
   healthy nodes, but a leader with a full disk can work on in its prewritten WAL segments. The check now requires the expiry
   on every healthy node, whoever leads.
+- **Tied expiries** (seed 351959). With one expiry per entry, two memories of one batch were due, and a recall read the state
+  between their entries. The engine removes the highest id first on every replica, and the model removed the lowest. The model
+  now uses the engine's order, and the comparison remains exact.
