@@ -2,8 +2,8 @@
 
 **Problem.** A comparison says little if a peer is limited by its client or by a default setting.
 
-All figures are single 3 s runs with 10,000 memories, on 8 vCPUs of which other processes used 53 to 92%. Only large
-differences in CPU per request mean much. They are not results; repeat them on an idle machine.
+The figures for the settings are single 3 s runs with 10,000 memories, on 8 vCPUs of which other processes used 53 to 92%. Only large
+differences in CPU per request mean much. The results are [further down](#the-comparison-on-an-idle-machine).
 
 ## Redis
 
@@ -44,6 +44,32 @@ The JVMs were probably still compiling, so these rows do not settle either choic
 - An etcd follower forwards writes to a dead leader without an error. The client therefore shortens its timeout to 250 ms
   during a failover, so that the write gap measures the election and not the client.
 - etcd is 3.4.16, the newest build that was available from conda-forge. Later versions may be faster.
+
+## The comparison on an idle machine
+
+[docs/peers.md](../docs/peers.md#results) has every run, the commands and the hardware. The systems ran one at a time on 8
+vCPUs. The first round at saturation ran on one virtual machine; the repeats and most fixed rates ran on a second of the same type.
+
+The goal was twice the best peer on four workloads. At saturation it is met on `steady` (14 times) and `many-clients`
+(2.5 times), and **missed on `point` (0.59) and `write-only` (0.37)**. The ratios within the limits are not established,
+because only a few fixed rates were run.
+
+- **`write-only`.** relaymem's nodes used 4.1 to 4.4 cores and the generator 0.4, so over 3 of the 8 cores were idle. That
+  fits a limit in each node's replica thread, but these runs were not profiled. The peers maintain no tag or vector index
+  here, and Redis and SOFAJRaft take no snapshots. SOFAJRaft's higher rate came with a p99 of 216 to 224 ms, against
+  relaymem's 47 to 61 ms and Redis's 16 to 21 ms.
+- **`point`.** Redis answers up to 256 recalls with one `MGET` and contacts no replica. relaymem parses each recall and runs
+  a read barrier. The share of each difference was not measured. relaymem's runs spread from 712,000 to 925,000 requests/s
+  for an unknown reason.
+- **`steady`.** relaymem missed the 5 ms recall limit at 200,000 requests/s (p99 6.2 ms) and at 280,000 (8.4 ms), after a
+  12 s warm-up instead of the default 20 s. No lower rate was run. Redis met the limits at 12,000.
+- **Redis's I/O threads.** Three threads instead of one lowered `point` from 1,247,000 to 1,103,000 requests/s, and raised
+  `many-clients` from 17,600 to 20,700 (one run each). The table uses the better setting for each workload. Why Redis is this
+  slow on `many-clients` was not investigated; the cause may be in our client, which sends `WAIT` and `WAITAOF` for each write there.
+- **SOFAJRaft and etcd** missed the recall limit at the lowest rates tried, 10,000 and 2,000 requests/s, where they already used 5.9 and 4.1 cores.
+- **Incomplete.** etcd's full-size `many-clients` run reached an 85 s timeout during the final checks and gave no report. Time
+  ran out before a third run of `many-clients` and of the peers' `write-only`.
+- No completed run had a wrong answer. None had a failover, so they say nothing about the SOFAJRaft problem below.
 
 ## Open problems
 
