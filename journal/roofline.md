@@ -1,0 +1,45 @@
+# Where the CPU time goes
+
+## Problem
+
+The goal is the whole fleet's peak, 280,000 requests/s, on one cluster with 8 cores. The mean load of a cluster is only
+3,500 requests/s, but traffic is uneven, so the peak is the target. An estimate from single steps allows 6 µs of CPU per
+fully batched request: 2.5 to scan, 2.5 to parse, gather and send, and 1 for the writes of five replicas.
+
+## Profile
+
+`steady` at saturation on 8 AMD EPYC vCPUs costs 16.4 µs. The shares below are from async-profiler on a saturated run
+shortly after `baseline`, beside other load; the times scale them to 16.4 µs.
+
+| Part | Share | µs | Estimate, µs | Main cost |
+|---|---|---|---|---|
+| Vector scan and rescoring | 20% | 3.3 | 2.5 | Loading 76 KB of int8 blocks for each search |
+| Other recall work and reply encoding | 26% | 4.3 | 2.5 with the next row | Cache misses on ten scattered records |
+| Sockets and parsing | 16% | 2.6 | | System calls |
+| Applying writes, five times | 16% | 2.7 | 1 with the next two rows | About 5 µs a write and node, in dependent cache misses |
+| WAL thread | 6% | 0.9 | | fsync |
+| Consensus | 5% | 0.8 | | |
+| JIT compiler, snapshots, collection, the rest | 11% | 1.8 | 0 | |
+
+## What was tried
+
+| Change | Gain | Entry |
+|---|---|---|
+| Compiler flags and class initialization | At 60,000 requests/s, with the other changes: recall p99 4.1 to 5.5 ms, against 13.9 ms for `baseline` in a run between them; write gap at the handoff 10 to 31 ms, against 108 ms | [cold-start.md](cold-start.md) |
+| Asking all peers in a barrier | A quarter less median latency, for 5% more CPU | [read-barrier.md](read-barrier.md) |
+| int8 first pass | 1.2 to 2.9 times faster than float32 | [engine-vector-scan.md](engine-vector-scan.md) |
+| io_uring, spinning, direct I/O, partitioned threads | Lost | [event-loop-waiting.md](event-loop-waiting.md), [storage-io.md](storage-io.md), [threads.md](threads.md) |
+| Namespace affinity, Agrona, word-at-a-time decimals, smaller log chunks, a prefetch before table splits | Not measured separately | [client-routing.md](client-routing.md), [engine-native-access.md](engine-native-access.md) |
+
+Half of the tuning runs were wasted because simulator runs shared the machine. The report's "other processes" line shows
+this; read it first.
+
+## What remains, in order
+
+1. **Cold JVMs.** They limit `main-job` on 8 cores and break the 2 s bound on fewer. Try an ahead-of-time cache, and a
+   warm-up through the real request path before the ports open.
+2. **The write path.** Writes alone saturate at 100,000 to 125,000 a second, with the leader's one thread and its
+   collections as the limit. That caps the default mix below 700,000 on 32 cores. Prefetch across a batch of entries, and
+   drop the parsed request once it is encoded.
+3. **Wake-ups.** Below saturation, a node wakes about 2,800 times a second, so the cores are busy before the load needs them.
+4. **Overload.** Goodput in a storm is 68% of saturation, and failures continue for 7 s after it.
