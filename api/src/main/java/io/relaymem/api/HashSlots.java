@@ -1,10 +1,14 @@
 package io.relaymem.api;
 
+import java.util.stream.IntStream;
+
 /** Maps a namespace to its Redis Cluster hash slot. */
 public final class HashSlots {
     public static final int SLOT_COUNT = 16_384;
 
     private static final int CRC16_POLYNOMIAL = 0x1021;
+    private static final int[] CRC16_TABLE =
+            IntStream.range(0, 256).map(HashSlots::computeTableEntry).toArray();
 
     private HashSlots() {}
 
@@ -30,10 +34,15 @@ public final class HashSlots {
     private static int computeCrc16(byte[] bytes, int start, int end) {
         int crc = 0;
         for (int index = start; index < end; index++) {
-            crc ^= (bytes[index] & 0xFF) << 8;
-            for (int bit = 0; bit < Byte.SIZE; bit++) {
-                crc = (crc & 0x8000) == 0 ? crc << 1 : (crc << 1) ^ CRC16_POLYNOMIAL;
-            }
+            crc = ((crc << Byte.SIZE) ^ CRC16_TABLE[((crc >>> Byte.SIZE) ^ bytes[index]) & 0xFF]) & 0xFFFF;
+        }
+        return crc;
+    }
+
+    private static int computeTableEntry(int byteValue) {
+        int crc = byteValue << Byte.SIZE;
+        for (int bit = 0; bit < Byte.SIZE; bit++) {
+            crc = (crc & 0x8000) == 0 ? crc << 1 : (crc << 1) ^ CRC16_POLYNOMIAL;
         }
         return crc & 0xFFFF;
     }

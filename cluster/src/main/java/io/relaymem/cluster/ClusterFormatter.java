@@ -109,7 +109,8 @@ final class ClusterFormatter {
                 nodeDirectory.relativize(node.dataDir()),
                 witnessDirectory,
                 settings,
-                listDialOverrides(node.id()));
+                listDialOverrides(node.id()),
+                /* fleet= */ null);
         NodeConfigFile.writeConfig(directory.getConfigFile(node.id()), config);
         JsonFiles.syncPath(directory.getConfigFile(node.id()));
         NodeStorage.format(new LocalDisk(), directory.readStorageConfig(node.id()));

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.fleet.FleetRouter;
 import io.relaymem.server.http.HttpConnection;
 import io.relaymem.server.http.OperatorEndpoints;
 import io.relaymem.server.loop.IoLoop;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,15 +40,19 @@ public final class Node implements AutoCloseable {
     private static final long MAX_LISTEN_DELAY_MS = 3_000;
 
     private final NodeConfig config;
+    private final Consumer<Throwable> onFatalError;
     private final List<IoLoop> loops;
     private final ReplicaHost host;
     private final RecallWorkers recallWorkers;
     private final List<RequestProcessor> processors;
     private final OperatorEndpoints operatorEndpoints;
 
+    private volatile @Nullable FleetRouter fleet;
+
     /** Creates a node. After a call to {@code onFatalError}, from any thread, the node must not continue. */
     public Node(NodeConfig config, Consumer<Throwable> onFatalError) {
         this.config = config;
+        this.onFatalError = onFatalError;
         loops = IntStream.range(0, config.settings().ioThreads())
                 .mapToObj(index -> new IoLoop(index == 0 ? "replica" : "io-" + index, onFatalError))
                 .toList();
@@ -98,18 +104,20 @@ public final class Node implements AutoCloseable {
 
     /** Opens the client ports. The node answers status, and refuses data requests until {@link #loadData} has finished. */
     public void listenForClients() {
+        fleet = config.fleet() == null ? null : new FleetRouter(config, host::getView, onFatalError);
         NodeAddress address = config.getNode(config.nodeId());
         InetSocketAddress respAddress = Sockets.resolveAddress(address.host(), address.respPort());
         Sockets.bindListener(
                 "RESP",
                 respAddress,
                 getClientLoops(),
-                channel -> channel.pipeline().addLast(new RespConnection(channel, getProcessor(channel), host)));
+                channel -> channel.pipeline().addLast(new RespConnection(channel, getProcessor(channel), host, fleet)));
         Sockets.bindListener(
                 "HTTP",
                 new InetSocketAddress(respAddress.getAddress(), address.httpPort()),
                 getClientLoops(),
-                channel -> HttpConnection.initializeChannel(channel, getProcessor(channel), config, operatorEndpoints));
+                channel -> HttpConnection.initializeChannel(
+                        channel, getProcessor(channel), config, operatorEndpoints, fleet));
         LOGGER.info(
                 "Node {} listens on {}: RESP port {}, HTTP port {}, peer port {}",
                 address.id(),
@@ -128,6 +136,9 @@ public final class Node implements AutoCloseable {
     public void close() {
         // The replica's loop stops first: it owns the listeners, and its closed connections start the election.
         loops.forEach(IoLoop::stop);
+        if (fleet != null) {
+            fleet.close();
+        }
         host.close(recallWorkers.stop());
         LOGGER.info("Node {} stopped", config.nodeId());
     }

@@ -1,5 +1,6 @@
 package io.relaymem.server.config;
 
+import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,15 @@ final class ConfigChecks {
     static void requireHost(String key, @Nullable String host) {
         if (host == null || !HOST.matcher(host).matches()) {
             throw new ConfigException("%s must be a host name or an IP address, got \"%s\"".formatted(key, host));
+        }
+    }
+
+    static void requireConsecutiveNodeIds(List<Integer> ids) {
+        for (int index = 0; index < ids.size(); index++) {
+            if (ids.get(index) != index + 1) {
+                throw new ConfigException(
+                        "nodes[%d].id must be %d, got %d".formatted(index, index + 1, ids.get(index)));
+            }
         }
     }
 

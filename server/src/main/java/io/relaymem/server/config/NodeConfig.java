@@ -1,5 +1,6 @@
 package io.relaymem.server.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.storage.StorageConfig;
 import io.relaymem.storage.StorageLimits;
@@ -7,11 +8,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration of one node. {@link NodeConfigFile} reads and writes it.
  *
  * @param nodes all nodes of the cluster, with the ids 1 to n in order
+ * @param fleet null if the cluster owns every slot
  */
 public record NodeConfig(
         int version,
@@ -23,7 +26,8 @@ public record NodeConfig(
         Path dataDir,
         Path witnessDir,
         NodeSettings settings,
-        List<DialOverride> dialOverrides) {
+        List<DialOverride> dialOverrides,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FleetMembership fleet) {
     /** The version of the file format. */
     public static final int VERSION = 1;
 
@@ -39,12 +43,8 @@ public record NodeConfig(
         dialOverrides = List.copyOf(Objects.requireNonNullElse(dialOverrides, List.of()));
         ConfigChecks.requireRange("the length of nodes", nodes.size(), 1, ReplicaConfig.MAX_NODE_COUNT);
         ConfigChecks.requireRange("node_id", nodeId, 1, nodes.size());
-        for (int index = 0; index < nodes.size(); index++) {
-            int id = nodes.get(index).id();
-            if (id != index + 1) {
-                throw new ConfigException("nodes[%d].id must be %d, got %d".formatted(index, index + 1, id));
-            }
-        }
+        ConfigChecks.requireConsecutiveNodeIds(
+                nodes.stream().map(NodeAddress::id).toList());
         for (DialOverride override : dialOverrides) {
             ConfigChecks.requireRange("dial_overrides[].id", override.id(), 1, nodes.size());
         }
@@ -70,6 +70,7 @@ public record NodeConfig(
                 directory.resolve(dataDir),
                 directory.resolve(witnessDir),
                 settings,
-                dialOverrides);
+                dialOverrides,
+                fleet == null ? null : fleet.resolvePaths(directory));
     }
 }

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Reads and writes a {@link NodeConfig} as JSON. Every failure is a {@link ConfigException}. */
@@ -33,15 +34,20 @@ public final class NodeConfigFile {
 
     /** Reads {@code file}. Relative paths in it are relative to its directory. */
     public static NodeConfig readConfig(Path file) {
+        return readRecord(file, NodeConfig.class, tree -> checkVersion(file, tree))
+                .resolvePaths(file.toAbsolutePath().resolveSibling(""));
+    }
+
+    /** Reads {@code file} as a {@code recordType}. {@code precondition} sees the content before its keys are checked. */
+    public static <T> T readRecord(Path file, Class<T> recordType, Consumer<JsonNode> precondition) {
         try {
             JsonNode tree = MAPPER.readTree(file.toFile());
-            if (tree.path("version").intValue() != NodeConfig.VERSION) {
-                throw new ConfigException(
-                        "%s: version must be %d, got %s".formatted(file, NodeConfig.VERSION, tree.get("version")));
+            if (!tree.isObject()) {
+                throw new ConfigException(file + ": expected a JSON object");
             }
-            checkKeys(file, "", tree, NodeConfig.class);
-            return MAPPER.treeToValue(tree, NodeConfig.class)
-                    .resolvePaths(file.toAbsolutePath().resolveSibling(""));
+            precondition.accept(tree);
+            checkKeys(file, "", tree, recordType);
+            return MAPPER.treeToValue(tree, recordType);
         } catch (JsonMappingException e) {
             throw new ConfigException(file + ": " + describeMappingError(e), e);
         } catch (JsonProcessingException e) {
@@ -58,6 +64,13 @@ public final class NodeConfigFile {
             Files.writeString(file, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(config) + "\n");
         } catch (IOException e) {
             throw new ConfigException("cannot write the configuration file %s: %s".formatted(file, e), e);
+        }
+    }
+
+    private static void checkVersion(Path file, JsonNode tree) {
+        if (tree.path("version").intValue() != NodeConfig.VERSION) {
+            throw new ConfigException(
+                    "%s: version must be %d, got %s".formatted(file, NodeConfig.VERSION, tree.get("version")));
         }
     }
 
@@ -78,6 +91,9 @@ public final class NodeConfigFile {
                 checkKeys(file, key + ".", value, type.getRawClass());
             } else if (type.isCollectionLikeType() && value.isArray()) {
                 for (int index = 0; index < value.size(); index++) {
+                    if (value.get(index).isNull()) {
+                        throw new ConfigException("%s: %s[%d] must not be null".formatted(file, key, index));
+                    }
                     checkKeys(
                             file,
                             key + "[" + index + "].",

@@ -23,6 +23,7 @@ import io.relaymem.api.parse.JsonRequestParser;
 import io.relaymem.api.parse.RequestErrors;
 import io.relaymem.api.parse.RequestKind;
 import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.fleet.FleetRouter;
 import io.relaymem.server.reply.ReplyFormat;
 import io.relaymem.server.request.ClientConnection;
 import io.relaymem.server.request.RequestProcessor;
@@ -42,6 +43,7 @@ public final class HttpConnection extends ClientConnection {
     private final RequestProcessor processor;
     private final NodeConfig config;
     private final OperatorEndpoints operatorEndpoints;
+    private final @Nullable FleetRouter fleet;
 
     /** The request whose body is arriving, or null between requests and while a refused body is discarded. */
     private @Nullable HttpRequest head;
@@ -50,16 +52,25 @@ public final class HttpConnection extends ClientConnection {
     private boolean requestIncomplete;
 
     private HttpConnection(
-            SocketChannel channel, RequestProcessor processor, NodeConfig config, OperatorEndpoints operatorEndpoints) {
+            SocketChannel channel,
+            RequestProcessor processor,
+            NodeConfig config,
+            OperatorEndpoints operatorEndpoints,
+            @Nullable FleetRouter fleet) {
         super(channel, processor);
         this.processor = processor;
         this.config = config;
         this.operatorEndpoints = operatorEndpoints;
+        this.fleet = fleet;
     }
 
     public static void initializeChannel(
-            SocketChannel channel, RequestProcessor processor, NodeConfig config, OperatorEndpoints operatorEndpoints) {
-        HttpConnection connection = new HttpConnection(channel, processor, config, operatorEndpoints);
+            SocketChannel channel,
+            RequestProcessor processor,
+            NodeConfig config,
+            OperatorEndpoints operatorEndpoints,
+            @Nullable FleetRouter fleet) {
+        HttpConnection connection = new HttpConnection(channel, processor, config, operatorEndpoints, fleet);
         channel.pipeline().addLast(connection.new Decoder(), connection);
     }
 
@@ -190,12 +201,22 @@ public final class HttpConnection extends ClientConnection {
     private void submitDataRequest(RequestKind kind, byte[] content, HttpFormat format) {
         Request request =
                 JsonRequestParser.parseRequest(kind, content, config.settings().dimension());
+        if (fleet != null && !fleet.ownsNamespace(request.namespace())) {
+            sendWrongCluster(fleet, request.namespace(), createExchange(format));
+            return;
+        }
         RequestException refusal = processor.findRefusal(this, kind, request.namespace());
         if (refusal == null) {
             processor.acceptRequest(this, kind, request, format, content.length);
         } else {
             sendError(format, refusal);
         }
+    }
+
+    private void sendWrongCluster(FleetRouter router, byte[] namespace, HttpExchange exchange) {
+        processor.getCounters().countError(ErrorCode.WRONG_CLUSTER);
+        router.findOwner(
+                namespace, exchange.getLoop(), owner -> WrongClusterResponse.sendResponse(exchange, namespace, owner));
     }
 
     private HttpExchange createExchange(HttpFormat format) {

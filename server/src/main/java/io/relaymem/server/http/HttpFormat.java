@@ -71,12 +71,16 @@ record HttpFormat(boolean keepAlive, boolean headOnly) implements ReplyFormat {
     }
 
     static String formatError(ErrorCode code, String message) {
+        return createErrorBody(code, message) + "\n";
+    }
+
+    static ObjectNode createErrorBody(ErrorCode code, String message) {
         ObjectNode body = JsonNodeFactory.instance.objectNode();
         body.putObject("error")
                 .put("code", code.name())
                 .put("message", message)
                 .put("retryable", code.isRetryable())
                 .put("retry_after_ms", code.isRetryable() ? Integer.valueOf(RETRY_AFTER_MS) : null);
-        return body + "\n";
+        return body;
     }
 }

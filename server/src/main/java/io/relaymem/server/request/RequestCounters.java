@@ -43,11 +43,11 @@ public final class RequestCounters {
         addValue(totalNanos, kind.ordinal(), latencyNanos);
     }
 
-    void countError(ErrorCode code) {
+    public void countError(ErrorCode code) {
         addValue(errorCounts, code.ordinal(), 1);
     }
 
-    void countRedirect() {
+    public void countRedirect() {
         redirectCount.setOpaque(redirectCount.getPlain() + 1);
     }
 

@@ -2,47 +2,66 @@ package io.relaymem.server.resp;
 
 import io.relaymem.api.HashSlots;
 import io.relaymem.consensus.view.ClusterView;
-import io.relaymem.server.config.NodeAddress;
+import io.relaymem.server.config.FleetNode;
 import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.config.SlotRange;
+import io.relaymem.server.fleet.FleetRouter;
+import io.relaymem.server.fleet.Shard;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** Presents one {@link ClusterView} as a Redis Cluster with a single shard whose master is the write authority. */
-record ClusterTopology(NodeConfig config, ClusterView view) {
+/**
+ * Presents a fleet as a Redis Cluster with one shard for each cluster. The master of this node's shard is the write
+ * authority of one {@link ClusterView}.
+ *
+ * @param fleet null if this node's cluster owns every slot
+ */
+record ClusterTopology(
+        NodeConfig config, ClusterView view, @Nullable FleetRouter fleet) {
+    /** Returns whether the reply to the command names the master of every shard. */
+    static boolean isShardListing(RespArguments arguments) {
+        return arguments.matchesKeyword(0, "CLUSTER")
+                && (arguments.matchesKeyword(1, "SLOTS") || arguments.matchesKeyword(1, "NODES"));
+    }
+
     boolean isMaster() {
         return getMasterId() == config.nodeId();
     }
 
     void writeSlots(RespWriter writer) {
-        writer.writeArrayHeader(1);
-        writer.writeArrayHeader(2 + config.nodes().size());
-        writer.writeInteger(0);
-        writer.writeInteger(HashSlots.SLOT_COUNT - 1);
-        List<NodeAddress> masterFirst = config.nodes().stream()
-                .sorted(Comparator.comparing(node -> node.id() != getMasterId()))
-                .toList();
-        for (NodeAddress node : masterFirst) {
-            writer.writeArrayHeader(3);
-            writer.writeStrings(node.host());
-            writer.writeInteger(node.respPort());
-            writer.writeStrings(formatNodeId(node.id()));
+        List<Shard> shards = listShards();
+        writer.writeArrayHeader(
+                shards.stream().mapToInt(shard -> shard.slots().size()).sum());
+        for (Shard shard : shards) {
+            shard.slots().forEach(range -> writeSlotRange(writer, shard, range));
         }
     }
 
     String formatNodes() {
-        return config.nodes().stream().map(this::formatNode).collect(Collectors.joining());
+        return listShards().stream()
+                .flatMap(shard -> shard.nodes().stream().map(node -> formatNode(shard, node)))
+                .collect(Collectors.joining());
     }
 
+    /** The state is that of this cluster alone: clients that see "fail" would stop using the healthy clusters too. */
     String formatClusterInfo() {
         boolean isAvailable = view.servesRecalls() || view.leader() != ClusterView.NO_NODE;
+        List<Shard> shards = listShards();
         return joinLines(
                 "cluster_state:" + (isAvailable ? "ok" : "fail"),
                 "cluster_slots_assigned:" + HashSlots.SLOT_COUNT,
                 "cluster_slots_ok:" + (isAvailable ? HashSlots.SLOT_COUNT : 0),
-                "cluster_known_nodes:" + config.nodes().size(),
-                "cluster_size:1",
+                "cluster_known_nodes:"
+                        + shards.stream()
+                                .mapToInt(shard -> shard.nodes().size())
+                                .sum(),
+                "cluster_size:" + shards.size(),
                 "cluster_current_epoch:" + view.epoch(),
                 "cluster_my_epoch:" + view.epoch(),
                 "view_version:" + view.version());
@@ -64,9 +83,40 @@ record ClusterTopology(NodeConfig config, ClusterView view) {
                 "cluster_enabled:1");
     }
 
-    /** Returns an id of 40 hexadecimal digits, as Redis clients expect. */
-    String formatNodeId(int nodeId) {
-        return config.clusterId().toString().replace("-", "") + HexFormat.of().toHexDigits(nodeId);
+    String formatOwnNodeId() {
+        return formatNodeId(config.clusterName(), config.nodeId());
+    }
+
+    /** Returns an id of 40 hexadecimal digits, as Redis clients expect, on which all nodes of a fleet agree. */
+    private static String formatNodeId(String clusterName, int nodeId) {
+        return UUID.nameUUIDFromBytes(clusterName.getBytes(StandardCharsets.UTF_8))
+                        .toString()
+                        .replace("-", "")
+                + HexFormat.of().toHexDigits(nodeId);
+    }
+
+    private List<Shard> listShards() {
+        List<Shard> shards = new ArrayList<>(fleet == null ? List.of() : fleet.listOtherShards());
+        shards.add(new Shard(
+                config.clusterName(),
+                config.fleet() == null ? List.of(SlotRange.ALL) : config.fleet().slots(),
+                config.nodes().stream().map(FleetNode::fromAddress).toList(),
+                getMasterId(),
+                view.epoch()));
+        shards.sort(Comparator.comparingInt(shard -> shard.slots().getFirst().first()));
+        return shards;
+    }
+
+    private static void writeSlotRange(RespWriter writer, Shard shard, SlotRange range) {
+        writer.writeArrayHeader(2 + shard.nodes().size());
+        writer.writeInteger(range.first());
+        writer.writeInteger(range.last());
+        for (FleetNode node : shard.listNodesMasterFirst()) {
+            writer.writeArrayHeader(3);
+            writer.writeStrings(node.host());
+            writer.writeInteger(node.respPort());
+            writer.writeStrings(formatNodeId(shard.name(), node.id()));
+        }
     }
 
     /** Clients fail if a slot has no master. Without a leader this node stands in: it holds writes, then redirects. */
@@ -74,13 +124,15 @@ record ClusterTopology(NodeConfig config, ClusterView view) {
         return view.leader() == ClusterView.NO_NODE ? config.nodeId() : view.leader();
     }
 
-    private String formatNode(NodeAddress node) {
-        boolean isMaster = node.id() == getMasterId();
-        return formatNodeId(node.id()) + " " + node.host() + ":" + node.respPort() + "@" + node.peerPort()
-                + (node.id() == config.nodeId() ? " myself," : " ")
-                + (isMaster ? "master -" : "slave " + formatNodeId(getMasterId()))
-                + " 0 0 " + view.epoch() + " connected"
-                + (isMaster ? " 0-" + (HashSlots.SLOT_COUNT - 1) : "") + "\n";
+    private String formatNode(Shard shard, FleetNode node) {
+        boolean isMaster = node.id() == shard.masterId();
+        boolean isThisNode = node.id() == config.nodeId() && shard.name().equals(config.clusterName());
+        return formatNodeId(shard.name(), node.id()) + " " + node.host() + ":" + node.respPort() + "@" + node.peerPort()
+                + (isThisNode ? " myself," : " ")
+                + (isMaster ? "master -" : "slave " + formatNodeId(shard.name(), shard.masterId()))
+                + " 0 0 " + shard.epoch() + " connected"
+                + (isMaster ? shard.slots().stream().map(range -> " " + range).collect(Collectors.joining()) : "")
+                + "\n";
     }
 
     private static String joinLines(String... lines) {

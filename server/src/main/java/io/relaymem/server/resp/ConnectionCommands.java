@@ -4,14 +4,20 @@ import io.relaymem.api.HashSlots;
 import io.relaymem.api.Limits;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.parse.RequestErrors;
+import io.relaymem.server.fleet.FleetRouter;
 import io.relaymem.server.status.StatusSource;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Executes one of the Redis commands that stock clients send to connect and to discover the cluster. */
-record ConnectionCommands(RespSession session, StatusSource statusSource, RespArguments arguments) {
+record ConnectionCommands(
+        RespSession session,
+        StatusSource statusSource,
+        @Nullable FleetRouter fleet,
+        RespArguments arguments) {
     /** The Redis version whose connection protocol is implemented. Clients select features by it. */
     static final String REDIS_VERSION = "7.2.0";
 
@@ -128,9 +134,7 @@ record ConnectionCommands(RespSession session, StatusSource statusSource, RespAr
             case "SLOTS" -> topology::writeSlots;
             case "NODES" -> writer -> writer.writeStrings(topology.formatNodes());
             case "INFO" -> writer -> writer.writeStrings(topology.formatClusterInfo());
-            case "MYID" ->
-                writer -> writer.writeStrings(
-                        topology.formatNodeId(topology.config().nodeId()));
+            case "MYID" -> writer -> writer.writeStrings(topology.formatOwnNodeId());
             case "KEYSLOT" -> {
                 int slot = HashSlots.computeSlot(copyArgument(2));
                 yield writer -> writer.writeInteger(slot);
@@ -152,7 +156,7 @@ record ConnectionCommands(RespSession session, StatusSource statusSource, RespAr
     }
 
     private ClusterTopology readTopology() {
-        return new ClusterTopology(statusSource.getConfig(), statusSource.getView());
+        return new ClusterTopology(statusSource.getConfig(), statusSource.getView(), fleet);
     }
 
     private String getUpperCase(int index) {

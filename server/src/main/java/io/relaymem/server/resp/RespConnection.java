@@ -10,6 +10,7 @@ import io.relaymem.api.Request;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.parse.RequestErrors;
 import io.relaymem.api.parse.RequestKind;
+import io.relaymem.server.fleet.FleetRouter;
 import io.relaymem.server.reply.ReplyFormat;
 import io.relaymem.server.reply.ReplyQueue;
 import io.relaymem.server.request.ClientConnection;
@@ -17,20 +18,25 @@ import io.relaymem.server.request.RequestProcessor;
 import io.relaymem.server.status.StatusJson;
 import io.relaymem.server.status.StatusSource;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One client connection on the RESP port: buffers its input and dispatches its commands. */
 public final class RespConnection extends ClientConnection {
     private final RequestProcessor processor;
     private final StatusSource statusSource;
+    private final @Nullable FleetRouter fleet;
     private final int dimension;
     private final RespDecoder decoder = new RespDecoder();
     private final RespSession session = new RespSession();
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
+    private boolean refreshingShards;
 
-    public RespConnection(SocketChannel channel, RequestProcessor processor, StatusSource statusSource) {
+    public RespConnection(
+            SocketChannel channel, RequestProcessor processor, StatusSource statusSource, @Nullable FleetRouter fleet) {
         super(channel, processor);
         this.processor = processor;
         this.statusSource = statusSource;
+        this.fleet = fleet;
         dimension = statusSource.getConfig().settings().dimension();
     }
 
@@ -121,6 +127,10 @@ public final class RespConnection extends ClientConnection {
 
     private void executeDataCommand(RequestKind kind, RespArguments arguments, RespFormat format, int wireBytes) {
         byte[] namespace = RespRequestParser.copyNamespace(arguments);
+        if (fleet != null && !fleet.ownsNamespace(namespace)) {
+            redirectToOwner(fleet, namespace, format);
+            return;
+        }
         RequestException refusal = processor.findRefusal(this, kind, namespace);
         if (refusal != null) {
             sendError(format, refusal);
@@ -130,11 +140,34 @@ public final class RespConnection extends ClientConnection {
         processor.acceptRequest(this, kind, request, format, wireBytes);
     }
 
+    private void redirectToOwner(FleetRouter router, byte[] namespace, RespFormat format) {
+        ReplyQueue.Slot slot = reserveReply(format);
+        processor.getCounters().countRedirect();
+        router.findOwner(
+                namespace,
+                processor.getLoop(),
+                owner -> completeReply(
+                        slot,
+                        buffer -> format.encodeRedirect(
+                                buffer, namespace, owner.getMaster().toAddress())));
+    }
+
     private void executeConnectionCommand(RespArguments arguments, long sequenceNumber) {
-        Consumer<RespWriter> reply = new ConnectionCommands(session, statusSource, arguments).executeCommand();
+        Consumer<RespWriter> reply = new ConnectionCommands(session, statusSource, fleet, arguments).executeCommand();
         // HELLO is answered in the protocol version that it has just selected.
         RespFormat format = new RespFormat(session.resp3, sequenceNumber);
-        completeReply(reserveReply(format), buffer -> reply.accept(format.beginReply(buffer)));
+        ReplyQueue.Slot slot = reserveReply(format);
+        Runnable sendReply = () -> completeReply(slot, buffer -> reply.accept(format.beginReply(buffer)));
+        // Only one reply waits, because a large reply that is not yet encoded counts against no limit.
+        if (fleet != null && !refreshingShards && ClusterTopology.isShardListing(arguments)) {
+            refreshingShards = true;
+            fleet.refreshShards(processor.getLoop(), () -> {
+                refreshingShards = false;
+                sendReply.run();
+            });
+        } else {
+            sendReply.run();
+        }
         if (arguments.matchesKeyword(0, "QUIT")) {
             closeAfterReplies();
         }

@@ -82,7 +82,8 @@ class ConnectionSetTest {
                 "RESP",
                 Sockets.resolveAddress("127.0.0.1", config.getNode(1).respPort()),
                 List.of(loop),
-                channel -> channel.pipeline().addLast(new RespConnection(channel, processor, (StatusSource) host)));
+                channel -> channel.pipeline()
+                        .addLast(new RespConnection(channel, processor, (StatusSource) host, /* fleet= */ null)));
         return processor;
     }
 }

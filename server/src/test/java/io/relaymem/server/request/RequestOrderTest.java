@@ -71,7 +71,8 @@ class RequestOrderTest {
                 "RESP",
                 Sockets.resolveAddress("127.0.0.1", port),
                 List.of(loop),
-                channel -> channel.pipeline().addLast(new RespConnection(channel, processor, (StatusSource) replica)));
+                channel -> channel.pipeline()
+                        .addLast(new RespConnection(channel, processor, (StatusSource) replica, /* fleet= */ null)));
         client = new SocketClient(port);
     }
 

@@ -43,7 +43,8 @@ public final class TestConfigs {
                         directory.resolve("data" + node.id()),
                         directory.resolve("witness"),
                         settings,
-                        List.of()))
+                        List.of(),
+                        /* fleet= */ null))
                 .toList();
     }
 

@@ -1,0 +1,35 @@
+package io.relaymem.server.config;
+
+import io.relaymem.consensus.config.ReplicaConfig;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * One cluster in a fleet file.
+ *
+ * @param nodes the nodes, with the ids 1 to n in order
+ */
+public record FleetCluster(String name, List<SlotRange> slots, List<FleetNode> nodes) {
+    /** A name is also used in directory names and as a systemd instance name. */
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
+
+    public FleetCluster {
+        ConfigChecks.requireValue("name", name);
+        ConfigChecks.requireValue("slots", slots);
+        ConfigChecks.requireValue("nodes", nodes);
+        if (!NAME.matcher(name).matches()) {
+            throw new ConfigException("name must match %s, got \"%s\"".formatted(NAME, name));
+        }
+        slots = List.copyOf(slots);
+        nodes = List.copyOf(nodes);
+        if (slots.isEmpty()) {
+            throw new ConfigException("slots must have at least one range");
+        }
+        ConfigChecks.requireRange("the length of nodes", nodes.size(), 1, ReplicaConfig.MAX_NODE_COUNT);
+        ConfigChecks.requireConsecutiveNodeIds(nodes.stream().map(FleetNode::id).toList());
+    }
+
+    public FleetNode getNode(int id) {
+        return nodes.get(id - 1);
+    }
+}

@@ -1,0 +1,65 @@
+package io.relaymem.server.fleet;
+
+import io.relaymem.server.config.ConfigException;
+import io.relaymem.server.config.FleetCluster;
+import io.relaymem.server.config.FleetMap;
+import io.relaymem.server.config.FleetMembership;
+import io.relaymem.server.config.SlotRange;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads a node's fleet file at start, and again when it changes. Addresses may change, but slots may not. */
+final class FleetFileReader {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FleetFileReader.class);
+
+    private final Path file;
+    private final FleetMap initialMap;
+    private long modifiedAtMs;
+
+    /** Throws {@link ConfigException} unless the file gives {@code clusterName} the slots of {@code membership}. */
+    FleetFileReader(String clusterName, FleetMembership membership) {
+        file = membership.file();
+        modifiedAtMs = file.toFile().lastModified();
+        initialMap = FleetMap.readFile(file);
+        List<SlotRange> listedSlots = initialMap
+                .findCluster(clusterName)
+                .orElseThrow(() -> new ConfigException(file + " has no cluster named \"" + clusterName + "\""))
+                .slots();
+        if (!listedSlots.equals(membership.slots())) {
+            throw new ConfigException("%s gives cluster %s the slots %s, but fleet.slots is %s; slots cannot be moved"
+                    .formatted(file, clusterName, listedSlots, membership.slots()));
+        }
+    }
+
+    FleetMap getInitialMap() {
+        return initialMap;
+    }
+
+    /** Returns the file's content if it has changed and is valid. An invalid file is logged, and stops nothing. */
+    Optional<FleetMap> readIfModified() {
+        long previousModifiedAtMs = modifiedAtMs;
+        modifiedAtMs = file.toFile().lastModified();
+        if (modifiedAtMs == previousModifiedAtMs) {
+            return Optional.empty();
+        }
+        try {
+            FleetMap map = FleetMap.readFile(file);
+            if (groupSlotsByName(map).equals(groupSlotsByName(initialMap))) {
+                return Optional.of(map);
+            }
+            LOGGER.warn("Ignoring the modified fleet file {}: its cluster names or slots have changed", file);
+        } catch (ConfigException e) {
+            LOGGER.warn("Ignoring the modified fleet file: {}", e.getMessage());
+        }
+        return Optional.empty();
+    }
+
+    private static Map<String, List<SlotRange>> groupSlotsByName(FleetMap map) {
+        return map.clusters().stream().collect(Collectors.toMap(FleetCluster::name, FleetCluster::slots));
+    }
+}

@@ -1,0 +1,73 @@
+package io.relaymem.server.fleet;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.server.config.FleetNode;
+import io.relaymem.server.config.NodeAddress;
+import io.relaymem.server.loop.Sockets;
+import io.relaymem.server.loop.WorkerPool;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The socket and the threads of a {@link FleetRouter}. They keep DNS and file access off the event loops. */
+final class LookupTransport implements RemoteCluster.Environment, AutoCloseable {
+    private static final long RELOAD_INTERVAL_SECONDS = 2;
+
+    private final RoleSocket socket;
+    private final WorkerPool receiver;
+    private final ScheduledExecutorService timer = new ScheduledThreadPoolExecutor(
+            1, new DefaultThreadFactory("fleet-timer", true), new ThreadPoolExecutor.DiscardPolicy());
+
+    /** The latest query for each node whose host name is being resolved. */
+    private final Map<FleetNode, RoleDatagram> unsentQueries = new ConcurrentHashMap<>();
+
+    LookupTransport(NodeAddress address, Consumer<Throwable> onFatalError) {
+        socket = new RoleSocket(Sockets.resolveAddress(address.host(), address.peerPort()));
+        receiver = new WorkerPool("fleet-receiver", 1, onFatalError);
+    }
+
+    void start(Supplier<ClusterView> viewSource, Consumer<RoleDatagram> replyHandler, Runnable reloadTask) {
+        receiver.execute(() -> socket.receiveDatagrams(viewSource, replyHandler));
+        var _ = timer.scheduleWithFixedDelay(
+                reloadTask, RELOAD_INTERVAL_SECONDS, RELOAD_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    }
+
+    @Override
+    public long getNowNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public void scheduleAttempt(Runnable task) {
+        var _ = timer.schedule(task, RemoteCluster.ATTEMPT_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Each node gets at most one virtual thread, so that a host name that resolves slowly delays no other node. */
+    @Override
+    public void sendQuery(FleetNode node, RoleDatagram query) {
+        if (unsentQueries.put(node, query) == null) {
+            Thread.startVirtualThread(() -> {
+                InetSocketAddress address = new InetSocketAddress(node.host(), node.peerPort());
+                RoleDatagram latestQuery = Objects.requireNonNull(unsentQueries.remove(node));
+                if (!address.isUnresolved()) {
+                    socket.sendDatagram(latestQuery, address);
+                }
+            });
+        }
+    }
+
+    @Override
+    public void close() {
+        socket.close();
+        timer.shutdownNow();
+        receiver.stop();
+    }
+}

@@ -1,0 +1,61 @@
+package io.relaymem.server.fleet;
+
+import io.relaymem.consensus.view.ClusterView;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The query for the role of another cluster's node, or its reply. Both have the same size, so that a forged source
+ * address amplifies no traffic.
+ *
+ * @param role the queried node's role, or null in a query
+ * @param lookupId a random number that the reply repeats
+ * @param nodeId the queried node
+ */
+record RoleDatagram(@Nullable Role role, long lookupId, int nodeId, long epoch) {
+    static final int BYTE_COUNT = 3 + 2 * Long.BYTES;
+
+    private static final byte VERSION = 1;
+    private static final byte QUERY_CODE = -1;
+    private static final List<Role> ROLES_BY_CODE = List.of(Role.NOT_SERVING, Role.SERVING, Role.LEADER);
+
+    /** What a node can do for a client, in ascending order of preference. */
+    enum Role {
+        NOT_SERVING,
+        SERVING,
+        LEADER
+    }
+
+    static RoleDatagram createQuery(long lookupId, int nodeId) {
+        return new RoleDatagram(null, lookupId, nodeId, 0);
+    }
+
+    RoleDatagram createReply(ClusterView view) {
+        Role followerRole = view.servesRecalls() ? Role.SERVING : Role.NOT_SERVING;
+        return new RoleDatagram(view.acceptsWrites() ? Role.LEADER : followerRole, lookupId, nodeId, view.epoch());
+    }
+
+    /** Returns the content of {@code input}, or null if it is not a datagram of this version. */
+    static @Nullable RoleDatagram decodeBytes(ByteBuffer input) {
+        if (input.remaining() != BYTE_COUNT || input.get() != VERSION) {
+            return null;
+        }
+        byte code = input.get();
+        if (code < QUERY_CODE || code >= ROLES_BY_CODE.size()) {
+            return null;
+        }
+        Role role = code == QUERY_CODE ? null : ROLES_BY_CODE.get(code);
+        return new RoleDatagram(role, input.getLong(), input.get(), input.getLong());
+    }
+
+    ByteBuffer encodeBytes() {
+        return ByteBuffer.allocate(BYTE_COUNT)
+                .put(VERSION)
+                .put(role == null ? QUERY_CODE : (byte) ROLES_BY_CODE.indexOf(role))
+                .putLong(lookupId)
+                .put((byte) nodeId)
+                .putLong(epoch)
+                .flip();
+    }
+}

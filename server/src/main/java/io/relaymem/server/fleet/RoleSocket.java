@@ -1,0 +1,70 @@
+package io.relaymem.server.fleet;
+
+import io.netty.util.NetUtil;
+import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.server.config.ConfigException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The UDP socket on which a node exchanges {@link RoleDatagram}s with other clusters. It has the peer port's number. */
+final class RoleSocket implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RoleSocket.class);
+
+    private final DatagramSocket socket;
+
+    RoleSocket(InetSocketAddress address) {
+        try {
+            socket = new DatagramSocket(address);
+        } catch (IOException e) {
+            throw new ConfigException(
+                    "cannot listen for fleet queries on UDP %s: %s"
+                            .formatted(NetUtil.toSocketAddressString(address), e.getMessage()),
+                    e);
+        }
+    }
+
+    /** Answers queries from {@code viewSource} and passes replies to {@code replyHandler}, until the socket closes. */
+    void receiveDatagrams(Supplier<ClusterView> viewSource, Consumer<RoleDatagram> replyHandler) {
+        // One more byte, so that a longer datagram is not truncated to a valid one.
+        byte[] buffer = new byte[RoleDatagram.BYTE_COUNT + 1];
+        DatagramPacket packet = new DatagramPacket(buffer, buffer.length);
+        try {
+            while (true) {
+                socket.receive(packet);
+                RoleDatagram datagram = RoleDatagram.decodeBytes(ByteBuffer.wrap(buffer, 0, packet.getLength()));
+                if (datagram != null && datagram.role() == null) {
+                    sendDatagram(datagram.createReply(viewSource.get()), packet.getSocketAddress());
+                } else if (datagram != null) {
+                    replyHandler.accept(datagram);
+                }
+            }
+        } catch (IOException e) {
+            if (!socket.isClosed()) {
+                throw new UncheckedIOException("cannot receive fleet queries", e);
+            }
+        }
+    }
+
+    /** A datagram that cannot be sent counts as lost. */
+    void sendDatagram(RoleDatagram datagram, SocketAddress target) {
+        try {
+            socket.send(new DatagramPacket(datagram.encodeBytes().array(), RoleDatagram.BYTE_COUNT, target));
+        } catch (IOException e) {
+            LOGGER.debug("Cannot send a datagram to {}: {}", target, e.toString());
+        }
+    }
+
+    @Override
+    public void close() {
+        socket.close();
+    }
+}

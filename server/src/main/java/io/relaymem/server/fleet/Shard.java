@@ -1,0 +1,23 @@
+package io.relaymem.server.fleet;
+
+import io.relaymem.server.config.FleetNode;
+import io.relaymem.server.config.SlotRange;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * A cluster as redirects and topology replies present it.
+ *
+ * @param masterId the node to which clients are sent: the leader or, without one, a node that answers
+ */
+public record Shard(String name, List<SlotRange> slots, List<FleetNode> nodes, int masterId, long epoch) {
+    public FleetNode getMaster() {
+        return nodes.get(masterId - 1);
+    }
+
+    public List<FleetNode> listNodesMasterFirst() {
+        return nodes.stream()
+                .sorted(Comparator.comparing(node -> node.id() != masterId))
+                .toList();
+    }
+}

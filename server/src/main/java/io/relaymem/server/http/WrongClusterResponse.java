@@ -1,0 +1,27 @@
+package io.relaymem.server.http;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.relaymem.api.ErrorCode;
+import io.relaymem.api.HashSlots;
+import io.relaymem.server.config.FleetNode;
+import io.relaymem.server.fleet.Shard;
+import java.util.List;
+
+/** The HTTP response to a request for a namespace of another cluster. */
+final class WrongClusterResponse {
+    private WrongClusterResponse() {}
+
+    static void sendResponse(HttpExchange exchange, byte[] namespace, Shard owner) {
+        int slot = HashSlots.computeSlot(namespace);
+        List<String> addresses = owner.listNodesMasterFirst().stream()
+                .map(FleetNode::formatHttpAddress)
+                .toList();
+        ObjectNode body = HttpFormat.createErrorBody(
+                ErrorCode.WRONG_CLUSTER,
+                "the namespace has slot %d, which belongs to cluster %s at %s"
+                        .formatted(slot, owner.name(), String.join(", ", addresses)));
+        ObjectNode error = body.withObjectProperty("error").put("slot", slot).put("cluster", owner.name());
+        addresses.forEach(error.putArray("addresses")::add);
+        exchange.sendJson(ErrorCode.WRONG_CLUSTER.getHttpStatus(), body.toString());
+    }
+}
