@@ -1,0 +1,10 @@
+# The tools that lint, build and test the Python code.
+channels: [conda-forge]
+dependencies:
+  - python=3.11
+  - redis-py=7.4.0
+  - hatchling=1.32.4
+  - mypy=2.3.0
+  - pip
+  - pytest=9.1.1
+  - ruff=0.16.9

@@ -1,0 +1,28 @@
+"""Client for relaymem, a replicated memory database for assistant agents."""
+
+from ._changes import Change, Forget, Metadata, Remember, Tags, Update, Vector
+from ._client import Client
+from ._errors import ErrorCode, RequestError
+from ._filters import Filter, Range, TagFilter
+from ._request_ids import generate_request_id
+from ._results import Memory, Recall, WriteResult
+
+__all__ = [
+    "Change",
+    "Client",
+    "ErrorCode",
+    "Filter",
+    "Forget",
+    "Memory",
+    "Metadata",
+    "Range",
+    "Recall",
+    "Remember",
+    "RequestError",
+    "TagFilter",
+    "Tags",
+    "Update",
+    "Vector",
+    "WriteResult",
+    "generate_request_id",
+]

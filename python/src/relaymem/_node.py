@@ -1,0 +1,148 @@
+"""One attempt of a command on one node, over redis-py's connections."""
+
+import re
+import time
+from typing import Any, NamedTuple, Self
+
+import redis
+
+from ._encoding import Arguments
+from ._errors import ErrorCode
+
+_SOCKET_TIMEOUT_S = 1.0
+"""Bounds each step of connecting, and each stall within a command or a reply."""
+
+_MAX_CONNECTION_COUNT = 1024
+_BASE_EXCLUSION_S = 0.25
+_MAX_EXCLUSION_S = 16.0
+_EXCLUSION_GROWTH = 4
+
+
+class Address(NamedTuple):
+    """The RESP port of a node."""
+
+    host: str
+    port: int
+
+    @classmethod
+    def parse(cls, text: str) -> Self:
+        match = re.fullmatch(r"\[?([^\s/,\]]+)]?:(\d{1,5})", text.strip())
+        if match is None or not 0 < int(match[2]) < 65536:
+            raise ValueError(f"address must be HOST:PORT, but is {text!r}")
+        return cls(match[1], int(match[2]))
+
+    def __str__(self) -> str:
+        return f"{self.host}:{self.port}"
+
+
+class AttemptError(Exception):
+    """An attempt without a result. `may_commit` is true unless the node is known not to have executed it."""
+
+    def __init__(self, message: str, *, may_commit: bool = False) -> None:
+        super().__init__(message)
+        self.may_commit = may_commit
+
+
+class DisconnectedError(AttemptError):
+    """The connection could not be opened, or failed."""
+
+
+class AttemptTimeoutError(AttemptError):
+    """The reply did not begin within the attempt's timeout."""
+
+
+class RedirectError(AttemptError):
+    """The node answered `MOVED`."""
+
+    def __init__(self, target: Address) -> None:
+        super().__init__(f"redirected to {target}")
+        self.target = target
+
+
+class RefusalError(AttemptError):
+    """The node answered with an error code."""
+
+    def __init__(self, code: ErrorCode, message: str, *, retryable: bool = False) -> None:
+        super().__init__(message, may_commit=code is ErrorCode.OUTCOME_UNKNOWN)
+        self.code = code
+        self.retryable = retryable
+        hint = re.search(r"retry_after_ms=(\d+)$", message)
+        self.retry_after_s = int(hint[1]) / 1000 if hint else 0.0
+
+
+class Node:
+    """The connections to a node, and the time for which it is avoided after a failure.
+
+    Threads update that time without a lock, because a lost update only changes which node is tried first.
+    """
+
+    def __init__(self, address: Address, credentials: dict[str, Any]) -> None:
+        self.address = address
+        self._pool = redis.ConnectionPool(
+            host=address.host,
+            port=address.port,
+            protocol=2,
+            socket_timeout=_SOCKET_TIMEOUT_S,
+            socket_connect_timeout=_SOCKET_TIMEOUT_S,
+            max_connections=_MAX_CONNECTION_COUNT,
+            **credentials,
+        )
+        self._failure_time = 0.0
+        self._exclusion_s = 0.0
+
+    def execute_command(self, arguments: Arguments, timeout_s: float) -> Any:
+        """Return the reply, or raise `AttemptError`."""
+        try:
+            connection = self._pool.get_connection()
+        except redis.RedisError as error:
+            raise self._translate_error(error, may_commit=False) from None
+        try:
+            return self._exchange_messages(connection, arguments, timeout_s)
+        except (redis.DataError, UnicodeEncodeError) as error:
+            raise RefusalError(ErrorCode.INVALID_ARGUMENT, f"an argument cannot be encoded: {error}") from None
+        except redis.RedisError as error:
+            raise self._translate_error(error, may_commit=True) from None
+        finally:
+            self._pool.release(connection)
+
+    def is_excluded(self, *, is_write: bool) -> bool:
+        """Writes return to a node sooner than recalls, because only the leader can serve them."""
+        exclusion_s = min(self._exclusion_s, _BASE_EXCLUSION_S) if is_write else self._exclusion_s
+        return time.monotonic() < self._failure_time + exclusion_s
+
+    def record_failure(self) -> None:
+        # Attempts that fail together count once.
+        if not self.is_excluded(is_write=False):
+            self._exclusion_s = min(max(_EXCLUSION_GROWTH * self._exclusion_s, _BASE_EXCLUSION_S), _MAX_EXCLUSION_S)
+        self._failure_time = time.monotonic()
+
+    def record_success(self) -> None:
+        self._exclusion_s = 0.0
+
+    def close(self) -> None:
+        self._pool.disconnect()
+
+    def _exchange_messages(self, connection: redis.Connection, arguments: Arguments, timeout_s: float) -> Any:
+        try:
+            connection.send_command(*arguments)
+            if not connection.can_read(timeout_s):
+                raise AttemptTimeoutError(f"{self.address} did not answer in {timeout_s:.3f} s", may_commit=True)
+            return connection.read_response()
+        except redis.ResponseError:
+            raise
+        except BaseException:
+            # Also on KeyboardInterrupt: the next command on this connection would receive the late reply.
+            connection.disconnect()
+            raise
+
+    def _translate_error(self, error: redis.RedisError, *, may_commit: bool) -> AttemptError:
+        if not isinstance(error, redis.ResponseError):
+            return DisconnectedError(f"{self.address}: {error}", may_commit=may_commit)
+        # redis-py has replaced the first word of the reply by the exception's type.
+        first_word, _, remainder = str(error).partition(" ")
+        if isinstance(error, redis.exceptions.MovedError):
+            return RedirectError(Address.parse(remainder))
+        if first_word not in ErrorCode.__members__:
+            return RefusalError(ErrorCode.INVALID_ARGUMENT, f"{self.address} answered: {error}")
+        retryable = isinstance(error, redis.exceptions.ClusterDownError)
+        return RefusalError(ErrorCode(first_word), remainder, retryable=retryable)

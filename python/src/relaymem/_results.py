@@ -1,0 +1,63 @@
+"""The results of requests, and their decoding from RESP replies."""
+
+import json
+import struct
+from dataclasses import dataclass
+from typing import Any
+
+_FLOAT32_BYTES = 4
+
+
+@dataclass(slots=True)
+class WriteResult:
+    """An acknowledged write. `index` is the new version of the `count` memories that it changed."""
+
+    epoch: int
+    index: int
+    count: int
+
+
+@dataclass(slots=True)
+class Memory:
+    """A recalled memory. Only a search sets `score`, and only `with_all_fields` sets the fields after it."""
+
+    id: str
+    version: int
+    text: str
+    tags: list[str]
+    metadata: dict[str, Any] | None
+    score: float | None
+    vector: list[float] | None = None
+    created_at_ms: int | None = None
+    updated_at_ms: int | None = None
+    expires_at_ms: int | None = None
+
+
+@dataclass(slots=True)
+class Recall:
+    """Memories as they were at log index `index`. `cursor` continues a list, and is None on its last page."""
+
+    index: int
+    cursor: str | None
+    memories: list[Memory]
+
+
+def decode_recall(reply: Any) -> Recall:
+    index, cursor, rows = reply
+    return Recall(index, cursor and cursor.decode(), [_decode_memory(row) for row in rows])
+
+
+def _decode_memory(row: Any) -> Memory:
+    memory_id, version, text, tags, metadata, score, *optional_fields = row
+    memory = Memory(
+        memory_id.decode(),
+        version,
+        text.decode(),
+        [tag.decode() for tag in tags],
+        metadata and json.loads(metadata.decode()),
+        score and float(score),
+    )
+    if optional_fields:
+        vector, memory.created_at_ms, memory.updated_at_ms, memory.expires_at_ms = optional_fields
+        memory.vector = vector and list(struct.unpack(f"<{len(vector) // _FLOAT32_BYTES}f", vector))
+    return memory

@@ -1,0 +1,128 @@
+"""Repeats the attempts of a request until it has a result, a final error or no time left."""
+
+import random
+import threading
+import time
+from dataclasses import dataclass
+from typing import Any
+
+from ._encoding import Arguments
+from ._errors import ErrorCode, RequestError
+from ._node import AttemptError, AttemptTimeoutError, Node, RedirectError, RefusalError
+from ._routing import Cluster, Topology
+
+_IMMEDIATE_RETRY_COUNT = 3
+_BASE_BACKOFF_S = 0.001
+_MAX_BACKOFF_EXPONENT = 8
+_FIRST_ATTEMPT_TIMEOUT_S = 0.3
+
+_MAX_ATTEMPT_TIMEOUT_S = 2.4
+"""A working node answers within 2 s."""
+
+_STORED_RESULTS = {ErrorCode.NOT_FOUND, ErrorCode.VERSION_MISMATCH, ErrorCode.REQUEST_ID_CONFLICT}
+"""These follow from the stored result of a request id, so no other attempt can have a different outcome."""
+
+
+class RetryBudget:
+    """A token bucket that limits retries to a fraction of the requests, so that they cannot multiply the load."""
+
+    CAPACITY = 1024
+    TOKENS_PER_REQUEST = 0.1
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._token_count = float(self.CAPACITY)
+
+    def record_request(self) -> None:
+        with self._lock:
+            self._token_count = min(self.CAPACITY, self._token_count + self.TOKENS_PER_REQUEST)
+
+    def try_acquire_token(self) -> bool:
+        with self._lock:
+            if self._token_count < 1:
+                return False
+            self._token_count -= 1
+            return True
+
+
+@dataclass(slots=True)
+class Call:
+    """One request and the state of its retries. `request_id` is None for a recall."""
+
+    arguments: Arguments
+    request_id: str | None
+    slot: int
+    cluster: Cluster
+    topology: Topology
+    budget: RetryBudget
+    _timeout_count: int = 0
+    _retry_count: int = 0
+    _may_commit: bool = False
+    _last_refusal_code: ErrorCode | None = None
+
+    @property
+    def is_write(self) -> bool:
+        return self.request_id is not None
+
+    def execute_attempts(self, timeout_s: float) -> Any:
+        """Return the reply, or raise `RequestError`."""
+        self.budget.record_request()
+        deadline = time.monotonic() + timeout_s
+        remaining_s = timeout_s
+        node = None
+        while True:
+            node = self.cluster.select_node(self.slot, node, is_write=self.is_write)
+            try:
+                return self._execute_attempt(node, remaining_s)
+            except AttemptError as error:
+                self._record_failure(node, error)
+                self._require_retry(error)
+                time.sleep(max(0.0, min(self._draw_backoff_s(error), deadline - time.monotonic())))
+                remaining_s = deadline - time.monotonic()
+                if remaining_s <= 0:
+                    raise self._create_error(f"no result within timeout_s={timeout_s}; last error: {error}") from None
+
+    def _execute_attempt(self, node: Node, remaining_s: float) -> Any:
+        timeout_s = min(_FIRST_ATTEMPT_TIMEOUT_S * 2**self._timeout_count, _MAX_ATTEMPT_TIMEOUT_S, remaining_s)
+        reply = node.execute_command(self.arguments, timeout_s)
+        node.record_success()
+        if self.is_write:
+            self.cluster.leader = node
+        return reply
+
+    def _record_failure(self, node: Node, error: AttemptError) -> None:
+        self._retry_count += 1
+        self._may_commit |= error.may_commit
+        match error:
+            case RedirectError():
+                self.cluster = self.topology.record_redirect(self.slot, self.cluster, error.target)
+            case RefusalError():
+                self._last_refusal_code = error.code
+                # Excluding an overloaded node would move a hot namespace's load from node to node.
+                if error.retryable and error.code is not ErrorCode.OVERLOADED:
+                    node.record_failure()
+            case AttemptTimeoutError():
+                self._timeout_count += 1
+                node.record_failure()
+            case _:
+                node.record_failure()
+
+    def _require_retry(self, error: AttemptError) -> None:
+        """Redirects and closed connections use no budget, so that a leader failure causes no errors."""
+        if isinstance(error, RefusalError) and not error.retryable:
+            raise self._create_error(str(error)) from None
+        if isinstance(error, RefusalError | AttemptTimeoutError) and not self.budget.try_acquire_token():
+            raise self._create_error(f"the retry budget is exhausted; last error: {error}") from None
+
+    def _draw_backoff_s(self, error: AttemptError) -> float:
+        retry_after_s = error.retry_after_s if isinstance(error, RefusalError) else 0.0
+        if not retry_after_s and self._retry_count <= _IMMEDIATE_RETRY_COUNT:
+            return 0.0
+        range_s = max(retry_after_s, _BASE_BACKOFF_S * 2 ** min(self._retry_count, _MAX_BACKOFF_EXPONENT))
+        return retry_after_s + random.uniform(0, range_s)
+
+    def _create_error(self, message: str) -> RequestError:
+        code = self._last_refusal_code or (ErrorCode.NO_LEADER if self.is_write else ErrorCode.NO_QUORUM)
+        if self.is_write and self._may_commit and code not in _STORED_RESULTS:
+            code, message = ErrorCode.OUTCOME_UNKNOWN, f"the write may have been applied; {message}"
+        return RequestError(code, message, self.request_id)

@@ -1,0 +1,138 @@
+"""Every operation against the real nodes at RELAYMEM_TEST_ADDRESS, which `./relaymem test` starts."""
+
+import math
+import os
+import re
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from relaymem import Client, Forget, Memory, Remember, RequestError, Update, generate_request_id
+
+
+def create_vector(*first_components):
+    return [*first_components] + [0.0] * (64 - len(first_components))
+
+
+def list_ids(recall):
+    return [memory.id for memory in recall.memories]
+
+
+@pytest.fixture(scope="module")
+def address():
+    return os.environ["RELAYMEM_TEST_ADDRESS"]
+
+
+@pytest.fixture(scope="module")
+def client(address):
+    with Client(address, timeout_s=60) as client:
+        yield client
+
+
+@pytest.fixture
+def namespace():
+    return f"usér {uuid.uuid4()}"
+
+
+def test_readme_example_prints_its_documented_output(address, capsys):
+    readme = (Path(__file__).parents[1] / "README.md").read_text()
+    example, expected_output = re.search(r"```python\n(.*?)```\s+```text\n(.*?)```", readme, re.DOTALL).groups()
+
+    exec(example.replace("127.0.0.1:7401", address), {})
+
+    assert capsys.readouterr().out == expected_output
+
+
+def test_memory_comes_back_unchanged_from_a_write_and_from_a_batch(client, namespace):
+    text = "茶\r\n\0🍵"
+    fields = {"tags": ["a b", "é"], "vector": create_vector(0.5, -2.0), "metadata": {"id": 2**70 + 1, "ü": [None, 0.1]}}
+    versions = {
+        "m1": client.remember(namespace, "m1", text, ttl_ms=600_000, **fields).index,
+        "m2": client.write_batch(namespace, [Remember("m2", text, ttl_ms=600_000, **fields)]).index,
+    }
+
+    for memory_id, version in versions.items():
+        memory = client.get(namespace, memory_id, with_all_fields=True, min_index=version)
+        time_ms = memory.created_at_ms
+        times = {"created_at_ms": time_ms, "updated_at_ms": time_ms, "expires_at_ms": time_ms + 600_000}
+        assert memory == Memory(memory_id, version, text, score=None, **fields, **times)
+
+
+def test_update_replaces_only_the_given_fields(client, namespace):
+    client.remember(namespace, "m1", "text", tags="food", metadata={"a": 1})
+
+    version = client.update(namespace, "m1", text="").index
+    assert client.get(namespace, "m1") == Memory("m1", version, "", ["food"], {"a": 1}, None)
+
+    version = client.update(namespace, "m1", tags=[], metadata={}, if_version=version).index
+    assert client.get(namespace, "m1") == Memory("m1", version, "", [], {}, None)
+
+
+def test_failed_condition_rejects_the_whole_batch(client, namespace):
+    client.write_batch(namespace, [Remember("m1", "first"), Remember("m2", "second")])
+
+    with pytest.raises(RequestError, match=r"^VERSION_MISMATCH"):
+        client.write_batch(namespace, [Forget("m1"), Update("m2", text="changed", if_version=1)])
+
+    assert [client.forget(namespace, "m1").count, client.forget(namespace, "m1").count] == [1, 0]
+    assert client.forget_all(namespace).count == 1
+    assert client.get(namespace, "m2") is None
+
+
+def test_repeated_request_id_returns_the_first_result(client, namespace):
+    request_id = generate_request_id()
+    result = client.remember(namespace, "m1", "text", if_version=0, request_id=request_id)
+
+    assert client.remember(namespace, "m1", "text", if_version=0, request_id=request_id) == result
+    with pytest.raises(RequestError, match=r"^REQUEST_ID_CONFLICT"):
+        client.forget(namespace, "m1", request_id=request_id)
+
+
+def test_filter_applies_to_list_search_and_count(client, namespace):
+    changes = [
+        Remember(f"m{rank}", "text", tags=f"t{rank % 2}", vector=create_vector(1, rank), metadata={"n": 2**60 + rank})
+        for rank in range(8)
+    ]
+    client.write_batch(namespace, changes)
+    where = {"tags": {"none": ["t1"]}, "metadata": {"n": {"gt": 2**60 + 1}}}
+
+    first_page = client.list_memories(namespace, where=where, limit=2)
+    last_page = client.list_memories(namespace, where=where, limit=2, cursor=first_page.cursor)
+    assert (list_ids(first_page), list_ids(last_page), last_page.cursor) == (["m2", "m4"], ["m6"], None)
+    similar = client.search(namespace, create_vector(1), where=where, min_score=0.2)
+    assert list_ids(similar) == ["m2", "m4"]
+    assert similar.memories[0].score == pytest.approx(1 / math.sqrt(5), abs=1e-5)
+    assert list_ids(client.search(namespace, create_vector(0, 1), k=1, tags="t0")) == ["m6"]
+    assert [client.count_memories(namespace, where=where), client.count_memories(namespace, tags="t1")] == [3, 4]
+
+
+def test_threads_share_a_client_and_namespaces_of_all_clusters_are_listed(client, namespace):
+    names = [f"{namespace}/{index:02}" for index in range(60)]
+
+    def write_and_recall(name):
+        client.remember(name, "m1", name)
+        return client.get(name, "m1").text
+
+    with ThreadPoolExecutor(8) as executor:
+        assert list(executor.map(write_and_recall, names)) == names
+    assert list(client.list_namespaces(namespace, page_size=7)) == names
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_message"),
+    [
+        ({"vector": [1.0]}, "INVALID_ARGUMENT: vector must have 64 dimensions"),
+        ({"vector": create_vector(1e300)}, "INVALID_ARGUMENT: vector cannot be encoded"),
+        ({"metadata": {"a": math.nan}}, "INVALID_ARGUMENT: metadata cannot be encoded"),
+        ({"text": "\ud800"}, "INVALID_ARGUMENT: an argument cannot be encoded"),
+        ({"text": "x" * 70_000}, "TOO_LARGE: text"),
+        ({"text": "x" * 20_000_000}, "TOO_LARGE"),
+    ],
+)
+def test_invalid_input_is_rejected_and_the_client_remains_usable(client, namespace, fields, expected_message):
+    with pytest.raises(RequestError, match=f"^{expected_message}"):
+        client.remember(namespace, "m1", **{"text": "text", **fields})
+
+    assert client.forget(namespace, "m1").count == 0
