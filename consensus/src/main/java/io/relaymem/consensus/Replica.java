@@ -1,8 +1,10 @@
 package io.relaymem.consensus;
 
 import io.relaymem.consensus.apply.Applier;
+import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.election.Election;
+import io.relaymem.consensus.election.LeadershipTransfers;
 import io.relaymem.consensus.election.LegacyFetch;
 import io.relaymem.consensus.election.QuorumRound;
 import io.relaymem.consensus.handoff.DigestTable;
@@ -19,12 +21,15 @@ import io.relaymem.consensus.raft.VoteRules;
 import io.relaymem.consensus.read.ReadBarrier;
 import io.relaymem.consensus.recovery.RecoveredState;
 import io.relaymem.consensus.recovery.Rejoin;
+import io.relaymem.consensus.recovery.Replacements;
 import io.relaymem.consensus.replication.ControlRequests;
 import io.relaymem.consensus.replication.Follower;
 import io.relaymem.consensus.replication.Leader;
+import io.relaymem.consensus.request.MaintenanceOutcome;
 import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.ReadSubmission;
+import io.relaymem.consensus.request.ReplacementRequest;
 import io.relaymem.consensus.request.WriteSubmission;
 import io.relaymem.consensus.snapshot.Snapshots;
 import io.relaymem.consensus.state.PeerTable;
@@ -62,12 +67,14 @@ public final class Replica {
     private final Applier applier;
     private final ReadBarrier reads;
     private final ViewPublisher views;
+    private final Replacements replacements;
+    private final LeadershipTransfers transfers;
     private long nextTimersNanos;
     private long appliedIndexAtTimers;
 
     /** Creates the replica of one process start. {@code incarnation} must be random and not 0. */
     public Replica(ReplicaConfig config, RecoveredState recovered, long incarnation, ReplicaPorts ports) {
-        context = new ReplicaContext(config, incarnation, ports);
+        context = new ReplicaContext(config, incarnation, this::getGenerations, ports);
         state = recovered.toReplicaState(context);
         peers = new PeerTable(state);
         writes = new WriteRouter(state, peers, this::getLeader);
@@ -85,11 +92,20 @@ public final class Replica {
         applier = new Applier(state, writes, rejoin, digests, migrationRequests);
         reads = new ReadBarrier(state, snapshots::isLoading);
         views = new ViewPublisher(state, peers, this::getLeader, snapshots);
+        replacements = new Replacements(state, peers, this::onPeerReplaced);
+        transfers = new LeadershipTransfers(state, peers, this::transferLeadership);
         nextTimersNanos = context.getNowNanos();
     }
 
-    /** Handles a peer's message. Its buffers are not used after the call. */
+    /**
+     * Handles a peer's message. Its buffers are not used after the call.
+     *
+     * @throws io.relaymem.consensus.recovery.SupersededException if another machine has replaced this one
+     */
     public void receive(Envelope envelope) {
+        if (!replacements.admitMessage(envelope)) {
+            return;
+        }
         int sender = envelope.sender();
         switch (envelope.message()) {
             case Message.Barrier request -> reads.onRequest(sender, request);
@@ -108,6 +124,7 @@ public final class Replica {
             case Message.RoundReply reply -> getRound(reply.kind()).onReply(sender, envelope.incarnation(), reply);
             case Message.Resignation resignation ->
                 getElection(resignation.layer()).onResignation(resignation);
+            case Message.TransferRequest request -> transfers.onRequest(request);
             case Message.Confirm request ->
                 context.send(
                         sender,
@@ -173,12 +190,23 @@ public final class Replica {
         }
     }
 
-    /**
-     * Passes this node's leadership of {@code layer} to one of {@code candidates}. Writes are held meanwhile.
-     *
-     * @return the successor, or {@link ClusterView#NO_NODE} if this node does not lead or no candidate is caught up
-     */
-    public int transferLeadership(Layer layer, IntPredicate candidates) {
+    /** Gives a node id to a new machine. From then on, no node that learns of it counts the old machine. */
+    public void replaceMachine(ReplacementRequest request, Consumer<MaintenanceOutcome> callback) {
+        replacements.replaceMachine(request, views.getView(), callback);
+    }
+
+    /** Moves the write authority to {@code targetId}, or to any other node if that is {@link ClusterView#NO_NODE}. */
+    public void requestTransfer(int targetId, Consumer<MaintenanceOutcome> callback) {
+        transfers.submitCommand(targetId, views.getView(), callback);
+    }
+
+    /** Resigns both layers for the rest of this process. {@code callback} runs once another node leads or none can. */
+    public void prepareStop(Runnable callback) {
+        transfers.prepareStop(views.getView(), callback);
+    }
+
+    /** If this node leads {@code layer} and one of {@code candidates} is caught up, resigns in its favour. */
+    public void transferLeadership(Layer layer, IntPredicate candidates) {
         getLeader(layer).flush(context.getNowNanos());
         int successorId = state.isLeader(layer) ? getLeader(layer).findSuccessor(candidates) : ClusterView.NO_NODE;
         if (successorId != ClusterView.NO_NODE) {
@@ -186,7 +214,6 @@ public final class Replica {
             context.broadcast(resignation);
             getElection(layer).onResignation(resignation);
         }
-        return successorId;
     }
 
     /** Campaigns at once, without a pre-vote. */
@@ -211,6 +238,7 @@ public final class Replica {
         handoff.poll(nowNanos);
         ClusterView view = views.publishView(nowNanos);
         migrationRequests.completeRequests(view, nowNanos);
+        transfers.completeCommands(view, nowNanos);
         writes.proposeExpiry(view);
         delayNanos = Math.min(delayNanos, writes.routeWrites(view, nowNanos));
         legacyLeader.flush(nowNanos);
@@ -225,6 +253,10 @@ public final class Replica {
         return views.getView();
     }
 
+    public Generations getGenerations() {
+        return state.getHardState().generations();
+    }
+
     public ReplicaProgress getProgress() {
         return ProgressReports.createReport(state, peers, snapshots);
     }
@@ -232,6 +264,18 @@ public final class Replica {
     /** Returns the internal state, for inspection by the simulator. */
     public ReplicaState getState() {
         return state;
+    }
+
+    /** Discards every counted reply of the machine that held {@code nodeId} until now. */
+    private void onPeerReplaced(int nodeId) {
+        for (RoundKind kind : RoundKind.values()) {
+            getRound(kind).discardReply(nodeId);
+        }
+        for (Layer layer : Layer.values()) {
+            getLeader(layer).discardAcknowledgement(nodeId);
+        }
+        reads.discardReplies(nodeId);
+        onPeerDisconnected(nodeId);
     }
 
     private void runTimers(long nowNanos) {
@@ -246,6 +290,7 @@ public final class Replica {
         }
         rejoin.requestEntries();
         migrationRequests.requestEntries();
+        transfers.requestTransfers(views.getView());
         snapshots.runTimers(nowNanos);
         writes.expireWrites(views.getView(), nowNanos);
         reads.expireReads(nowNanos);

@@ -7,6 +7,7 @@ import io.relaymem.consensus.port.Clock;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.port.Transport;
 import io.relaymem.engine.EngineOptions;
+import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeSettings;
 import io.relaymem.server.core.NodeCore;
@@ -108,6 +109,7 @@ final class CoreEnvironment implements Clock, ReplicaListener, StorageListener {
         return new NodeCoreConfig(
                 new ReplicaConfig(
                         config.nodeId(), config.nodes().size(), Timeouts.createDefault(settings.leaseMs()), limits),
+                NodeAddress.collectGenerations(config.nodes()),
                 config.toStorageConfig(),
                 EngineOptions.of(settings.dimension(), settings.maxMemoryBytes()));
     }

@@ -77,6 +77,10 @@ public final class Election {
         state.clearLeader(layer, "it resigned in favour of node " + resignation.successorId());
         supportNode(ClusterView.NO_NODE, timeouts.heartbeatNanos());
         if (resignation.successorId() == context.getNodeId()) {
+            // Otherwise this node's request could overtake the resignation, and be refused for the rest of the lease.
+            if (layer == Layer.LEGACY) {
+                context.broadcast(resignation);
+            }
             startCampaign();
         }
     }
@@ -177,6 +181,7 @@ public final class Election {
 
     private boolean isEligible() {
         return !state.isLeader(layer)
+                && !state.isStopping()
                 && rules.canCampaign()
                 && state.getStatus(layer) != DiskStatus.STALE
                 && !state.hasDiskFault();

@@ -146,6 +146,11 @@ public final class QuorumRound {
         }
     }
 
+    public void discardReply(int nodeId) {
+        replies.remove(nodeId);
+        quorum.remove(nodeId);
+    }
+
     public void onFetchReply(Message.FetchReply reply) {
         if (acceptFetchProgress(reply.roundId()) && fetch.mergeReply(reply)) {
             complete(fetch.getTarget());

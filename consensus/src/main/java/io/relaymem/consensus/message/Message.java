@@ -34,6 +34,9 @@ public sealed interface Message {
     /** The leader of {@code epoch} gives up its lease or term, and asks {@code successorId} to campaign at once. */
     record Resignation(Layer layer, long epoch, int successorId) implements Message {}
 
+    /** Asks the leader of {@code epoch} to resign in favour of {@code targetId}, or of any node if that is 0. */
+    record TransferRequest(Layer layer, long epoch, int targetId) implements Message {}
+
     /** Asks for the legacy entries after {@code previousIndex}, up to {@code target}. */
     record Fetch(RoundKind kind, long roundId, long previousIndex, Position target) implements Message {}
 

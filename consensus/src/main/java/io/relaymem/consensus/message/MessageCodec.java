@@ -1,5 +1,6 @@
 package io.relaymem.consensus.message;
 
+import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.WriteOutcome;
@@ -9,7 +10,7 @@ import java.nio.ByteBuffer;
 /** The binary form of an {@link Envelope}. Buffers must be little-endian; both directions advance their position. */
 public final class MessageCodec {
     /** The version of this encoding and of the entry format. Peers compare it when they connect. */
-    public static final int VERSION = 1;
+    public static final int VERSION = 2;
 
     static final int POSITION_BYTES = 1 + 2 * Long.BYTES;
 
@@ -43,13 +44,15 @@ public final class MessageCodec {
         FORWARD_REFUSED,
         DIGEST_REPORT,
         PEER_REPORT,
-        RESIGNATION
+        RESIGNATION,
+        TRANSFER_REQUEST
     }
 
     private MessageCodec() {}
 
     public static int getMaxEncodedSize(Envelope envelope) {
         return MAX_FIXED_BYTES
+                + envelope.generations().getEncodedSize()
                 + switch (envelope.message()) {
                     case Message.Barrier request -> request.namespaceHashes().length * Long.BYTES;
                     case Message.BarrierReply reply -> reply.lastWrites().size() * POSITION_BYTES;
@@ -64,13 +67,15 @@ public final class MessageCodec {
 
     public static void encode(Envelope envelope, ByteBuffer output) {
         output.put((byte) envelope.sender()).putLong(envelope.incarnation());
+        envelope.generations().encode(output);
         encodeMessage(envelope.message(), new MessageWriter(output));
     }
 
     /** Decodes one envelope, whose entries borrow {@code input}. Throws {@link IllegalArgumentException} if malformed. */
     public static Envelope decode(ByteBuffer input) {
         try {
-            return new Envelope(input.get(), input.getLong(), decodeMessage(new MessageReader(input)));
+            return new Envelope(
+                    input.get(), input.getLong(), Generations.decode(input), decodeMessage(new MessageReader(input)));
         } catch (BufferUnderflowException | IndexOutOfBoundsException exception) {
             throw new IllegalArgumentException("malformed peer message at offset " + input.position(), exception);
         }
@@ -200,6 +205,11 @@ public final class MessageCodec {
                         .putEnum(resignation.layer())
                         .putLong(resignation.epoch())
                         .putInt(resignation.successorId());
+            case Message.TransferRequest request ->
+                out.putEnum(Tag.TRANSFER_REQUEST)
+                        .putEnum(request.layer())
+                        .putLong(request.epoch())
+                        .putInt(request.targetId());
             case Message.DigestReport report ->
                 out.putEnum(Tag.DIGEST_REPORT).putLong(report.index()).putLong(report.digest());
         }
@@ -276,6 +286,7 @@ public final class MessageCodec {
             case CONTROL_REQUEST ->
                 new Message.ControlRequest(in.getLayer(), in.getEnum(EntryType.values()), in.getLong(), in.getLong());
             case RESIGNATION -> new Message.Resignation(in.getLayer(), in.getLong(), in.getInt());
+            case TRANSFER_REQUEST -> new Message.TransferRequest(in.getLayer(), in.getLong(), in.getInt());
             case DIGEST_REPORT -> new Message.DigestReport(in.getLong(), in.getLong());
         };
     }

@@ -1,5 +1,6 @@
 package io.relaymem.consensus.port;
 
+import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.view.DiskStatus;
 
@@ -11,9 +12,11 @@ public record HardState(
         long votedIncarnation,
         boolean sealed,
         DiskStatus legacyStatus,
-        DiskStatus raftStatus) {
+        DiskStatus raftStatus,
+        Generations generations) {
     /** The state of a newly formatted disk. */
-    public static final HardState INITIAL = new HardState(0, 0, 0, 0, false, DiskStatus.CURRENT, DiskStatus.CURRENT);
+    public static final HardState INITIAL =
+            new HardState(0, 0, 0, 0, false, DiskStatus.CURRENT, DiskStatus.CURRENT, Generations.INITIAL);
 
     public long getEpoch(Layer layer) {
         return layer == Layer.LEGACY ? legacyEpoch : raftTerm;
@@ -26,21 +29,34 @@ public record HardState(
     /** Returns this state in a higher {@code epoch} of {@code layer}. A new Raft term has no vote. */
     public HardState withEpoch(Layer layer, long epoch) {
         return layer == Layer.LEGACY
-                ? new HardState(epoch, raftTerm, votedFor, votedIncarnation, sealed, legacyStatus, raftStatus)
-                : new HardState(legacyEpoch, epoch, 0, 0, sealed, legacyStatus, raftStatus);
+                ? new HardState(
+                        epoch, raftTerm, votedFor, votedIncarnation, sealed, legacyStatus, raftStatus, generations)
+                : new HardState(legacyEpoch, epoch, 0, 0, sealed, legacyStatus, raftStatus, generations);
     }
 
     public HardState withVote(int nodeId, long incarnation) {
-        return new HardState(legacyEpoch, raftTerm, nodeId, incarnation, sealed, legacyStatus, raftStatus);
+        return new HardState(legacyEpoch, raftTerm, nodeId, incarnation, sealed, legacyStatus, raftStatus, generations);
     }
 
     public HardState withSeal() {
-        return new HardState(legacyEpoch, raftTerm, votedFor, votedIncarnation, true, legacyStatus, raftStatus);
+        return new HardState(
+                legacyEpoch, raftTerm, votedFor, votedIncarnation, true, legacyStatus, raftStatus, generations);
     }
 
     public HardState withStatus(Layer layer, DiskStatus status) {
-        return layer == Layer.LEGACY
-                ? new HardState(legacyEpoch, raftTerm, votedFor, votedIncarnation, sealed, status, raftStatus)
-                : new HardState(legacyEpoch, raftTerm, votedFor, votedIncarnation, sealed, legacyStatus, status);
+        return new HardState(
+                legacyEpoch,
+                raftTerm,
+                votedFor,
+                votedIncarnation,
+                sealed,
+                layer == Layer.LEGACY ? status : legacyStatus,
+                layer == Layer.RAFT ? status : raftStatus,
+                generations);
+    }
+
+    public HardState withGenerations(Generations value) {
+        return new HardState(
+                legacyEpoch, raftTerm, votedFor, votedIncarnation, sealed, legacyStatus, raftStatus, value);
     }
 }

@@ -50,6 +50,10 @@ final class EndBarrierRound {
         }
     }
 
+    void discardReply(int nodeId) {
+        quorum.remove(nodeId);
+    }
+
     /** Returns the barrier, or null while replies are missing. */
     @Nullable
     Position getBarrier() {

@@ -41,6 +41,10 @@ final class NamespaceBarrierRound {
                 readsByNamespace.keySet().stream().mapToLong(Long::longValue).toArray());
     }
 
+    void discardReply(int nodeId) {
+        lastWritesByNode.remove(nodeId);
+    }
+
     /** Gives each recall the highest position of the majority that reported the lowest ones. */
     void onReply(int nodeId, Message.BarrierReply reply) {
         if (reply.roundId() != roundId || reply.status() != DiskStatus.CURRENT) {

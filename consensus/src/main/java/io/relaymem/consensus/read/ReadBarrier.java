@@ -86,6 +86,13 @@ public final class ReadBarrier {
         }
     }
 
+    public void discardReplies(int nodeId) {
+        endRound.discardReply(nodeId);
+        if (namespaceRound != null) {
+            namespaceRound.discardReply(nodeId);
+        }
+    }
+
     /** Allows the recalls that are ready and starts the next round. Returns the nanoseconds until a timer is due. */
     public long poll(long nowNanos) {
         if (isLoadingSnapshot.getAsBoolean()) {

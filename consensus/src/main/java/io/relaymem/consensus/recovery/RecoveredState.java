@@ -1,5 +1,6 @@
 package io.relaymem.consensus.recovery;
 
+import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.config.LogLimits;
 import io.relaymem.consensus.log.ChunkPool;
 import io.relaymem.consensus.log.EntryBatch;
@@ -63,6 +64,21 @@ public final class RecoveredState implements WalRecordSink {
             }
         }
         return true;
+    }
+
+    /**
+     * Adopts the generations of the configuration, which alone say which machine this is. A disk that an earlier machine
+     * wrote is stale, because that machine may have continued after the disk was copied.
+     *
+     * @throws SupersededException if a later machine wrote the disk
+     */
+    public void adoptGenerations(int nodeId, Generations configured) {
+        Generations stored = hardState.generations();
+        SupersededException.throwIfSuperseded(nodeId, configured, stored);
+        if (configured.getGeneration(nodeId).supersedes(stored.getGeneration(nodeId))) {
+            lowerStatus(DiskStatus.STALE);
+        }
+        hardState = hardState.withGenerations(stored.merge(configured));
     }
 
     /** Lowers both layers' statuses to {@code detected}, and returns the hard state that must be made durable. */

@@ -46,6 +46,10 @@ final class Acknowledgements {
         }
     }
 
+    void discard(int nodeId) {
+        latest[nodeId - 1] = new Acknowledgement(nodeId, 0, DiskStatus.STALE, 0, latest[nodeId - 1].sentNanos);
+    }
+
     /** Returns the highest index above {@code minIndex} that a quorum holds, or {@code minIndex}. */
     long findQuorumIndex(long minIndex) {
         long quorumIndex = minIndex;

@@ -103,6 +103,10 @@ public final class Leader {
         }
     }
 
+    public void discardAcknowledgement(int nodeId) {
+        acknowledgements.discard(nodeId);
+    }
+
     /** Sends new entries, commit indexes and heartbeats. */
     public void flush(long nowNanos) {
         if (!state.isLeader(layer)) {

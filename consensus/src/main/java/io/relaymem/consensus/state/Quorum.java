@@ -22,6 +22,11 @@ public final class Quorum {
         }
     }
 
+    public void remove(int nodeId) {
+        currentNodes &= ~(1 << nodeId);
+        qualifiedNodes &= ~(1 << nodeId);
+    }
+
     public boolean isReached() {
         return hasCurrentMajority() || Integer.bitCount(qualifiedNodes) > majority;
     }

@@ -1,5 +1,6 @@
 package io.relaymem.consensus.state;
 
+import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.config.LogLimits;
 import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.config.Timeouts;
@@ -7,9 +8,11 @@ import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.port.ReplicaPorts;
+import java.util.function.Supplier;
 
 /** The identity of this process and its access to the outside, shared by all parts of a replica. */
-public record ReplicaContext(ReplicaConfig config, long incarnation, ReplicaPorts ports) {
+public record ReplicaContext(
+        ReplicaConfig config, long incarnation, Supplier<Generations> generations, ReplicaPorts ports) {
     public int getNodeId() {
         return config.nodeId();
     }
@@ -31,7 +34,7 @@ public record ReplicaContext(ReplicaConfig config, long incarnation, ReplicaPort
     }
 
     public void send(int nodeId, Message message) {
-        ports.transport().send(nodeId, new Envelope(getNodeId(), incarnation, message));
+        ports.transport().send(nodeId, new Envelope(getNodeId(), incarnation, generations.get(), message));
     }
 
     /** Sends {@code message} to every other node. */

@@ -14,6 +14,7 @@ import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.consensus.port.WriteAheadLog;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.consensus.view.Phase;
 import org.jspecify.annotations.Nullable;
 
 /** The state that all parts of a replica share. Every durable change goes through here, into the one WAL, in order. */
@@ -34,6 +35,8 @@ public final class ReplicaState {
     private long actStaleUntilNanos;
 
     private long storeFailureEndNanos;
+    private boolean legacyQuorumObserved;
+    private boolean stopping;
 
     /** Starts from recovered state, all of which is durable. */
     public ReplicaState(
@@ -79,6 +82,20 @@ public final class ReplicaState {
     /** Keeps this node from leading for long enough that another can be elected. */
     public void onDownloadNotStored() {
         storeFailureEndNanos = context.getNowNanos() + 2 * context.getTimeouts().getContactNanos();
+    }
+
+    /** Keeps this process from campaigning again. */
+    public void markStopping() {
+        stopping = true;
+    }
+
+    public boolean isStopping() {
+        return stopping;
+    }
+
+    /** Returns whether this process has heard from a lease holder that was committing with a current majority. */
+    public boolean hasObservedLegacyQuorum() {
+        return legacyQuorumObserved;
     }
 
     public HardState getHardState() {
@@ -136,6 +153,11 @@ public final class ReplicaState {
         return applied.isRaftEnabled() || getEpoch(Layer.RAFT) > 0;
     }
 
+    /** Returns the phase according to the applied entries and the seal. */
+    public Phase getRecordedPhase() {
+        return hardState.sealed() && !applied.hasFence() ? Phase.SEALING : applied.getPhase();
+    }
+
     /** Returns whether the seal forbids this node to take part in {@code layer}. */
     public boolean isRefusing(Layer layer) {
         return layer == Layer.LEGACY && hardState.sealed();
@@ -143,6 +165,7 @@ public final class ReplicaState {
 
     /** Keeps an unverified node out of all quorums while a current quorum catches it up in {@code layer}. */
     public void onCurrentQuorumContact(Layer layer) {
+        legacyQuorumObserved |= layer == Layer.LEGACY;
         if (hardState.getStatus(layer) == DiskStatus.UNVERIFIED) {
             actStaleUntilNanos = Math.max(
                     actStaleUntilNanos,

@@ -62,9 +62,9 @@ public final class ViewPublisher {
 
     private ClusterView deriveView(long version, long nowNanos) {
         AppliedState applied = state.getApplied();
-        Phase phase = state.getHardState().sealed() && !applied.hasFence() ? Phase.SEALING : applied.getPhase();
-        Layer layer = phase.getOwner() == Owner.LEGACY ? Layer.LEGACY : Layer.RAFT;
-        int leaderId = phase == Phase.SEALING
+        Phase phase = derivePhase();
+        Layer layer = state.getRecordedPhase().getOwner() == Owner.LEGACY ? Layer.LEGACY : Layer.RAFT;
+        int leaderId = phase.getOwner() == Owner.NONE
                 ? ClusterView.NO_NODE
                 : state.getLayer(layer).getLeaderId();
         long deadlineNanos = nowNanos + context.getTimeouts().getContactNanos();
@@ -104,6 +104,14 @@ public final class ViewPublisher {
                 layers,
                 countReachable(layer, nowNanos).isReached() ? null : describeQuorumProblem(layer, nowNanos),
                 deadlineNanos);
+    }
+
+    /** A stale disk may have lost the fence, so only a working lease holder proves that there is none. */
+    private Phase derivePhase() {
+        boolean isKnown = state.getHardState().legacyStatus() != DiskStatus.STALE
+                || state.getApplied().hasFence()
+                || state.hasObservedLegacyQuorum();
+        return isKnown ? state.getRecordedPhase() : Phase.UNKNOWN;
     }
 
     private boolean canServeRecalls(long nowNanos) {

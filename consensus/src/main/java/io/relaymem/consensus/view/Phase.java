@@ -2,6 +2,8 @@ package io.relaymem.consensus.view;
 
 /** The migration phase. */
 public enum Phase {
+    /** Not a phase of the cluster: this node is loading, or has lost its disk and not yet learnt the phase again. */
+    UNKNOWN(Owner.NONE),
     LEGACY(Owner.LEGACY),
     SHADOW(Owner.LEGACY),
     SEALING(Owner.NONE),

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.relaymem.consensus.config.Generation;
+import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.log.ChunkPool;
 import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.EntryFormat;
@@ -29,13 +31,16 @@ import org.junit.jupiter.api.Test;
 
 /** Round trips and seeded fuzzing of the peer protocol's encoding. */
 class MessageCodecTest {
+    private static final Generations GENERATIONS =
+            Generations.INITIAL.merge(1, new Generation(1, "a 1 2 3")).merge(7, new Generation(4, "::1 4 5 6"));
+
     @Test
     void everyMessageTypeSurvivesARoundTrip() {
         Set<Class<?>> coveredTypes = new HashSet<>();
         for (Message message : createSamples()) {
             assertThat(MessageCodec.decode(encode(message)))
                     .usingRecursiveComparison()
-                    .isEqualTo(new Envelope(3, -17, message));
+                    .isEqualTo(new Envelope(3, -17, GENERATIONS, message));
             coveredTypes.add(message.getClass());
         }
         assertThat(coveredTypes).containsExactlyInAnyOrder(Message.class.getPermittedSubclasses());
@@ -69,7 +74,7 @@ class MessageCodecTest {
     }
 
     private static ByteBuffer encode(Message message) {
-        Envelope envelope = new Envelope(3, -17, message);
+        Envelope envelope = new Envelope(3, -17, GENERATIONS, message);
         ByteBuffer output =
                 ByteBuffer.allocate(MessageCodec.getMaxEncodedSize(envelope)).order(ByteOrder.LITTLE_ENDIAN);
         MessageCodec.encode(envelope, output);
@@ -112,6 +117,7 @@ class MessageCodecTest {
                 new Message.ForwardReply(1, new WriteOutcome.Redirected(2)),
                 new Message.ForwardReply(1, new WriteOutcome.Refused(Refusal.OVERLOADED)),
                 new Message.DigestReport(1, 2),
+                new Message.TransferRequest(Layer.LEGACY, 1, 2),
                 new Message.Resignation(Layer.RAFT, 1, 2),
                 new Message.PeerReport(DiskStatus.CURRENT, DiskStatus.STALE, raft, 1, 2));
     }

@@ -43,6 +43,7 @@ final class RecoveringNode implements RecoveryTarget {
 
     @Override
     public HardState lowerStatus(DiskStatus detected) {
+        state.adoptGenerations(config.replica().nodeId(), config.generations());
         return state.lowerStatus(detected);
     }
 }

@@ -1,5 +1,6 @@
 package io.relaymem.simulator.cluster;
 
+import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.consensus.port.StateMachine;
@@ -61,6 +62,7 @@ final class NodeProcess implements StateMachineHook {
         ClusterSettings settings = cluster.getSettings();
         NodeCoreConfig config = new NodeCoreConfig(
                 settings.createReplicaConfig(node.getId()),
+                Generations.INITIAL,
                 node.getStorageConfig(),
                 settings.engine().withHashSeed(cluster.getRandom().nextLong()));
         NodePorts ports = new NodePorts(

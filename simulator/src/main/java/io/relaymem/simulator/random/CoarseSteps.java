@@ -106,9 +106,9 @@ final class CoarseSteps {
     /** Prefers the layer that can still change the history. */
     private Layer drawLayer() {
         SimulatedNode node = schedule.drawNode();
-        Phase phase = node.isRunning() ? node.getView().phase() : Phase.SHADOW;
+        Phase phase = node.isRunning() ? node.getState().getRecordedPhase() : Phase.SHADOW;
         int raftRate = switch (phase) {
-            case LEGACY -> node.getState().getApplied().isRaftEnabled() ? 500 : 0;
+            case UNKNOWN, LEGACY -> node.getState().getApplied().isRaftEnabled() ? 500 : 0;
             case SHADOW -> 500;
             case SEALING -> 850;
             case RAFT, FINALIZED -> 950;

@@ -34,10 +34,12 @@ final class RandomSettings {
         Map<Class<?>, Integer> lateRates = new HashMap<>();
         int affectedTypeRate = random.drawChoice(0, 100, 400);
         for (Class<?> messageType : Message.class.getPermittedSubclasses()) {
-            if (random.drawEvent(affectedTypeRate)) {
+            // A draw for each new type would change the run of every recorded seed.
+            if (messageType != Message.TransferRequest.class && random.drawEvent(affectedTypeRate)) {
                 lateRates.put(messageType, random.drawChoice(10, 50, 300));
             }
         }
+        lateRates.put(Message.TransferRequest.class, lateRates.getOrDefault(Message.Resignation.class, 0));
         return new NetworkFaults(
                 random.drawChoice(100, 100, 1_000, 5_000) * EventQueue.MICROSECOND,
                 random.drawChoice(0, 0, 10, 80),

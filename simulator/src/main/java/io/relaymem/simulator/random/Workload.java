@@ -54,7 +54,7 @@ final class Workload {
         if (!node.isRunning()) {
             return;
         }
-        Phase phase = node.getView().phase();
+        Phase phase = node.getState().getRecordedPhase();
         if (random.drawEvent(100)) {
             cluster.submitMigration(node.getId(), null);
         } else if (random.drawEvent(targetPhase == Phase.LEGACY ? 30 : 200)) {
@@ -69,7 +69,7 @@ final class Workload {
 
     private static MigrationStep getNextStep(Phase phase) {
         return switch (phase) {
-            case LEGACY -> MigrationStep.START;
+            case UNKNOWN, LEGACY -> MigrationStep.START;
             case SHADOW, SEALING -> MigrationStep.HANDOFF;
             case RAFT, FINALIZED -> MigrationStep.FINALIZE;
         };

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.relaymem.api.Operation;
 import io.relaymem.api.WriteRequest;
+import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.config.LogLimits;
 import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.config.Timeouts;
@@ -108,8 +109,8 @@ class NodeCoreRestartTest implements Clock {
     private NodeCore openCore(int dimension) {
         ReplicaConfig replica =
                 new ReplicaConfig(1, 1, Timeouts.createDefault(1000), LogLimits.DEFAULT.withSnapshotTrigger(4096, 0));
-        NodeCoreConfig config =
-                new NodeCoreConfig(replica, StorageProcess.CONFIG, EngineOptions.of(dimension, 1 << 20));
+        NodeCoreConfig config = new NodeCoreConfig(
+                replica, Generations.INITIAL, StorageProcess.CONFIG, EngineOptions.of(dimension, 1 << 20));
         StorageExecutors executors = new StorageExecutors(tasks::add, tasks::add, tasks::add, tasks::add);
         StorageListener listener = error -> {
             throw error;

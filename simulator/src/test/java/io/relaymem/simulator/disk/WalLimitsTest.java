@@ -2,6 +2,8 @@ package io.relaymem.simulator.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.consensus.config.Generation;
+import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
@@ -37,7 +39,15 @@ class WalLimitsTest {
 
     @Test
     void allHardStateFieldsSurviveARestart() {
-        HardState expected = new HardState(7, 9, 3, -5, true, DiskStatus.UNVERIFIED, DiskStatus.STALE);
+        HardState expected = new HardState(
+                7,
+                9,
+                3,
+                -5,
+                true,
+                DiskStatus.UNVERIFIED,
+                DiskStatus.STALE,
+                Generations.INITIAL.merge(7, new Generation(2, "host 1 2 3")));
         process.storage.getWal().appendHardState(expected);
         process.syncWal();
 

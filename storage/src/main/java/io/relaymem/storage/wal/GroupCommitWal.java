@@ -57,7 +57,7 @@ public final class GroupCommitWal implements WriteAheadLog {
 
     @Override
     public synchronized void appendHardState(HardState hardState) {
-        PendingBatch batch = reserveBytes(RecordCodec.HARD_STATE_BYTES);
+        PendingBatch batch = reserveBytes(RecordCodec.getEncodedSize(hardState));
         RecordCodec.encodeHardState(hardState, batch.bytes);
         batch.bounds = batch.bounds.merge(new RecordBounds(++recordCount, 0, 0));
         batch.lastHardState = hardState;

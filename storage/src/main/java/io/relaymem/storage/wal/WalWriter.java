@@ -41,7 +41,7 @@ public final class WalWriter implements Closeable {
             segments.addAll(tail.segments());
             lastBatch = tail.lastBatch();
         }
-        ByteBuffer batch = Buffers.allocate(BatchHeader.BYTES + RecordCodec.HARD_STATE_BYTES);
+        ByteBuffer batch = Buffers.allocate(BatchHeader.BYTES + RecordCodec.getEncodedSize(hardState));
         RecordCodec.encodeHardState(hardState, batch.position(BatchHeader.BYTES));
         writeBatch(batch.flip(), RecordBounds.EMPTY);
         createManifest().write(directory);
