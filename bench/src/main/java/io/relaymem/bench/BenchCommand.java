@@ -6,6 +6,7 @@ import io.relaymem.bench.relaymem.EndpointTarget;
 import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Workload;
 import io.relaymem.client.core.Addresses;
+import io.relaymem.cluster.security.CredentialOptions;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,6 +44,9 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--protocol", paramLabel = "resp|http", description = "Client protocol. Default: resp.")
     private ClientProtocol protocol = ClientProtocol.RESP;
 
+    @Mixin
+    private CredentialOptions credentials = new CredentialOptions();
+
     @Spec
     private @Nullable CommandSpec spec;
 
@@ -64,7 +68,7 @@ public final class BenchCommand implements Callable<Integer> {
                     Objects.requireNonNull(spec).commandLine(),
                     "--endpoint cannot be combined with --dir, --protocol http or a workload that has events");
         }
-        return new EndpointTarget(List.of(endpoint));
+        return new EndpointTarget(List.of(endpoint), credentials.readCredentials());
     }
 
     /** Parses {@code --endpoint}. */

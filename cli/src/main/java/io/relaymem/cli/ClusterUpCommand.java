@@ -3,6 +3,7 @@ package io.relaymem.cli;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.ClusterStatus;
 import io.relaymem.cluster.LocalCluster;
+import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.consensus.view.Phase;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -71,6 +72,15 @@ final class ClusterUpCommand implements Runnable {
             description = "Event loops of each node (default: one for every 8 cores).")
     private @Nullable Integer ioThreadCount;
 
+    @Option(
+            names = "--tokens",
+            description =
+                    "Requires tokens, as any host beyond loopback does. The operator's is in DIRECTORY/security/operator.token.")
+    private @Nullable Boolean tokens;
+
+    @Option(names = "--tls", description = "Uses TLS on all ports. Clients must trust DIRECTORY/security/ca.pem.")
+    private @Nullable Boolean tls;
+
     @Mixin
     private ReportOutput output = new ReportOutput();
 
@@ -101,8 +111,16 @@ final class ClusterUpCommand implements Runnable {
                     .forEach(setting -> output.printWarning(
                             setting.optionName() + " was ignored: an existing cluster keeps its own options"));
             ClusterStatus status = cluster.getClusterStatus();
-            output.printReport(status.toJson(), TextReports.formatCluster(status));
+            output.printReport(status.toJson(), TextReports.formatCluster(status) + describeCredentials(cluster));
         }
+    }
+
+    private static String describeCredentials(LocalCluster cluster) {
+        SecurityDirectory files = cluster.getSecurityDirectory();
+        return (cluster.getOptions().tokens()
+                        ? "\nClients need a token. The operator's is in " + files.getOperatorTokenFile()
+                        : "")
+                + (cluster.getOptions().tls() ? "\nClients need TLS, and must trust " + files.getCaFile() : "");
     }
 
     private List<Setting<?>> listSettings() {
@@ -110,6 +128,8 @@ final class ClusterUpCommand implements Runnable {
                 new Setting<>("--nodes", nodeCount, ClusterOptions.Builder::nodeCount, ClusterOptions::nodeCount),
                 new Setting<>("--base-port", basePort, ClusterOptions.Builder::basePort, ClusterOptions::basePort),
                 new Setting<>("--hosts", hosts, ClusterOptions.Builder::hosts, ClusterOptions::hosts),
+                new Setting<>("--tokens", tokens, ClusterOptions.Builder::tokens, ClusterOptions::tokens),
+                new Setting<>("--tls", tls, ClusterOptions.Builder::tls, ClusterOptions::tls),
                 new Setting<>("--phase", phase, ClusterOptions.Builder::phase, ClusterOptions::phase),
                 new Setting<>(
                         "--max-memory",

@@ -1,24 +1,23 @@
 package io.relaymem.cli;
 
-import io.relaymem.cluster.AdminClient;
 import java.net.URI;
 import java.net.URISyntaxException;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
-/** Parses the HTTP address of a node: {@code HOST:PORT}, with or without {@code http://}. */
-final class EndpointConverter implements ITypeConverter<AdminClient> {
-    private static final String SCHEME_PREFIX = "http://";
+/** Parses the HTTP address of a node: {@code HOST:PORT}, with or without a scheme. The credentials select TLS. */
+final class EndpointConverter implements ITypeConverter<HttpEndpoint> {
+
     private static final int MAX_PORT = 65_535;
 
     @Override
-    public AdminClient convert(String value) {
+    public HttpEndpoint convert(String value) {
         try {
-            URI uri = new URI(value.startsWith(SCHEME_PREFIX) ? value : SCHEME_PREFIX + value);
+            URI uri = new URI("http://" + value.replaceFirst("^https?://", ""));
             if (uri.getHost() == null || uri.getPort() < 1 || uri.getPort() > MAX_PORT) {
                 throw createException(value);
             }
-            return new AdminClient(uri.getHost(), uri.getPort());
+            return new HttpEndpoint(uri.getHost(), uri.getPort(), value.startsWith("https:"));
         } catch (URISyntaxException e) {
             throw createException(value);
         }

@@ -25,6 +25,8 @@ import picocli.CommandLine.Model.OptionSpec;
             ClusterCommand.class,
             MigrateCommand.class,
             RecoverCommand.class,
+            TokenCommand.class,
+            CertificateCommand.class,
             BenchCommand.class,
             ChaosCommand.class,
             PowerLossCommand.class,

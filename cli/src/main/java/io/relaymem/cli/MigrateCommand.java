@@ -1,11 +1,11 @@
 package io.relaymem.cli;
 
-import io.relaymem.cluster.AdminClient;
 import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.DigestReport;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.MigrationTarget;
 import io.relaymem.cluster.NodeStatus;
+import io.relaymem.cluster.security.CredentialOptions;
 import io.relaymem.consensus.request.MigrationStep;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -31,21 +31,29 @@ final class MigrateCommand {
                 paramLabel = "HOST:PORT",
                 converter = EndpointConverter.class,
                 description = "The HTTP address of any node.")
-        private @Nullable AdminClient endpoint;
+        private @Nullable HttpEndpoint endpoint;
 
-        MigrationTarget openTarget() {
-            return endpoint != null ? endpoint : LocalCluster.open(Objects.requireNonNull(directory));
+        MigrationTarget openTarget(CredentialOptions credentials) {
+            return endpoint != null
+                    ? endpoint.createAdmin(credentials)
+                    : LocalCluster.open(Objects.requireNonNull(directory));
         }
     }
 
     @Command(name = "start", description = "Starts Raft in shadow. The legacy layer keeps the writes.")
-    void startShadow(@ArgGroup(multiplicity = "1") TargetOptions target, @Mixin ReportOutput output) {
-        runStep(MigrationStep.START, target, output);
+    void startShadow(
+            @ArgGroup(multiplicity = "1") TargetOptions target,
+            @Mixin CredentialOptions credentials,
+            @Mixin ReportOutput output) {
+        runStep(MigrationStep.START, target.openTarget(credentials), output);
     }
 
     @Command(name = "check", description = "Compares the nodes' state digests at one index. Fails if they differ.")
-    void checkDigests(@ArgGroup(multiplicity = "1") TargetOptions target, @Mixin ReportOutput output) {
-        DigestReport report = target.openTarget().checkDigests();
+    void checkDigests(
+            @ArgGroup(multiplicity = "1") TargetOptions target,
+            @Mixin CredentialOptions credentials,
+            @Mixin ReportOutput output) {
+        DigestReport report = target.openTarget(credentials).checkDigests();
         output.printReport(report.json(), TextReports.formatDigests(report));
         if (report.hasDifference()) {
             throw new ClusterException("the state digests differ, which blocks the handoff; see docs/operations.md");
@@ -53,22 +61,31 @@ final class MigrateCommand {
     }
 
     @Command(name = "abort", description = "Returns from shadow to legacy. Impossible once a handoff has begun.")
-    void abortShadow(@ArgGroup(multiplicity = "1") TargetOptions target, @Mixin ReportOutput output) {
-        runStep(MigrationStep.ABORT, target, output);
+    void abortShadow(
+            @ArgGroup(multiplicity = "1") TargetOptions target,
+            @Mixin CredentialOptions credentials,
+            @Mixin ReportOutput output) {
+        runStep(MigrationStep.ABORT, target.openTarget(credentials), output);
     }
 
     @Command(name = "handoff", description = "Seals the legacy layer and gives the writes to Raft. Irreversible.")
-    void runHandoff(@ArgGroup(multiplicity = "1") TargetOptions target, @Mixin ReportOutput output) {
-        runStep(MigrationStep.HANDOFF, target, output);
+    void runHandoff(
+            @ArgGroup(multiplicity = "1") TargetOptions target,
+            @Mixin CredentialOptions credentials,
+            @Mixin ReportOutput output) {
+        runStep(MigrationStep.HANDOFF, target.openTarget(credentials), output);
     }
 
     @Command(name = "finalize", description = "Stops the legacy layer and frees its log.")
-    void finalizeMigration(@ArgGroup(multiplicity = "1") TargetOptions target, @Mixin ReportOutput output) {
-        runStep(MigrationStep.FINALIZE, target, output);
+    void finalizeMigration(
+            @ArgGroup(multiplicity = "1") TargetOptions target,
+            @Mixin CredentialOptions credentials,
+            @Mixin ReportOutput output) {
+        runStep(MigrationStep.FINALIZE, target.openTarget(credentials), output);
     }
 
-    private static void runStep(MigrationStep step, TargetOptions target, ReportOutput output) {
-        NodeStatus status = target.openTarget().migrate(step);
+    private static void runStep(MigrationStep step, MigrationTarget target, ReportOutput output) {
+        NodeStatus status = target.migrate(step);
         output.printReport(status.json(), TextReports.formatView(status));
     }
 }

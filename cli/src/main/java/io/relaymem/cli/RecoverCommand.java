@@ -4,6 +4,7 @@ import io.relaymem.cluster.AdminClient;
 import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.NodeStatus;
+import io.relaymem.cluster.security.CredentialOptions;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -35,12 +36,12 @@ final class RecoverCommand {
                 paramLabel = "HOST:PORT",
                 converter = EndpointConverter.class,
                 description = "The node's HTTP address.")
-        private @Nullable AdminClient endpoint;
+        private @Nullable HttpEndpoint endpoint;
 
-        AdminClient openAdmin() {
+        AdminClient openAdmin(CredentialOptions credentials) {
             return localNode != null
                     ? LocalCluster.open(localNode.directory).getAdmin(localNode.nodeId)
-                    : Objects.requireNonNull(endpoint);
+                    : Objects.requireNonNull(endpoint).createAdmin(credentials);
         }
     }
 
@@ -49,10 +50,11 @@ final class RecoverCommand {
             description = "Makes one node count in quorums with the data that it has. Can lose acknowledged writes.")
     void declareCurrent(
             @ArgGroup(multiplicity = "1") NodeOptions node,
+            @Mixin CredentialOptions credentials,
             @Option(names = "--accept-data-loss", description = "Without it, the command only describes the risk.")
                     boolean acceptsDataLoss,
             @Mixin ReportOutput output) {
-        AdminClient admin = node.openAdmin();
+        AdminClient admin = node.openAdmin(credentials);
         NodeStatus status = admin.getStatus();
         if (status.getDiskStatus().equals("current")) {
             output.printReport(status.json(), "Node " + status.node() + " is already current.");

@@ -1,7 +1,7 @@
 package io.relaymem.client;
 
+import io.relaymem.api.Credentials;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Settings of a client.
@@ -10,18 +10,15 @@ import org.jspecify.annotations.Nullable;
  * @param connectionsPerNode the number of TCP connections to each node
  * @param pipelineDepth the maximum number of unanswered requests on one connection
  * @param maxPendingRequests the number of unfinished requests beyond which new ones fail with {@code OVERLOADED}
- * @param token the access token, or null if the cluster requires none
+ * @param credentials the token and the TLS settings
  */
 public record ClientOptions(
-        Duration timeout,
-        int connectionsPerNode,
-        int pipelineDepth,
-        int maxPendingRequests,
-        @Nullable String token) {
+        Duration timeout, int connectionsPerNode, int pipelineDepth, int maxPendingRequests, Credentials credentials) {
     /** Nodes keep the result of a request id for 10 minutes, so retries must end before then. */
     private static final Duration MAX_TIMEOUT = Duration.ofMinutes(5);
 
-    public static final ClientOptions DEFAULTS = new ClientOptions(Duration.ofSeconds(10), 1, 1024, 65_536, null);
+    public static final ClientOptions DEFAULTS =
+            new ClientOptions(Duration.ofSeconds(10), 1, 1024, 65_536, Credentials.NONE);
 
     public ClientOptions {
         if (!timeout.isPositive() || timeout.compareTo(MAX_TIMEOUT) > 0) {
@@ -40,25 +37,18 @@ public record ClientOptions(
     }
 
     public ClientOptions withTimeout(Duration timeout) {
-        return new ClientOptions(timeout, connectionsPerNode, pipelineDepth, maxPendingRequests, token);
+        return new ClientOptions(timeout, connectionsPerNode, pipelineDepth, maxPendingRequests, credentials);
     }
 
     public ClientOptions withConnections(int connectionsPerNode, int pipelineDepth) {
-        return new ClientOptions(timeout, connectionsPerNode, pipelineDepth, maxPendingRequests, token);
+        return new ClientOptions(timeout, connectionsPerNode, pipelineDepth, maxPendingRequests, credentials);
     }
 
     public ClientOptions withMaxPendingRequests(int maxPendingRequests) {
-        return new ClientOptions(timeout, connectionsPerNode, pipelineDepth, maxPendingRequests, token);
+        return new ClientOptions(timeout, connectionsPerNode, pipelineDepth, maxPendingRequests, credentials);
     }
 
-    public ClientOptions withToken(String token) {
-        return new ClientOptions(timeout, connectionsPerNode, pipelineDepth, maxPendingRequests, token);
-    }
-
-    /** Omits the token, which must not reach logs. */
-    @Override
-    public String toString() {
-        return "ClientOptions[timeout=%s, connectionsPerNode=%d, pipelineDepth=%d, maxPendingRequests=%d]"
-                .formatted(timeout, connectionsPerNode, pipelineDepth, maxPendingRequests);
+    public ClientOptions withCredentials(Credentials credentials) {
+        return new ClientOptions(timeout, connectionsPerNode, pipelineDepth, maxPendingRequests, credentials);
     }
 }

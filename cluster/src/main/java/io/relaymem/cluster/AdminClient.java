@@ -1,5 +1,10 @@
 package io.relaymem.cluster;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import io.relaymem.api.Credentials;
+import io.relaymem.api.ErrorCode;
 import io.relaymem.consensus.request.MigrationStep;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -11,6 +16,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
+import javax.net.ssl.SSLContext;
 
 /** A blocking client for the HTTP port of one node. It never retries a POST request. */
 public final class AdminClient implements MigrationTarget {
@@ -19,16 +25,19 @@ public final class AdminClient implements MigrationTarget {
     /** Longer than the time that a node gives a migration step. */
     private static final Duration POST_TIMEOUT = Duration.ofSeconds(20);
 
-    private static final HttpClient HTTP_CLIENT = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .build();
+    /** Each HTTP client has its own threads and connections, so instances with the same TLS settings share one. */
+    private static final LoadingCache<Optional<SSLContext>, HttpClient> HTTP_CLIENTS = CacheBuilder.newBuilder()
+            .expireAfterAccess(Duration.ofMinutes(1))
+            .build(CacheLoader.from(AdminClient::createHttpClient));
 
     private final URI baseUri;
+    private final Credentials credentials;
 
-    public AdminClient(String host, int httpPort) {
+    public AdminClient(String host, int httpPort, Credentials credentials) {
+        this.credentials = credentials;
         try {
-            baseUri = new URI("http", null, host, httpPort, "/", null, null);
+            baseUri =
+                    new URI(credentials.tlsContext() == null ? "http" : "https", null, host, httpPort, "/", null, null);
         } catch (URISyntaxException e) {
             throw new ClusterException("host is invalid: '" + host + "'", e);
         }
@@ -38,11 +47,14 @@ public final class AdminClient implements MigrationTarget {
         return NodeStatus.fromJson(get("/v1/status").requireSuccess());
     }
 
-    /** Returns the status, or nothing if the node does not answer. */
+    /** Returns the status, or nothing if the node does not answer. A refused token is an {@link AdminException}. */
     public Optional<NodeStatus> findStatus() {
         try {
             return Optional.of(getStatus());
         } catch (AdminException e) {
+            if (e.getCode().equals(ErrorCode.UNAUTHENTICATED.name())) {
+                throw e;
+            }
             return Optional.empty();
         }
     }
@@ -65,22 +77,31 @@ public final class AdminClient implements MigrationTarget {
     }
 
     public AdminResponse get(String path) {
-        return sendRequest(HttpRequest.newBuilder(baseUri.resolve(path))
-                .timeout(GET_TIMEOUT)
-                .build());
+        return sendRequest(HttpRequest.newBuilder(baseUri.resolve(path)).timeout(GET_TIMEOUT));
     }
 
     public AdminResponse post(String path, String json) {
         return sendRequest(HttpRequest.newBuilder(baseUri.resolve(path))
                 .timeout(POST_TIMEOUT)
                 .header("Content-Type", "application/json")
-                .POST(HttpRequest.BodyPublishers.ofString(json))
-                .build());
+                .POST(HttpRequest.BodyPublishers.ofString(json)));
     }
 
-    private static AdminResponse sendRequest(HttpRequest request) {
+    private static HttpClient createHttpClient(Optional<SSLContext> tlsContext) {
+        HttpClient.Builder builder =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
+        tlsContext.ifPresent(builder::sslContext);
+        return builder.build();
+    }
+
+    private AdminResponse sendRequest(HttpRequest.Builder builder) {
+        if (credentials.token() != null) {
+            builder.header("Authorization", "Bearer " + credentials.token());
+        }
+        HttpRequest request = builder.build();
+        HttpClient client = HTTP_CLIENTS.getUnchecked(Optional.ofNullable(credentials.tlsContext()));
         try {
-            HttpResponse<String> response = HTTP_CLIENT.send(request, HttpResponse.BodyHandlers.ofString());
+            HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
             return new AdminResponse(response.statusCode(), response.body());
         } catch (IOException e) {
             String reason = e instanceof ConnectException ? "connection failed" : e.getMessage();

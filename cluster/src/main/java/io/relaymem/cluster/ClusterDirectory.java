@@ -1,5 +1,7 @@
 package io.relaymem.cluster;
 
+import io.relaymem.api.Credentials;
+import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.server.config.NodeConfigFile;
 import io.relaymem.storage.StorageConfig;
 import java.io.IOException;
@@ -39,6 +41,19 @@ record ClusterDirectory(Path root) {
 
     Path getSecretFile() {
         return root.resolve("secret");
+    }
+
+    SecurityDirectory getSecurityDirectory() {
+        return SecurityDirectory.resolveIn(root);
+    }
+
+    Credentials readCredentials(ClusterOptions options) {
+        Credentials credentials = options.tls()
+                ? Credentials.NONE.withCaFile(getSecurityDirectory().getCaFile())
+                : Credentials.NONE;
+        return options.tokens()
+                ? credentials.withTokenFile(getSecurityDirectory().getOperatorTokenFile())
+                : credentials;
     }
 
     /** This file exists until the cluster has reached its initial phase once. */
@@ -89,6 +104,10 @@ record ClusterDirectory(Path root) {
             StorageConfig storage = readStorageConfig(nodeId);
             deletePath(storage.getWitnessFile());
             deleteIfEmpty(storage.witnessDirectory());
+        }
+        ClusterOptions options = readOptions();
+        if (options.tokens() || options.tls()) {
+            deletePath(getSecurityDirectory().root());
         }
         listClusterPaths(nodeIds).forEach(ClusterDirectory::deletePath);
         deletePath(root.resolve(LOCK_FILE_NAME));

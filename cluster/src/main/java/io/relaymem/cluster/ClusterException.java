@@ -15,7 +15,7 @@ public class ClusterException extends RuntimeException {
     }
 
     /** Describes a failed I/O call; {@code action} completes the sentence "cannot ...". */
-    static ClusterException fromIoFailure(String action, IOException cause) {
+    public static ClusterException fromIoFailure(String action, IOException cause) {
         String detail = cause.getMessage() == null ? "" : " (" + cause.getMessage() + ")";
         return new ClusterException("cannot " + action + ": " + cause.getClass().getSimpleName() + detail, cause);
     }

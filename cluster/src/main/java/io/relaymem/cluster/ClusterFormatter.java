@@ -1,18 +1,20 @@
 package io.relaymem.cluster;
 
+import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.DialOverride;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
 import io.relaymem.server.config.NodeSettings;
+import io.relaymem.server.config.PrivateFiles;
+import io.relaymem.server.config.SecurityConfig;
 import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.StorageConfig;
 import io.relaymem.storage.file.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.HexFormat;
@@ -84,13 +86,10 @@ final class ClusterFormatter {
         }
     }
 
-    private void writeSecret() throws IOException {
+    private void writeSecret() {
         byte[] secret = new byte[SECRET_BYTES];
         new SecureRandom().nextBytes(secret);
-        Files.createFile(
-                directory.getSecretFile(),
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.writeString(directory.getSecretFile(), HexFormat.of().formatHex(secret) + "\n", StandardOpenOption.SYNC);
+        PrivateFiles.writeText(directory.getSecretFile(), HexFormat.of().formatHex(secret) + "\n");
     }
 
     private void formatNode(ClusterNode node, NodeSettings settings) throws IOException {
@@ -110,11 +109,23 @@ final class ClusterFormatter {
                 witnessDirectory,
                 settings,
                 listDialOverrides(node.id()),
-                /* fleet= */ null);
+                /* fleet= */ null,
+                provisionSecurity(node, nodeDirectory));
         NodeConfigFile.writeConfig(directory.getConfigFile(node.id()), config);
         JsonFiles.syncPath(directory.getConfigFile(node.id()));
         NodeStorage.format(new LocalDisk(), directory.readStorageConfig(node.id()));
         JsonFiles.syncPath(nodeDirectory);
+    }
+
+    private SecurityConfig provisionSecurity(ClusterNode node, Path nodeDirectory) {
+        SecurityDirectory files = directory.getSecurityDirectory();
+        if (options.tokens()) {
+            files.createTokens();
+        }
+        return new SecurityConfig(
+                options.tokens() ? nodeDirectory.relativize(files.getTokensFile()) : null,
+                options.tls() ? files.issueCertificate(List.of(node.host(), "localhost"), nodeDirectory) : null,
+                List.of());
     }
 
     private List<NodeAddress> listAddresses() {

@@ -13,6 +13,8 @@ import java.util.stream.IntStream;
  * @param phase the phase that the first start establishes
  * @param snapshotTriggerBytes the log growth that starts a snapshot at once, or 0 for the node's default policy
  * @param ioThreadCount the event loops of each node
+ * @param tokens whether clients need tokens; always true if a host is not a loopback address
+ * @param tls whether all ports use TLS
  * @param proxyPeers whether peer connections pass through a {@link PeerNetwork} in the starting process
  * @param jvmOptions options that follow, and so override, the default JVM options of a node
  * @param classPathPrefix class path entries that precede those of the current process; may be empty
@@ -27,6 +29,8 @@ public record ClusterOptions(
         int dimension,
         long snapshotTriggerBytes,
         int ioThreadCount,
+        boolean tokens,
+        boolean tls,
         boolean proxyPeers,
         List<String> jvmOptions,
         String classPathPrefix) {
@@ -50,6 +54,7 @@ public record ClusterOptions(
                 "hosts must have 1 or " + nodeCount + " addresses, got " + hosts.size());
         require(phase != Phase.SEALING, "phase must be legacy, shadow, raft or finalized, got sealing");
         hosts.forEach(ClusterOptions::validateHost);
+        tokens |= !hosts.stream().map(InetAddress::ofLiteral).allMatch(InetAddress::isLoopbackAddress);
     }
 
     public static Builder builder() {
@@ -103,6 +108,8 @@ public record ClusterOptions(
         private int dimension = 64;
         private long snapshotTriggerBytes;
         private int ioThreadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_IO_THREAD);
+        private boolean tokens;
+        private boolean tls;
         private boolean proxyPeers;
         private List<String> jvmOptions = List.of();
         private String classPathPrefix = "";
@@ -154,6 +161,16 @@ public record ClusterOptions(
             return this;
         }
 
+        public Builder tokens(boolean value) {
+            tokens = value;
+            return this;
+        }
+
+        public Builder tls(boolean value) {
+            tls = value;
+            return this;
+        }
+
         public Builder proxyPeers(boolean value) {
             proxyPeers = value;
             return this;
@@ -180,6 +197,8 @@ public record ClusterOptions(
                     dimension,
                     snapshotTriggerBytes,
                     ioThreadCount,
+                    tokens,
+                    tls,
                     proxyPeers,
                     jvmOptions,
                     classPathPrefix);

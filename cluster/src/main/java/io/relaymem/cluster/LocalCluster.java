@@ -1,6 +1,8 @@
 package io.relaymem.cluster;
 
+import io.relaymem.api.Credentials;
 import io.relaymem.cluster.ClusterStatus.ProcessState;
+import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.view.Phase;
 import java.nio.file.Files;
@@ -24,13 +26,15 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
 
     private final ClusterDirectory directory;
     private final ClusterOptions options;
+    private final Credentials credentials;
     private final NodeSupervisor supervisor;
     private final @Nullable PeerNetwork network;
 
     private LocalCluster(ClusterDirectory directory, boolean ownsProxy) {
         this.directory = directory;
         this.options = directory.readOptions();
-        this.supervisor = new NodeSupervisor(directory, options);
+        this.credentials = directory.readCredentials(options);
+        this.supervisor = new NodeSupervisor(directory, options, credentials);
         this.network = ownsProxy && options.proxyPeers() ? new PeerNetwork(options, directory.readNodes()) : null;
     }
 
@@ -70,6 +74,15 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
 
     public ClusterOptions getOptions() {
         return options;
+    }
+
+    /** Returns the operator's credentials, which are empty for a cluster without tokens and TLS. */
+    public Credentials getCredentials() {
+        return credentials;
+    }
+
+    public SecurityDirectory getSecurityDirectory() {
+        return directory.getSecurityDirectory();
     }
 
     public List<Integer> getNodeIds() {
@@ -295,7 +308,7 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
                 .orElseThrow(() -> new ClusterException("node " + nodeId + " is not running"));
     }
 
-    private static AdminClient createAdmin(ClusterNode node) {
-        return new AdminClient(node.host(), node.httpPort());
+    private AdminClient createAdmin(ClusterNode node) {
+        return new AdminClient(node.host(), node.httpPort(), credentials);
     }
 }

@@ -1,5 +1,6 @@
 package io.relaymem.cluster;
 
+import io.relaymem.api.Credentials;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -20,10 +21,12 @@ final class NodeSupervisor {
 
     private final ClusterDirectory directory;
     private final ClusterOptions options;
+    private final Credentials credentials;
 
-    NodeSupervisor(ClusterDirectory directory, ClusterOptions options) {
+    NodeSupervisor(ClusterDirectory directory, ClusterOptions options, Credentials credentials) {
         this.directory = directory;
         this.options = options;
+        this.credentials = credentials;
     }
 
     Optional<NodeProcess> findProcess(ClusterNode node) {
@@ -120,7 +123,7 @@ final class NodeSupervisor {
     }
 
     private void waitForStatus(ClusterNode node, Process process) {
-        AdminClient admin = new AdminClient(node.host(), node.httpPort());
+        AdminClient admin = new AdminClient(node.host(), node.httpPort(), credentials);
         Polling.waitUntil(
                 "the status of node " + node.id() + "; see " + directory.getLogFile(node.id()),
                 START_TIMEOUT,

@@ -1,7 +1,6 @@
 package io.relaymem.server;
 
 import io.netty.channel.Channel;
-import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.fleet.FleetRouter;
@@ -14,6 +13,7 @@ import io.relaymem.server.request.RecallWorkers;
 import io.relaymem.server.request.RequestCounters;
 import io.relaymem.server.request.RequestProcessor;
 import io.relaymem.server.resp.RespConnection;
+import io.relaymem.server.security.ClientSecurity;
 import io.relaymem.server.status.EventCounters;
 import io.relaymem.server.status.NodeMetrics;
 import java.net.InetSocketAddress;
@@ -42,6 +42,7 @@ public final class Node implements AutoCloseable {
     private final NodeConfig config;
     private final Consumer<Throwable> onFatalError;
     private final List<IoLoop> loops;
+    private final ClientSecurity security;
     private final ReplicaHost host;
     private final RecallWorkers recallWorkers;
     private final List<RequestProcessor> processors;
@@ -53,6 +54,7 @@ public final class Node implements AutoCloseable {
     public Node(NodeConfig config, Consumer<Throwable> onFatalError) {
         this.config = config;
         this.onFatalError = onFatalError;
+        security = new ClientSecurity(config);
         loops = IntStream.range(0, config.settings().ioThreads())
                 .mapToObj(index -> new IoLoop(index == 0 ? "replica" : "io-" + index, onFatalError))
                 .toList();
@@ -89,12 +91,6 @@ public final class Node implements AutoCloseable {
 
     /** Starts the event loops and the peer connections. */
     public void connectPeers() {
-        NodeAddress address = config.getNode(config.nodeId());
-        InetSocketAddress respAddress = Sockets.resolveAddress(address.host(), address.respPort());
-        if (!respAddress.getAddress().isLoopbackAddress()) {
-            throw new ConfigException("host " + address.host()
-                    + " is not a loopback address; clients are not authenticated, so a node listens only on loopback");
-        }
         loops.getFirst().start(this::runReplicaIteration);
         processors.stream()
                 .skip(1)
@@ -111,13 +107,13 @@ public final class Node implements AutoCloseable {
                 "RESP",
                 respAddress,
                 getClientLoops(),
-                channel -> channel.pipeline().addLast(new RespConnection(channel, getProcessor(channel), host, fleet)));
+                channel -> RespConnection.initializeChannel(channel, getProcessor(channel), host, fleet, security));
         Sockets.bindListener(
                 "HTTP",
                 new InetSocketAddress(respAddress.getAddress(), address.httpPort()),
                 getClientLoops(),
                 channel -> HttpConnection.initializeChannel(
-                        channel, getProcessor(channel), config, operatorEndpoints, fleet));
+                        channel, getProcessor(channel), config, operatorEndpoints, fleet, security));
         LOGGER.info(
                 "Node {} listens on {}: RESP port {}, HTTP port {}, peer port {}",
                 address.id(),
@@ -139,6 +135,7 @@ public final class Node implements AutoCloseable {
         if (fleet != null) {
             fleet.close();
         }
+        security.close();
         host.close(recallWorkers.stop());
         LOGGER.info("Node {} stopped", config.nodeId());
     }

@@ -93,9 +93,8 @@ class NodeTest {
         NodeConfigFile.writeConfig(
                 file, TestConfigs.createConfigs(directory, 1, 1).getFirst());
         Files.writeString(file, Files.readString(file).replace("127.0.0.1", "0.0.0.0"));
-        try (Node node = new Node(NodeConfigFile.readConfig(file), error -> {})) {
-            assertThatThrownBy(node::start).hasMessageContaining("0.0.0.0 is not a loopback address");
-        }
+        assertThatThrownBy(() -> new Node(NodeConfigFile.readConfig(file), error -> {}))
+                .hasMessageContainingAll("0.0.0.0 is not a loopback address", "tokens_file");
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.relaymem.bench.relaymem;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.relaymem.api.Credentials;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.Request;
 import io.relaymem.api.WriteResult;
@@ -23,13 +24,15 @@ final class ClientDriver implements Driver {
     ClientDriver(
             EventLoop loop,
             List<ClusterLayout> clusters,
+            Credentials credentials,
             int connectionCount,
             int pipelineDepth,
             Function<ClientOptions, Protocol> protocol) {
         int nodeCount =
                 clusters.stream().mapToInt(cluster -> cluster.nodes().size()).sum();
-        ClientOptions options =
-                ClientOptions.DEFAULTS.withConnections(Math.ceilDiv(connectionCount, nodeCount), pipelineDepth);
+        ClientOptions options = ClientOptions.DEFAULTS
+                .withConnections(Math.ceilDiv(connectionCount, nodeCount), pipelineDepth)
+                .withCredentials(credentials);
         core = new ClientCore(loop, EpollSocketChannel::new, protocol.apply(options), clusters, options);
     }
 

@@ -49,7 +49,7 @@ public final class ClusterTarget implements Target {
         this.protocol = protocol;
         this.temporary = temporary;
         endpoint = new EndpointTarget(
-                cluster.getNodes().stream().map(ClusterNode::getRespAddress).toList());
+                cluster.getNodes().stream().map(ClusterNode::getRespAddress).toList(), cluster.getCredentials());
     }
 
     /** Uses the running cluster in {@code directory}, and leaves it running. */
@@ -100,7 +100,8 @@ public final class ClusterTarget implements Target {
         ClusterLayout layout = ClusterLayout.ofAllSlots(
                 cluster.getNodes().stream().map(ClusterNode::getHttpAddress).toList());
         // Like common HTTP clients, the driver does not pipeline.
-        return new ClientDriver(loop, List.of(layout), connectionCount, 1, _ -> new HttpProtocol());
+        return new ClientDriver(
+                loop, List.of(layout), cluster.getCredentials(), connectionCount, 1, _ -> new HttpProtocol());
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.relaymem.bench.relaymem;
 
 import io.netty.channel.EventLoop;
+import io.relaymem.api.Credentials;
 import io.relaymem.bench.BenchException;
 import io.relaymem.bench.spi.Driver;
 import io.relaymem.bench.spi.Target;
@@ -22,11 +23,13 @@ public final class EndpointTarget implements Target {
     private static final int DELETION_CONCURRENCY = 256;
 
     private final List<InetSocketAddress> addresses;
+    private final ClientOptions options;
     private final List<ClusterLayout> clusters;
 
-    public EndpointTarget(List<InetSocketAddress> addresses) {
+    public EndpointTarget(List<InetSocketAddress> addresses, Credentials credentials) {
         this.addresses = addresses;
-        clusters = Discovery.discoverClusters(addresses, ClientOptions.DEFAULTS);
+        options = ClientOptions.DEFAULTS.withCredentials(credentials);
+        clusters = Discovery.discoverClusters(addresses, options);
     }
 
     @Override
@@ -41,7 +44,8 @@ public final class EndpointTarget implements Target {
 
     @Override
     public Driver openDriver(EventLoop loop, int connectionCount, int pipelineDepth) {
-        return new ClientDriver(loop, clusters, connectionCount, pipelineDepth, RespProtocol::new);
+        return new ClientDriver(
+                loop, clusters, options.credentials(), connectionCount, pipelineDepth, RespProtocol::new);
     }
 
     @Override
@@ -52,7 +56,7 @@ public final class EndpointTarget implements Target {
     @Override
     public void deleteNamespaces(List<String> namespaces) {
         try (RelaymemClient client = RelaymemClient.connect(
-                addresses.stream().map(Addresses::formatAddress).toArray(String[]::new))) {
+                options, addresses.stream().map(Addresses::formatAddress).toArray(String[]::new))) {
             namespaces.stream()
                     .map(namespace -> client.writeAsync(namespace, Change.forgetAll()))
                     .gather(Gatherers.windowFixed(DELETION_CONCURRENCY))

@@ -2,6 +2,7 @@ package io.relaymem.client.core;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.relaymem.api.Credentials;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RequestException;
 import io.relaymem.client.ClientOptions;
@@ -13,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Learns all clusters and their nodes from any one node, by CLUSTER NODES. */
 public final class Discovery {
@@ -31,7 +31,7 @@ public final class Discovery {
         List<String> failures = new ArrayList<>();
         for (InetSocketAddress seed : seeds) {
             try {
-                return parseNodeTable(fetchNodeTable(seed, options.token()));
+                return parseNodeTable(fetchNodeTable(seed, options.credentials()));
             } catch (IOException | IllegalArgumentException e) {
                 failures.add(Addresses.formatAddress(seed) + " (" + e.getMessage() + ")");
             }
@@ -39,18 +39,20 @@ public final class Discovery {
         throw new RequestException(ErrorCode.NO_QUORUM, "no relaymem RESP port answered at " + failures);
     }
 
-    private static String fetchNodeTable(InetSocketAddress seed, @Nullable String token) throws IOException {
+    private static String fetchNodeTable(InetSocketAddress seed, Credentials credentials) throws IOException {
         OutputBuffer commands = new OutputBuffer();
-        if (token != null) {
-            RespEncoder.encodeCommand(commands, "AUTH", token);
+        if (credentials.token() != null) {
+            RespEncoder.encodeCommand(commands, "AUTH", credentials.token());
         }
         RespEncoder.encodeCommand(commands, "CLUSTER", "NODES");
         RespEncoder.encodeCommand(commands, "QUIT");
         try (Socket socket = new Socket()) {
             socket.connect(seed, SOCKET_TIMEOUT_MS);
             socket.setSoTimeout(SOCKET_TIMEOUT_MS);
-            socket.getOutputStream().write(commands.getArray(), 0, commands.getLength());
-            return new String(socket.getInputStream().readNBytes(MAX_REPLY_BYTES), UTF_8);
+            try (Socket stream = ClientTls.wrapSocket(socket, seed, credentials)) {
+                stream.getOutputStream().write(commands.getArray(), 0, commands.getLength());
+                return new String(stream.getInputStream().readNBytes(MAX_REPLY_BYTES), UTF_8);
+            }
         }
     }
 

@@ -27,7 +27,7 @@ public final class RespProtocol implements Protocol {
 
     public RespProtocol(ClientOptions options) {
         unordered = options.pipelineDepth() > 1;
-        token = options.token();
+        token = options.credentials().token();
     }
 
     @Override

@@ -27,7 +27,8 @@ public record NodeConfig(
         Path witnessDir,
         NodeSettings settings,
         List<DialOverride> dialOverrides,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FleetMembership fleet) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FleetMembership fleet,
+        SecurityConfig security) {
     /** The version of the file format. */
     public static final int VERSION = 1;
 
@@ -39,6 +40,7 @@ public record NodeConfig(
         ConfigChecks.requireValue("data_dir", dataDir);
         ConfigChecks.requireValue("witness_dir", witnessDir);
         nodes = List.copyOf(nodes);
+        security = Objects.requireNonNullElse(security, SecurityConfig.NONE);
         settings = Objects.requireNonNullElse(settings, NodeSettings.DEFAULT);
         dialOverrides = List.copyOf(Objects.requireNonNullElse(dialOverrides, List.of()));
         ConfigChecks.requireRange("the length of nodes", nodes.size(), 1, ReplicaConfig.MAX_NODE_COUNT);
@@ -71,6 +73,7 @@ public record NodeConfig(
                 directory.resolve(witnessDir),
                 settings,
                 dialOverrides,
-                fleet == null ? null : fleet.resolvePaths(directory));
+                fleet == null ? null : fleet.resolvePaths(directory),
+                security.resolvePaths(directory));
     }
 }

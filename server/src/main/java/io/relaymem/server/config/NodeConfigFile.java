@@ -1,5 +1,7 @@
 package io.relaymem.server.config;
 
+import com.fasterxml.jackson.core.ErrorReportConfiguration;
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -22,7 +24,14 @@ import java.util.stream.Collectors;
 /** Reads and writes a {@link NodeConfig} as JSON. Every failure is a {@link ConfigException}. */
 public final class NodeConfigFile {
     private static final SnakeCaseStrategy NAMING = new SnakeCaseStrategy();
-    private static final JsonMapper MAPPER = JsonMapper.builder()
+
+    /** Syntax errors quote only a few characters, in case a file with a secret was named by mistake. */
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .errorReportConfiguration(
+                    ErrorReportConfiguration.builder().maxErrorTokenLength(8).build())
+            .build();
+
+    private static final JsonMapper MAPPER = JsonMapper.builder(FACTORY)
             .propertyNamingStrategy(NAMING)
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
@@ -34,7 +43,7 @@ public final class NodeConfigFile {
 
     /** Reads {@code file}. Relative paths in it are relative to its directory. */
     public static NodeConfig readConfig(Path file) {
-        return readRecord(file, NodeConfig.class, tree -> checkVersion(file, tree))
+        return readRecord(file, NodeConfig.class, tree -> checkVersion(file, tree, NodeConfig.VERSION))
                 .resolvePaths(file.toAbsolutePath().resolveSibling(""));
     }
 
@@ -67,10 +76,10 @@ public final class NodeConfigFile {
         }
     }
 
-    private static void checkVersion(Path file, JsonNode tree) {
-        if (tree.path("version").intValue() != NodeConfig.VERSION) {
+    public static void checkVersion(Path file, JsonNode tree, int expectedVersion) {
+        if (tree.path("version").intValue() != expectedVersion) {
             throw new ConfigException(
-                    "%s: version must be %d, got %s".formatted(file, NodeConfig.VERSION, tree.get("version")));
+                    "%s: version must be %d, got %s".formatted(file, expectedVersion, tree.get("version")));
         }
     }
 
@@ -89,7 +98,7 @@ public final class NodeConfigFile {
                         "%s: unknown key \"%s\"; expected one of %s".formatted(file, key, typesByKey.keySet()));
             } else if (type.isRecordType()) {
                 checkKeys(file, key + ".", value, type.getRawClass());
-            } else if (type.isCollectionLikeType() && value.isArray()) {
+            } else if (type.isCollectionLikeType() && type.getContentType().isRecordType() && value.isArray()) {
                 for (int index = 0; index < value.size(); index++) {
                     if (value.get(index).isNull()) {
                         throw new ConfigException("%s: %s[%d] must not be null".formatted(file, key, index));

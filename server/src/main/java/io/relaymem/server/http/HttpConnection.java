@@ -27,6 +27,8 @@ import io.relaymem.server.fleet.FleetRouter;
 import io.relaymem.server.reply.ReplyFormat;
 import io.relaymem.server.request.ClientConnection;
 import io.relaymem.server.request.RequestProcessor;
+import io.relaymem.server.security.ClientIdentity;
+import io.relaymem.server.security.ClientSecurity;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;
@@ -42,12 +44,15 @@ public final class HttpConnection extends ClientConnection {
 
     private final RequestProcessor processor;
     private final NodeConfig config;
+    private final ClientIdentity identity;
+    private final EndpointAccess access;
     private final OperatorEndpoints operatorEndpoints;
     private final @Nullable FleetRouter fleet;
 
     /** The request whose body is arriving, or null between requests and while a refused body is discarded. */
     private @Nullable HttpRequest head;
 
+    private String path = "";
     private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
     private boolean requestIncomplete;
 
@@ -56,12 +61,15 @@ public final class HttpConnection extends ClientConnection {
             RequestProcessor processor,
             NodeConfig config,
             OperatorEndpoints operatorEndpoints,
-            @Nullable FleetRouter fleet) {
+            @Nullable FleetRouter fleet,
+            ClientIdentity identity) {
         super(channel, processor);
         this.processor = processor;
         this.config = config;
         this.operatorEndpoints = operatorEndpoints;
         this.fleet = fleet;
+        this.identity = identity;
+        access = new EndpointAccess(config, identity, operatorEndpoints);
     }
 
     public static void initializeChannel(
@@ -69,8 +77,10 @@ public final class HttpConnection extends ClientConnection {
             RequestProcessor processor,
             NodeConfig config,
             OperatorEndpoints operatorEndpoints,
-            @Nullable FleetRouter fleet) {
-        HttpConnection connection = new HttpConnection(channel, processor, config, operatorEndpoints, fleet);
+            @Nullable FleetRouter fleet,
+            ClientSecurity security) {
+        ClientIdentity identity = security.acceptClient(channel, new HttpFormat(false, false));
+        HttpConnection connection = new HttpConnection(channel, processor, config, operatorEndpoints, fleet, identity);
         channel.pipeline().addLast(connection.new Decoder(), connection);
     }
 
@@ -125,6 +135,13 @@ public final class HttpConnection extends ClientConnection {
 
     private void beginRequest(HttpRequest request) {
         head = request;
+        path = new QueryStringDecoder(request.uri()).rawPath();
+        try {
+            access.checkHeaders(path, request.headers());
+        } catch (RequestException e) {
+            refuseBeforeBody(request, e);
+            return;
+        }
         if (HttpUtil.getContentLength(request, 0L) > Limits.MAX_REQUEST_BYTES) {
             refuseOversizedBody(request);
         } else if (HttpUtil.is100ContinueExpected(request)) {
@@ -150,14 +167,20 @@ public final class HttpConnection extends ClientConnection {
         }
     }
 
-    /** The connection stays usable only if the client is certain to send the body, which is then discarded. */
     private void refuseOversizedBody(HttpRequest request) {
+        refuseBeforeBody(request, RequestErrors.createTooLarge("the request body", Limits.MAX_REQUEST_BYTES, "bytes"));
+    }
+
+    /** The connection stays usable only if the client is certain to send the body, which is then discarded. */
+    private void refuseBeforeBody(HttpRequest request, RequestException error) {
         discardInput();
-        RequestException error = RequestErrors.createTooLarge("the request body", Limits.MAX_REQUEST_BYTES, "bytes");
-        if (HttpUtil.isKeepAlive(request) && !HttpUtil.is100ContinueExpected(request)) {
-            sendError(createFormat(request), error);
-        } else {
-            failConnection(error);
+        if (HttpUtil.is100ContinueExpected(request)) {
+            HttpUtil.setKeepAlive(request, false);
+        }
+        HttpFormat format = createFormat(request);
+        sendError(format, error);
+        if (!format.keepAlive()) {
+            closeAfterReplies();
         }
     }
 
@@ -176,12 +199,7 @@ public final class HttpConnection extends ClientConnection {
     }
 
     private void routeRequest(HttpRequest request, byte[] content, HttpFormat format) {
-        String path = new QueryStringDecoder(request.uri()).rawPath();
-        OriginGuard.checkHost(request.headers(), config.getNode(config.nodeId()).host());
-        // The status page holds no data itself, so links from other sites may open it.
-        if (!path.equals("/")) {
-            OriginGuard.checkOrigin(request.headers());
-        }
+
         RequestKind kind = DATA_PATHS.get(path);
         HttpMethod method = kind != null ? HttpMethod.POST : operatorEndpoints.findMethod(path);
         if (method == null) {
@@ -192,6 +210,7 @@ public final class HttpConnection extends ClientConnection {
                     HttpFormat.formatError(ErrorCode.INVALID_ARGUMENT, "the method for " + path + " must be " + method);
             createExchange(format).sendResponse(405, HttpFormat.JSON_HEADERS + "Allow: " + method + "\r\n", error);
         } else if (kind == null) {
+            access.checkOperatorEndpoint(path);
             operatorEndpoints.handleRequest(path, content, createExchange(format));
         } else {
             submitDataRequest(kind, content, format);
@@ -201,6 +220,7 @@ public final class HttpConnection extends ClientConnection {
     private void submitDataRequest(RequestKind kind, byte[] content, HttpFormat format) {
         Request request =
                 JsonRequestParser.parseRequest(kind, content, config.settings().dimension());
+        identity.checkAccess(request.namespace(), kind.isWrite());
         if (fleet != null && !fleet.ownsNamespace(request.namespace())) {
             sendWrongCluster(fleet, request.namespace(), createExchange(format));
             return;

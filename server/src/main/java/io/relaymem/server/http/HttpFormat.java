@@ -62,7 +62,9 @@ record HttpFormat(boolean keepAlive, boolean headOnly) implements ReplyFormat {
 
     @Override
     public void encodeError(ReplyBuffer buffer, ErrorCode code, String message) {
-        encodeResponse(buffer, code.getHttpStatus(), JSON_HEADERS, formatError(code, message));
+        String headers =
+                code == ErrorCode.UNAUTHENTICATED ? JSON_HEADERS + "WWW-Authenticate: Bearer\r\n" : JSON_HEADERS;
+        encodeResponse(buffer, code.getHttpStatus(), headers, formatError(code, message));
     }
 
     @Override

@@ -19,6 +19,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +39,7 @@ public final class OperatorEndpoints {
     private final StatusSource statusSource;
     private final ReplicaGateway replica;
     private final NodeMetrics metrics;
+    private final Set<String> staticPaths = new HashSet<>();
     private final Map<String, Consumer<HttpExchange>> getHandlers = new HashMap<>();
     private final Map<String, BiConsumer<HttpExchange, byte[]>> postHandlers = new HashMap<>();
 
@@ -69,6 +71,11 @@ public final class OperatorEndpoints {
             return HttpMethod.GET;
         }
         return postHandlers.containsKey(path) ? HttpMethod.POST : null;
+    }
+
+    /** Returns whether {@code path} is a file of the dashboard, which holds no data. */
+    boolean isStaticResource(String path) {
+        return staticPaths.contains(path);
     }
 
     /** Handles a request to a {@code path} for which {@link #findMethod} is not null. */
@@ -143,6 +150,7 @@ public final class OperatorEndpoints {
         String headers = "Content-Type: " + mediaType + "; charset=utf-8\r\n" + PAGE_POLICY;
         try (InputStream input = OperatorEndpoints.class.getResourceAsStream(resourceName)) {
             String content = new String(Objects.requireNonNull(input).readAllBytes(), StandardCharsets.UTF_8);
+            staticPaths.add(path);
             getHandlers.put(path, exchange -> exchange.sendResponse(200, headers, content));
         } catch (IOException e) {
             throw new UncheckedIOException(e);

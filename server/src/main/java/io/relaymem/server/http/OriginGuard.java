@@ -6,27 +6,32 @@ import io.netty.util.NetUtil;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.parse.RequestErrors;
+import io.relaymem.server.config.NodeConfig;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Keeps web pages of other origins out. A browser on this machine can reach loopback, but it always names the page's
  * origin in a POST, and a page that rebinds its DNS name to loopback still sends that name as the host.
  */
 final class OriginGuard {
-    private OriginGuard() {}
+    private final Set<String> hostNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
-    /** Throws {@link RequestException} unless the Host header is an IP address, localhost or {@code nodeHost}. */
-    static void checkHost(HttpHeaders headers, String nodeHost) {
-        String authority = headers.get(HttpHeaderNames.HOST, nodeHost);
+    OriginGuard(NodeConfig config) {
+        hostNames.add("localhost");
+        hostNames.add(config.getNode(config.nodeId()).host());
+        hostNames.addAll(config.security().httpHosts());
+    }
+
+    /** Throws {@link RequestException} unless the Host header is an IP address or a name of this node. */
+    void checkHost(HttpHeaders headers) {
+        String authority = headers.get(HttpHeaderNames.HOST, "localhost");
         int portIndex = authority.lastIndexOf(':');
         String host = portIndex > authority.lastIndexOf(']') ? authority.substring(0, portIndex) : authority;
-        boolean isAllowed = host.equalsIgnoreCase(nodeHost)
-                || host.equalsIgnoreCase("localhost")
-                || NetUtil.isValidIpV4Address(host)
-                || NetUtil.isValidIpV6Address(host);
-        if (!isAllowed) {
+        if (!hostNames.contains(host) && !NetUtil.isValidIpV4Address(host) && !NetUtil.isValidIpV6Address(host)) {
             throw new RequestException(
                     ErrorCode.FORBIDDEN,
-                    "the Host header must be an IP address, localhost or this node's host, got "
+                    "the Host header must be an IP address, localhost, this node's host or one of security.http_hosts, got "
                             + RequestErrors.quoteValue(host));
         }
     }
@@ -35,11 +40,15 @@ final class OriginGuard {
     static void checkOrigin(HttpHeaders headers) {
         String origin = headers.get(HttpHeaderNames.ORIGIN);
         String site = headers.get("sec-fetch-site", "none");
-        boolean isSameOrigin =
-                (origin == null || origin.equalsIgnoreCase("http://" + headers.get(HttpHeaderNames.HOST)))
-                        && (site.equals("none") || site.equals("same-origin"));
+        boolean isSameOrigin = (origin == null || isOriginOf(origin, headers.get(HttpHeaderNames.HOST, "")))
+                && (site.equals("none") || site.equals("same-origin"));
         if (!isSameOrigin) {
             throw new RequestException(ErrorCode.FORBIDDEN, "the Origin or Sec-Fetch-Site header names another origin");
         }
+    }
+
+    /** Either scheme matches, because a proxy may terminate TLS. Browsers report a mismatch in Sec-Fetch-Site. */
+    private static boolean isOriginOf(String origin, String authority) {
+        return origin.equalsIgnoreCase("http://" + authority) || origin.equalsIgnoreCase("https://" + authority);
     }
 }

@@ -1,6 +1,7 @@
 package io.relaymem.server.peer;
 
 import io.relaymem.server.config.ConfigException;
+import io.relaymem.server.config.PrivateFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -22,6 +23,7 @@ final class ClusterSecret {
 
     /** Reads the text of {@code file}, without a byte-order mark and surrounding white space. */
     static ClusterSecret readSecret(Path file) {
+        PrivateFiles.requirePrivate("secret_file", file);
         try {
             String secret = Files.readString(file).replace("\uFEFF", "").strip();
             if (secret.length() < MIN_LENGTH) {

@@ -33,6 +33,7 @@ final class PeerLink {
     private final PeerTransport transport;
     private final IoLoop loop;
     private final PeerHello hello;
+    private final String host;
     private final InetSocketAddress address;
     private @Nullable PeerConnection connection;
     private boolean sentSinceTick;
@@ -42,9 +43,10 @@ final class PeerLink {
     /** The outgoing channel that is connecting or in its handshake. */
     private @Nullable Channel dialedChannel;
 
-    PeerLink(PeerTransport transport, PeerHello hello, InetSocketAddress address) {
+    PeerLink(PeerTransport transport, PeerHello hello, String host, InetSocketAddress address) {
         this.transport = transport;
         this.hello = hello;
+        this.host = host;
         this.address = address;
         loop = transport.getLoop();
     }
@@ -103,7 +105,7 @@ final class PeerLink {
                 .handler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel socket) {
-                        socket.pipeline().addLast(new PeerConnection(transport, socket, PeerLink.this));
+                        transport.initializeDialedChannel(socket, PeerLink.this, host);
                     }
                 })
                 .connect(address, transport.getSourceAddress())

@@ -1,17 +1,20 @@
 package io.relaymem.server.peer;
 
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.ClientAuth;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.port.Transport;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.loop.Sockets;
+import io.relaymem.server.security.NodeTls;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +26,7 @@ public final class PeerTransport implements Transport {
     private final IoLoop loop;
     private final PeerListener listener;
     private final ClusterSecret secret;
+    private final @Nullable NodeTls tls;
     private final SecureRandom random = new SecureRandom();
     private final InetSocketAddress listenAddress;
     private final List<PeerLink> links = new ArrayList<>();
@@ -32,6 +36,7 @@ public final class PeerTransport implements Transport {
         this.loop = loop;
         this.listener = listener;
         secret = ClusterSecret.readSecret(config.secretFile());
+        tls = NodeTls.loadIfConfigured(config, ClientAuth.REQUIRE);
         NodeAddress local = config.getNode(config.nodeId());
         listenAddress = Sockets.resolveAddress(local.host(), local.peerPort());
         for (NodeAddress peer : config.nodes()) {
@@ -43,11 +48,7 @@ public final class PeerTransport implements Transport {
 
     /** Listens and starts to dial. It blocks, so it must not be called on the loop. */
     public void start() {
-        Sockets.bindListener(
-                "peers",
-                listenAddress,
-                List.of(loop),
-                channel -> channel.pipeline().addLast(new PeerConnection(this, channel, null)));
+        Sockets.bindListener("peers", listenAddress, List.of(loop), this::initializeAcceptedChannel);
         loop.execute(() -> links.forEach(PeerLink::dialIfNeeded));
         loop.scheduleRepeatedly(() -> links.forEach(PeerLink::handleTick), PeerLink.TICK_MS);
     }
@@ -71,6 +72,21 @@ public final class PeerTransport implements Transport {
             }
         }
         throw new IllegalArgumentException("node id " + nodeId + " is not a peer of this node");
+    }
+
+    /** With TLS, the peer's certificate must name {@code peerHost}, even if a proxy's address is dialed. */
+    void initializeDialedChannel(Channel channel, PeerLink link, String peerHost) {
+        if (tls != null) {
+            channel.pipeline().addLast(tls.createClientHandler(peerHost));
+        }
+        channel.pipeline().addLast(new PeerConnection(this, channel, link));
+    }
+
+    private void initializeAcceptedChannel(Channel channel) {
+        if (tls != null) {
+            channel.pipeline().addLast(tls.createServerHandler());
+        }
+        channel.pipeline().addLast(new PeerConnection(this, channel, null));
     }
 
     IoLoop getLoop() {
@@ -116,7 +132,7 @@ public final class PeerTransport implements Transport {
                     config.nodeId(),
                     peer.id(),
                     trafficClass);
-            links.add(new PeerLink(this, hello, address));
+            links.add(new PeerLink(this, hello, peer.host(), address));
         }
     }
 }

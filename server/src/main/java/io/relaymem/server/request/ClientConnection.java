@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -207,7 +208,8 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (!(cause instanceof IOException)) {
+        // Netty wraps the I/O exceptions of TLS.
+        if (!(cause instanceof IOException) && !(cause.getCause() instanceof SSLException)) {
             LOGGER.error("Closing the client connection from {}", channel.remoteAddress(), cause);
         }
         closeNow();

@@ -26,8 +26,8 @@ record ConnectionCommands(
         return switch (getUpperCase(0)) {
             case "PING" -> arguments.getCount() > 1 ? echoArgument() : writer -> writer.writeSimpleString("PONG");
             case "ECHO" -> echoArgument();
-            // Clients are on loopback, where no token is needed.
-            case "AUTH", "READONLY", "READWRITE", "ASKING", "QUIT" -> RespWriter::writeOk;
+            case "AUTH" -> authenticateClient();
+            case "READONLY", "READWRITE", "ASKING", "QUIT" -> RespWriter::writeOk;
             case "SELECT" -> selectDatabase();
             case "HELLO" -> negotiateProtocol();
             case "CLIENT" -> executeClientCommand();
@@ -43,6 +43,17 @@ record ConnectionCommands(
     private Consumer<RespWriter> echoArgument() {
         byte[] value = copyArgument(1);
         return writer -> writer.writeBulk(value);
+    }
+
+    /** Redis clients may send a user name before the token. It is ignored. */
+    private Consumer<RespWriter> authenticateClient() {
+        presentToken(arguments.getCount() > 2 ? 2 : 1);
+        return RespWriter::writeOk;
+    }
+
+    private void presentToken(int index) {
+        requireArgument(index);
+        session.identity.presentToken(arguments.getText(index));
     }
 
     private Consumer<RespWriter> selectDatabase() {
@@ -61,14 +72,16 @@ record ConnectionCommands(
     }
 
     private Consumer<RespWriter> negotiateProtocol() {
+        boolean resp3 = session.resp3;
         if (arguments.getCount() > 1) {
-            boolean resp3 = arguments.matchesKeyword(1, "3");
+            resp3 = arguments.matchesKeyword(1, "3");
             if (!resp3 && !arguments.matchesKeyword(1, "2")) {
                 return writer -> writer.writeError("NOPROTO unsupported protocol version; use 2 or 3");
             }
             parseHelloOptions();
-            session.resp3 = resp3;
         }
+        session.identity.checkToken();
+        session.resp3 = resp3;
         return writer -> {
             writer.writeMapHeader(7);
             writer.writeStrings("server", "relaymem", "version", REDIS_VERSION, "proto");
@@ -85,7 +98,7 @@ record ConnectionCommands(
             switch (getUpperCase(index)) {
                 case "AUTH" -> {
                     index += 2;
-                    requireArgument(index);
+                    presentToken(index);
                 }
                 case "SETNAME" -> setClientName(++index);
                 default -> throw RequestErrors.createInvalid("unknown option " + arguments.quoteText(index));

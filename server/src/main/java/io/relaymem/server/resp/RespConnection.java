@@ -15,6 +15,8 @@ import io.relaymem.server.reply.ReplyFormat;
 import io.relaymem.server.reply.ReplyQueue;
 import io.relaymem.server.request.ClientConnection;
 import io.relaymem.server.request.RequestProcessor;
+import io.relaymem.server.security.ClientIdentity;
+import io.relaymem.server.security.ClientSecurity;
 import io.relaymem.server.status.StatusJson;
 import io.relaymem.server.status.StatusSource;
 import java.util.function.Consumer;
@@ -22,22 +24,40 @@ import org.jspecify.annotations.Nullable;
 
 /** One client connection on the RESP port: buffers its input and dispatches its commands. */
 public final class RespConnection extends ClientConnection {
+    /** Clients without a token must not use up the buffers that all clients share. */
+    private static final int MAX_ANONYMOUS_INPUT_BYTES = 4 << 10;
+
     private final RequestProcessor processor;
     private final StatusSource statusSource;
     private final @Nullable FleetRouter fleet;
     private final int dimension;
     private final RespDecoder decoder = new RespDecoder();
-    private final RespSession session = new RespSession();
+    private final RespSession session;
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
     private boolean refreshingShards;
 
-    public RespConnection(
-            SocketChannel channel, RequestProcessor processor, StatusSource statusSource, @Nullable FleetRouter fleet) {
+    private RespConnection(
+            SocketChannel channel,
+            RequestProcessor processor,
+            StatusSource statusSource,
+            @Nullable FleetRouter fleet,
+            ClientIdentity identity) {
         super(channel, processor);
+        session = new RespSession(identity);
         this.processor = processor;
         this.statusSource = statusSource;
         this.fleet = fleet;
         dimension = statusSource.getConfig().settings().dimension();
+    }
+
+    public static void initializeChannel(
+            SocketChannel channel,
+            RequestProcessor processor,
+            StatusSource statusSource,
+            @Nullable FleetRouter fleet,
+            ClientSecurity security) {
+        ClientIdentity identity = security.acceptClient(channel, new RespFormat(false, RespFormat.ORDERED));
+        channel.pipeline().addLast(new RespConnection(channel, processor, statusSource, fleet, identity));
     }
 
     @Override
@@ -95,6 +115,9 @@ public final class RespConnection extends ClientConnection {
                                     Limits.MAX_REQUEST_BYTES,
                                     "bytes or " + RespDecoder.MAX_ARGUMENT_COUNT + " arguments"));
                 case INCOMPLETE -> {
+                    if (session.identity.isAnonymous() && input.readableBytes() > MAX_ANONYMOUS_INPUT_BYTES) {
+                        session.identity.checkToken();
+                    }
                     return;
                 }
             }
@@ -115,18 +138,26 @@ public final class RespConnection extends ClientConnection {
                 // A web page can post to this port, and the lines of its body would be inline commands.
                 failConnection(
                         RequestErrors.createInvalid("this is the RESP port; send HTTP requests to the HTTP port"));
-            } else if (arguments.matchesKeyword(0, "MEM.STATUS")) {
-                sendStatus(format);
             } else {
-                executeConnectionCommand(arguments, format.sequenceNumber());
+                dispatchOtherCommand(arguments, format);
             }
         } catch (RequestException e) {
             sendError(format, e);
         }
     }
 
+    private void dispatchOtherCommand(RespArguments arguments, RespFormat format) {
+        CommandAccess.checkCommand(session.identity, arguments);
+        if (arguments.matchesKeyword(0, "MEM.STATUS")) {
+            sendStatus(format);
+        } else {
+            executeConnectionCommand(arguments, format.sequenceNumber());
+        }
+    }
+
     private void executeDataCommand(RequestKind kind, RespArguments arguments, RespFormat format, int wireBytes) {
         byte[] namespace = RespRequestParser.copyNamespace(arguments);
+        session.identity.checkAccess(namespace, kind.isWrite());
         if (fleet != null && !fleet.ownsNamespace(namespace)) {
             redirectToOwner(fleet, namespace, format);
             return;

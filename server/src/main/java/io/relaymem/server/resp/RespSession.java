@@ -1,5 +1,6 @@
 package io.relaymem.server.resp;
 
+import io.relaymem.server.security.ClientIdentity;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -8,10 +9,15 @@ final class RespSession {
     private static final AtomicLong LAST_CLIENT_ID = new AtomicLong();
 
     final long clientId = LAST_CLIENT_ID.incrementAndGet();
+    final ClientIdentity identity;
     boolean resp3;
     byte @Nullable [] clientName;
 
     private long nextSequenceNumber = RespFormat.ORDERED;
+
+    RespSession(ClientIdentity identity) {
+        this.identity = identity;
+    }
 
     /** Returns the format of the next command's reply. */
     RespFormat createFormat() {

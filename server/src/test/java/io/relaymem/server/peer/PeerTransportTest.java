@@ -11,6 +11,7 @@ import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.server.config.PrivateFiles;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.testing.TestConfigs;
 import java.io.IOException;
@@ -119,7 +120,7 @@ class PeerTransportTest {
             """)
     void rejectsAPeerWithAnotherConfiguration(String pattern, String replacement, String expectedWarning)
             throws Exception {
-        Files.writeString(directory.resolve("other-secret"), "another secret of sufficient length");
+        PrivateFiles.writeText(directory.resolve("other-secret"), "another secret of sufficient length");
         Endpoint first = new Endpoint(configs.get(0));
         Endpoint second = new Endpoint(editSecondConfig(text -> text.replaceFirst(pattern, replacement)));
         waitUntil("the peer is rejected", () -> {

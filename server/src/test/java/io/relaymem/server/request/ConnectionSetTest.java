@@ -8,6 +8,7 @@ import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.loop.Sockets;
 import io.relaymem.server.resp.RespConnection;
+import io.relaymem.server.security.ClientSecurity;
 import io.relaymem.server.status.StatusSource;
 import io.relaymem.server.testing.SocketClient;
 import io.relaymem.server.testing.TestConfigs;
@@ -82,8 +83,8 @@ class ConnectionSetTest {
                 "RESP",
                 Sockets.resolveAddress("127.0.0.1", config.getNode(1).respPort()),
                 List.of(loop),
-                channel -> channel.pipeline()
-                        .addLast(new RespConnection(channel, processor, (StatusSource) host, /* fleet= */ null)));
+                channel -> RespConnection.initializeChannel(
+                        channel, processor, (StatusSource) host, /* fleet= */ null, new ClientSecurity(config)));
         return processor;
     }
 }

@@ -13,6 +13,7 @@ import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.loop.Sockets;
 import io.relaymem.server.resp.RespConnection;
+import io.relaymem.server.security.ClientSecurity;
 import io.relaymem.server.status.StatusSource;
 import io.relaymem.server.testing.SocketClient;
 import io.relaymem.server.testing.TestConfigs;
@@ -71,8 +72,8 @@ class RequestOrderTest {
                 "RESP",
                 Sockets.resolveAddress("127.0.0.1", port),
                 List.of(loop),
-                channel -> channel.pipeline()
-                        .addLast(new RespConnection(channel, processor, (StatusSource) replica, /* fleet= */ null)));
+                channel -> RespConnection.initializeChannel(
+                        channel, processor, (StatusSource) replica, /* fleet= */ null, new ClientSecurity(config)));
         client = new SocketClient(port);
     }
 

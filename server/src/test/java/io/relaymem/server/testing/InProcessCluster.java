@@ -42,10 +42,12 @@ public final class InProcessCluster implements AutoCloseable {
         nodes.forEach(Node::loadData);
         for (NodeConfig config : configs) {
             Conditions.waitUntil("node " + config.nodeId() + " serves", () -> {
-                JsonNode status = getStatus(config.nodeId());
-                return status.get("serves_recalls").asBoolean()
-                        && status.get("leader").isInt()
-                        && getStatus(status.get("leader").asInt())
+                SocketClient.Response health = getPath(config.nodeId(), "/health");
+                JsonNode leader = health.parseJson().get("leader");
+                return health.status() == 200
+                        && leader.isInt()
+                        && getPath(leader.asInt(), "/health")
+                                .parseJson()
                                 .get("accepts_writes")
                                 .asBoolean();
             });
@@ -53,8 +55,12 @@ public final class InProcessCluster implements AutoCloseable {
     }
 
     public JsonNode getStatus(int nodeId) throws IOException {
+        return getPath(nodeId, "/v1/status").parseJson();
+    }
+
+    private SocketClient.Response getPath(int nodeId, String path) throws IOException {
         try (SocketClient client = new SocketClient(getAddress(nodeId).httpPort())) {
-            return client.getPath("/v1/status").parseJson();
+            return client.getPath(path);
         }
     }
 

@@ -3,10 +3,11 @@ package io.relaymem.server.testing;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeSettings;
+import io.relaymem.server.config.PrivateFiles;
+import io.relaymem.server.config.SecurityConfig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
@@ -24,8 +25,14 @@ public final class TestConfigs {
 
     private TestConfigs() {}
 
-    public static List<NodeConfig> createConfigs(Path directory, int nodeCount, int maxConnections) throws IOException {
-        Path secretFile = Files.writeString(directory.resolve("secret"), UUID.randomUUID() + "\r\n");
+    public static List<NodeConfig> createConfigs(Path directory, int nodeCount, int maxConnections) {
+        return createConfigs(directory, nodeCount, maxConnections, SecurityConfig.NONE);
+    }
+
+    public static List<NodeConfig> createConfigs(
+            Path directory, int nodeCount, int maxConnections, SecurityConfig security) {
+        Path secretFile = directory.resolve("secret");
+        PrivateFiles.writeText(secretFile, UUID.randomUUID() + "\r\n");
         UUID clusterId = UUID.randomUUID();
         List<NodeAddress> nodes = IntStream.rangeClosed(1, nodeCount)
                 .mapToObj(id -> new NodeAddress(id, "127.0.0.1", findFreePort(), findFreePort(), findFreePort()))
@@ -44,7 +51,8 @@ public final class TestConfigs {
                         directory.resolve("witness"),
                         settings,
                         List.of(),
-                        /* fleet= */ null))
+                        /* fleet= */ null,
+                        security))
                 .toList();
     }
 

@@ -1,0 +1,177 @@
+package io.relaymem.cluster.security;
+
+import io.netty.util.NetUtil;
+import io.relaymem.cluster.ClusterException;
+import io.relaymem.server.config.PrivateFiles;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.SecureRandom;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+
+/** A private key and its X.509 certificate, of a certificate authority or of a node. Bouncy Castle builds both. */
+record CertifiedKey(X509CertificateHolder certificate, PrivateKey key) {
+    private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(3_650);
+
+    /** The longest validity that macOS accepts for a server certificate. */
+    private static final Duration NODE_VALIDITY = Duration.ofDays(825);
+
+    private static final Duration MAX_CLOCK_SKEW = Duration.ofHours(1);
+    private static final int SERIAL_NUMBER_BITS = 127;
+    private static final Pattern DNS_NAME = Pattern.compile("(\\*\\.)?[A-Za-z0-9._-]{1,253}");
+
+    static CertifiedKey createAuthority() {
+        try {
+            KeyPair keys = generateKeys();
+            // A unique name, so that one trust store can hold several of these authorities.
+            X500Name name = new X500Name("CN=relaymem CA " + UUID.randomUUID());
+            X509v3CertificateBuilder builder = createBuilder(name, name, keys, AUTHORITY_VALIDITY)
+                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
+            return new CertifiedKey(signCertificate(builder, keys.getPrivate()), keys.getPrivate());
+        } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
+            throw new ClusterException("cannot create a certificate authority: " + e, e);
+        }
+    }
+
+    static CertifiedKey readFiles(Path certificateFile, Path keyFile) {
+        try {
+            return new CertifiedKey(
+                    readPem(certificateFile, X509CertificateHolder.class, "certificate"),
+                    new JcaPEMKeyConverter().getPrivateKey(readPem(keyFile, PrivateKeyInfo.class, "PKCS #8 key")));
+        } catch (IOException e) {
+            throw ClusterException.fromIoFailure("read " + certificateFile + " and its key", e);
+        }
+    }
+
+    /** Returns a new key that this authority certifies for {@code hosts}, both as a TLS server and as a TLS client. */
+    CertifiedKey issueCertificate(List<String> hosts) {
+        GeneralNames names =
+                new GeneralNames(hosts.stream().map(CertifiedKey::encodeHost).toArray(GeneralName[]::new));
+        KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+        try {
+            KeyPair keys = generateKeys();
+            AuthorityKeyIdentifier authorityId =
+                    new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo());
+            X509v3CertificateBuilder builder = createBuilder(
+                            certificate.getSubject(), new X500Name("CN=relaymem node"), keys, NODE_VALIDITY)
+                    .addExtension(Extension.authorityKeyIdentifier, false, authorityId)
+                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+                    .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+                    .addExtension(Extension.subjectAlternativeName, false, names);
+            return new CertifiedKey(signCertificate(builder, key), keys.getPrivate());
+        } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
+            throw new ClusterException("cannot issue a certificate for " + hosts + ": " + e, e);
+        }
+    }
+
+    /** Writes the key first, so that a certificate never exists without it. */
+    void writeFiles(Path certificateFile, Path keyFile) {
+        try {
+            writePem(keyFile, new JcaPKCS8Generator(key, null));
+        } catch (IOException e) {
+            throw ClusterException.fromIoFailure("write " + keyFile, e);
+        }
+        writeCertificate(certificateFile);
+    }
+
+    void writeCertificate(Path file) {
+        try {
+            writePem(file, certificate);
+            Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+        } catch (IOException e) {
+            throw ClusterException.fromIoFailure("write " + file, e);
+        }
+    }
+
+    private static KeyPair generateKeys() throws GeneralSecurityException {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+        generator.initialize(new ECGenParameterSpec("secp256r1"));
+        return generator.generateKeyPair();
+    }
+
+    private static X509v3CertificateBuilder createBuilder(
+            X500Name issuer, X500Name subject, KeyPair keys, Duration validity)
+            throws IOException, GeneralSecurityException {
+        Instant start = Instant.now().minus(MAX_CLOCK_SKEW);
+        BigInteger serialNumber = new BigInteger(SERIAL_NUMBER_BITS, new SecureRandom());
+        return new JcaX509v3CertificateBuilder(
+                        issuer,
+                        serialNumber,
+                        Date.from(start),
+                        Date.from(start.plus(validity)),
+                        subject,
+                        keys.getPublic())
+                .addExtension(
+                        Extension.subjectKeyIdentifier,
+                        false,
+                        new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()));
+    }
+
+    private static X509CertificateHolder signCertificate(X509v3CertificateBuilder builder, PrivateKey issuerKey)
+            throws OperatorCreationException {
+        return builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey));
+    }
+
+    private static GeneralName encodeHost(String host) {
+        if (NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host)) {
+            return new GeneralName(GeneralName.iPAddress, host);
+        }
+        if (!DNS_NAME.matcher(host).matches()) {
+            throw new ClusterException("hosts must be host names or IP addresses, got '" + host + "'");
+        }
+        return new GeneralName(GeneralName.dNSName, host);
+    }
+
+    private static <T> T readPem(Path file, Class<T> type, String description) throws IOException {
+        try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
+            Object value = parser.readObject();
+            if (!type.isInstance(value)) {
+                throw new ClusterException(file + " must hold a " + description + " in PEM format");
+            }
+            return type.cast(value);
+        }
+    }
+
+    private static void writePem(Path file, Object value) throws IOException {
+        StringWriter text = new StringWriter();
+        try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
+            writer.writeObject(value);
+        }
+        PrivateFiles.writeText(file, text.toString());
+    }
+}

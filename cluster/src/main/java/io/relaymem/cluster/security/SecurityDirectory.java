@@ -1,0 +1,69 @@
+package io.relaymem.cluster.security;
+
+import io.relaymem.server.config.PrivateFiles;
+import io.relaymem.server.config.TlsConfig;
+import io.relaymem.server.security.TokenEntry;
+import io.relaymem.server.security.TokenFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The tokens and the certificate authority of a cluster or a fleet. Existing files are kept. */
+public record SecurityDirectory(Path root) {
+    private static final String OPERATOR_TOKEN_NAME = "operator";
+    private static final TlsConfig NODE_FILES =
+            new TlsConfig(Path.of("node.pem"), Path.of("node.key"), Path.of("ca.pem"));
+
+    /** Returns the directory that belongs to the cluster or fleet in {@code parent}. */
+    public static SecurityDirectory resolveIn(Path parent) {
+        return new SecurityDirectory(parent.resolve("security"));
+    }
+
+    /** Returns the file of token hashes that nodes read. */
+    public Path getTokensFile() {
+        return root.resolve("tokens.json");
+    }
+
+    public Path getOperatorTokenFile() {
+        return root.resolve("operator.token");
+    }
+
+    public Path getCaFile() {
+        return root.resolve(NODE_FILES.caFile());
+    }
+
+    /** Creates the tokens file with one operator token, unless it exists. */
+    public void createTokens() {
+        if (!Files.exists(getTokensFile())) {
+            String token = TokenFileEditor.generateToken();
+            PrivateFiles.writeText(getOperatorTokenFile(), token + "\n");
+            TokenFile.writeTokens(
+                    getTokensFile(),
+                    List.of(new TokenEntry(
+                            OPERATOR_TOKEN_NAME, TokenEntry.hashToken(token), true, List.of(), List.of())));
+        }
+    }
+
+    /**
+     * Writes a new key, its certificate for {@code hosts}, and the authority's certificate to {@code outputDirectory},
+     * and returns their relative paths. Creates the authority if it is absent.
+     */
+    public TlsConfig issueCertificate(List<String> hosts, Path outputDirectory) {
+        CertifiedKey authority = openAuthority();
+        authority
+                .issueCertificate(hosts)
+                .writeFiles(
+                        outputDirectory.resolve(NODE_FILES.certificateFile()),
+                        outputDirectory.resolve(NODE_FILES.keyFile()));
+        authority.writeCertificate(outputDirectory.resolve(NODE_FILES.caFile()));
+        return NODE_FILES;
+    }
+
+    private CertifiedKey openAuthority() {
+        Path keyFile = root.resolve("ca.key");
+        if (!Files.exists(getCaFile())) {
+            CertifiedKey.createAuthority().writeFiles(getCaFile(), keyFile);
+        }
+        return CertifiedKey.readFiles(getCaFile(), keyFile);
+    }
+}

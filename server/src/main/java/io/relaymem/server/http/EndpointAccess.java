@@ -1,0 +1,58 @@
+package io.relaymem.server.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.security.ClientIdentity;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Decides who may request a path on one connection. An endpoint that is not listed here needs an operator. */
+final class EndpointAccess {
+    private static final String BEARER_PREFIX = "Bearer ";
+
+    /** Load balancers usually cannot send a token. */
+    private static final String HEALTH_PATH = "/health";
+
+    private static final Set<String> ANY_TOKEN_PATHS = Set.of("/v1/status", "/metrics");
+
+    private final OriginGuard originGuard;
+    private final ClientIdentity identity;
+    private final OperatorEndpoints endpoints;
+
+    EndpointAccess(NodeConfig config, ClientIdentity identity, OperatorEndpoints endpoints) {
+        originGuard = new OriginGuard(config);
+        this.identity = identity;
+        this.endpoints = endpoints;
+    }
+
+    /** Checks a request's origin and token before its body is buffered. Throws {@link RequestException}. */
+    void checkHeaders(String path, HttpHeaders headers) {
+        originGuard.checkHost(headers);
+        // The dashboard's page holds no data itself, so links from other sites may open it.
+        if (!path.equals("/")) {
+            OriginGuard.checkOrigin(headers);
+        }
+        if (!isPublic(path)) {
+            identity.presentToken(findBearerToken(headers));
+        }
+    }
+
+    /** Throws {@link RequestException} unless the request's token permits the operator endpoint at {@code path}. */
+    void checkOperatorEndpoint(String path) {
+        if (!isPublic(path) && !ANY_TOKEN_PATHS.contains(path)) {
+            identity.checkOperator(path);
+        }
+    }
+
+    private boolean isPublic(String path) {
+        return path.equals(HEALTH_PATH) || endpoints.isStaticResource(path);
+    }
+
+    private static @Nullable String findBearerToken(HttpHeaders headers) {
+        String value = headers.get(HttpHeaderNames.AUTHORIZATION, "");
+        return value.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+                ? value.substring(BEARER_PREFIX.length()).strip()
+                : null;
+    }
+}

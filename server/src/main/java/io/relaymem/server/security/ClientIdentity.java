@@ -1,0 +1,82 @@
+package io.relaymem.server.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.relaymem.api.ErrorCode;
+import io.relaymem.api.RequestException;
+import io.relaymem.api.parse.RequestErrors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The token that one connection has presented. Each check looks it up again, so that a revocation also applies to open
+ * connections. A failed check throws {@link RequestException}; on a node without tokens, every check passes.
+ */
+public final class ClientIdentity {
+
+    private final @Nullable TokenStore tokens;
+    private @Nullable String tokenHash;
+    private boolean anonymous;
+
+    ClientIdentity(@Nullable TokenStore tokens) {
+        this.tokens = tokens;
+        anonymous = tokens != null;
+    }
+
+    /** Replaces the connection's token, even by an invalid or absent one, and checks it. */
+    public void presentToken(@Nullable String token) {
+        if (tokens != null) {
+            tokenHash = token == null ? null : TokenEntry.hashToken(token);
+            checkToken();
+            anonymous = false;
+        }
+    }
+
+    /** Returns whether the node requires tokens and the connection has never presented a valid one. */
+    public boolean isAnonymous() {
+        return anonymous;
+    }
+
+    /** Requires any valid token. */
+    public void checkToken() {
+        if (tokens != null) {
+            requirePermissions(tokens);
+        }
+    }
+
+    /** Requires an operator token. {@code action} is the subject of the error message. */
+    public void checkOperator(String action) {
+        if (tokens != null && !requirePermissions(tokens).operator()) {
+            throw new RequestException(ErrorCode.FORBIDDEN, action + " requires an operator token");
+        }
+    }
+
+    /** Requires access to {@code namespace}, which implies access to every namespace that starts with it. */
+    public void checkAccess(byte[] namespace, boolean write) {
+        if (tokens == null) {
+            return;
+        }
+        Permissions permissions = requirePermissions(tokens);
+        if (!permissions.allowsAccess(namespace, write)) {
+            throw new RequestException(
+                    ErrorCode.FORBIDDEN,
+                    "token '%s' has no %s access to namespace %s"
+                            .formatted(
+                                    permissions.tokenName(),
+                                    write ? "write" : "read",
+                                    RequestErrors.quoteValue(new String(namespace, UTF_8))));
+        }
+    }
+
+    private Permissions requirePermissions(TokenStore store) {
+        if (tokenHash == null) {
+            throw new RequestException(
+                    ErrorCode.UNAUTHENTICATED,
+                    "this node requires a token: send AUTH over RESP, or an Authorization: Bearer header over HTTP");
+        }
+        Permissions permissions = store.findPermissions(tokenHash);
+        if (permissions == null) {
+            throw new RequestException(ErrorCode.UNAUTHENTICATED, "the token is unknown or was revoked");
+        }
+        return permissions;
+    }
+}

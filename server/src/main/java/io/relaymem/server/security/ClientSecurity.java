@@ -1,0 +1,81 @@
+package io.relaymem.server.security;
+
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.ssl.ClientAuth;
+import io.relaymem.server.config.ConfigException;
+import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.loop.Sockets;
+import io.relaymem.server.reply.ReplyFormat;
+import java.nio.file.Path;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Applies a node's {@link SecurityConfig} to its client connections. */
+public final class ClientSecurity implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClientSecurity.class);
+    private static final long AUTHENTICATION_TIMEOUT_SECONDS = 10;
+
+    private final @Nullable NodeTls tls;
+    private final @Nullable TokenStore tokens;
+
+    /** Throws {@link ConfigException} if a file is invalid, or if other machines could connect without a token. */
+    public ClientSecurity(NodeConfig config) {
+        checkExposure(config);
+        tls = NodeTls.loadIfConfigured(config, ClientAuth.NONE);
+        Path tokensFile = config.security().tokensFile();
+        tokens = tokensFile == null ? null : new TokenStore(tokensFile);
+    }
+
+    /**
+     * Adds the TLS handlers, if any, to the empty pipeline of {@code channel}, and returns the client's identity.
+     *
+     * @param plaintextFormat encodes the refusal of a client that does not use TLS
+     */
+    public ClientIdentity acceptClient(SocketChannel channel, ReplyFormat plaintextFormat) {
+        if (tls != null) {
+            channel.pipeline().addLast(new PlaintextRefuser(plaintextFormat), tls.createServerHandler());
+        }
+        ClientIdentity identity = new ClientIdentity(tokens);
+        if (identity.isAnonymous()) {
+            scheduleAuthenticationTimeout(channel, identity);
+        }
+        return identity;
+    }
+
+    @Override
+    public void close() {
+        if (tokens != null) {
+            tokens.close();
+        }
+    }
+
+    /** Otherwise clients without a token could keep all of {@code max_connections}. */
+    private static void scheduleAuthenticationTimeout(SocketChannel channel, ClientIdentity identity) {
+        Runnable closeIfAnonymous = () -> {
+            if (identity.isAnonymous()) {
+                var _ = channel.close();
+            }
+        };
+        Future<?> timeout =
+                channel.eventLoop().schedule(closeIfAnonymous, AUTHENTICATION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        var _ = channel.closeFuture().addListener(_ -> timeout.cancel(false));
+    }
+
+    private static void checkExposure(NodeConfig config) {
+        String host = config.getNode(config.nodeId()).host();
+        if (Sockets.resolveAddress(host, 0).getAddress().isLoopbackAddress()) {
+            return;
+        }
+        if (config.security().tokensFile() == null) {
+            throw new ConfigException(
+                    "host " + host
+                            + " is not a loopback address, so security.tokens_file is required; create one with `relaymem token add`");
+        }
+        if (config.security().tls() == null) {
+            LOGGER.warn("security.tls is not set, so tokens and memories cross the network unencrypted");
+        }
+    }
+}

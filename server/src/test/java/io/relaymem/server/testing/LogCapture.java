@@ -1,0 +1,43 @@
+package io.relaymem.server.testing;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.spi.ThrowableProxyUtil;
+import ch.qos.logback.core.AppenderBase;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.slf4j.LoggerFactory;
+
+/** Collects the warnings and errors that this JVM logs until it is closed. */
+public final class LogCapture extends AppenderBase<ILoggingEvent> implements AutoCloseable {
+    private final Logger rootLogger = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
+    private final BlockingQueue<String> messages = new LinkedBlockingQueue<>();
+
+    public LogCapture() {
+        start();
+        rootLogger.addAppender(this);
+    }
+
+    /** Each message starts with its level and ends with its stack trace. */
+    public BlockingQueue<String> getMessages() {
+        return messages;
+    }
+
+    public boolean hasMessage(String expectedPart) {
+        return messages.stream().anyMatch(message -> message.contains(expectedPart));
+    }
+
+    @Override
+    protected void append(ILoggingEvent event) {
+        if (event.getLevel().isGreaterOrEqual(Level.WARN)) {
+            messages.add(event.getLevel() + " " + event.getFormattedMessage()
+                    + ThrowableProxyUtil.asString(event.getThrowableProxy()));
+        }
+    }
+
+    @Override
+    public void close() {
+        rootLogger.detachAppender(this);
+    }
+}
