@@ -386,8 +386,8 @@
   rule: An expiry entry counts as a write
   test: scenario.RecallTest#expiryCountsAsAWrite
   edits:
-    - in: consensus.log.EntryLog
-      from: "type == EntryType.EXPIRE ||"
+    - in: consensus.log.RecentWrites
+      from: "fingerprint == ALL_NAMESPACES ||"
       to: ""
 
 - name: view_never_expires

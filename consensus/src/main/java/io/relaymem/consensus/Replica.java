@@ -288,6 +288,7 @@ public final class Replica {
                 state.recordIdleCommitIndex(layer);
             }
         }
+        state.getLog(Layer.RAFT).freeIdleMemory();
         rejoin.requestEntries();
         migrationRequests.requestEntries();
         transfers.requestTransfers(views.getView());

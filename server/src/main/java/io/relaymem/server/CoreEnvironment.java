@@ -14,6 +14,7 @@ import io.relaymem.server.core.NodeCore;
 import io.relaymem.server.core.NodeCoreConfig;
 import io.relaymem.server.core.NodePorts;
 import io.relaymem.server.core.StateMachineHook;
+import io.relaymem.server.loop.BufferPreallocator;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.loop.WorkerPool;
 import io.relaymem.server.status.EventCounters;
@@ -38,6 +39,7 @@ final class CoreEnvironment implements Clock, ReplicaListener, StorageListener {
     private final WorkerPool walThread;
     private final WorkerPool housekeepingThread;
     private final WorkerPool snapshotThread;
+    private final WorkerPool allocationThread;
     private volatile String loadProgress = "opening the data directory";
 
     CoreEnvironment(EventCounters events, Consumer<Throwable> fatalErrorHandler) {
@@ -46,6 +48,7 @@ final class CoreEnvironment implements Clock, ReplicaListener, StorageListener {
         walThread = new WorkerPool("wal", 1, fatalErrorHandler);
         housekeepingThread = new WorkerPool("housekeeping", 1, fatalErrorHandler);
         snapshotThread = new WorkerPool("snapshot", 1, fatalErrorHandler);
+        allocationThread = new WorkerPool("allocation", 1, fatalErrorHandler);
     }
 
     NodeCore openCore(NodeConfig config, IoLoop replicaLoop, Transport transport) {
@@ -54,7 +57,16 @@ final class CoreEnvironment implements Clock, ReplicaListener, StorageListener {
         RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
         NodeCore core = NodeCore.open(
                 createCoreConfig(config),
-                new NodePorts(this, random, transport, new LocalDisk(), executors, this, this, StateMachineHook.NONE));
+                new NodePorts(
+                        this,
+                        random,
+                        transport,
+                        new LocalDisk(),
+                        new BufferPreallocator(LogLimits.DEFAULT.chunkBytes(), allocationThread),
+                        executors,
+                        this,
+                        this,
+                        StateMachineHook.NONE));
         LOGGER.info(
                 "The disk is {}: {}",
                 core.getDiagnosis().detectedStatus(),
@@ -68,7 +80,7 @@ final class CoreEnvironment implements Clock, ReplicaListener, StorageListener {
 
     /** Returns whether all storage threads stopped in time. */
     boolean stop() {
-        return walThread.stop() && snapshotThread.stop() && housekeepingThread.stop();
+        return walThread.stop() && snapshotThread.stop() && housekeepingThread.stop() && allocationThread.stop();
     }
 
     @Override

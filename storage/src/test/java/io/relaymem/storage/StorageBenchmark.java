@@ -188,7 +188,7 @@ public final class StorageBenchmark {
     private static final class FormattedTarget implements RecoveryTarget {
         @Override
         public WalRecordSink getRecordSink() {
-            return new RecoveredState(LogLimits.DEFAULT);
+            return new RecoveredState(LogLimits.DEFAULT, ByteBuffer::allocateDirect);
         }
 
         @Override

@@ -3,7 +3,7 @@ package io.relaymem.consensus.config;
 /**
  * Size limits of the logs, of replication and of snapshots.
  *
- * @param chunkBytes the allocation unit of the in-memory log; chunks of 64 KiB or more are off-heap
+ * @param chunkBytes the allocation unit of the in-memory log
  * @param batchBytes the size of the entries or snapshot bytes in one message; one larger entry is sent alone
  * @param inFlightBytes the unacknowledged entries that a leader sends to one follower
  * @param unappliedBytes the unapplied entries above which a leader refuses writes

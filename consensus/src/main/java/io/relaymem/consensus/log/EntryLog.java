@@ -9,8 +9,6 @@ import java.util.List;
  * itself counts as held.
  */
 public final class EntryLog {
-    /** Bounds the cost of {@link #findLastWrite}. */
-    private static final int MAX_SCAN_COUNT = 1024;
 
     private static final int CHUNK_BYTES_PER_BUCKET = 32;
 
@@ -21,10 +19,8 @@ public final class EntryLog {
     private final List<LogChunk> chunks = new ArrayList<>();
     private final List<ControlEntry> controlEntries = new ArrayList<>();
 
-    /** For each bucket of namespace hashes, an upper bound on the index of its last write. */
-    private final long[] lastWriteBounds;
+    private final RecentWrites recentWrites;
 
-    private long lastExpiryBound;
     private Position base;
     private long lastIndex;
 
@@ -32,7 +28,7 @@ public final class EntryLog {
         this.layer = layer;
         this.pool = pool;
         this.base = new Position(layer, 0, 0);
-        this.lastWriteBounds = new long[Integer.highestOneBit(pool.getChunkBytes() / CHUNK_BYTES_PER_BUCKET + 1)];
+        this.recentWrites = new RecentWrites(Integer.highestOneBit(pool.getChunkBytes() / CHUNK_BYTES_PER_BUCKET + 1));
     }
 
     public Position getBase() {
@@ -113,12 +109,8 @@ public final class EntryLog {
      * search for a tighter bound stops at {@code minIndex}.
      */
     public long findLastWrite(long namespaceHash, long minIndex, long maxIndex) {
-        long bound = Math.max(lastWriteBounds[getBucket(namespaceHash)], lastExpiryBound);
-        long index = Math.min(bound, Math.min(maxIndex, lastIndex));
-        long stopIndex = Math.max(Math.max(minIndex, base.index()), index - MAX_SCAN_COUNT);
-        while (index > stopIndex && !isWriteTo(getEntry(index), namespaceHash)) {
-            index--;
-        }
+        long index = recentWrites.findLastWrite(
+                namespaceHash, Math.max(minIndex, base.index()), Math.min(maxIndex, lastIndex));
         return Math.max(index, base.index());
     }
 
@@ -163,6 +155,11 @@ public final class EntryLog {
         controlEntries.removeIf(entry -> entry.index <= index);
     }
 
+    /** Returns unused memory of both logs, which share one pool. Call it at each timer tick. */
+    public void freeIdleMemory() {
+        pool.freeIdleBuffer();
+    }
+
     /** Makes the log hold {@code position}: unless it already does, it restarts empty from there. */
     public void restartUnlessContains(Position position) {
         if (!contains(position)) {
@@ -172,23 +169,12 @@ public final class EntryLog {
         }
     }
 
-    private static boolean isWriteTo(Entry entry, long namespaceHash) {
-        EntryType type = entry.getType();
-        return type == EntryType.EXPIRE || (type == EntryType.WRITE && entry.getKey() == namespaceHash);
-    }
-
     private void indexLastEntry(EntryType type, long key) {
         lastIndex++;
-        // The bounds are not lowered by a truncation: a bound above the end still holds.
-        switch (type) {
-            case WRITE -> lastWriteBounds[getBucket(key)] = lastIndex;
-            case EXPIRE -> lastExpiryBound = lastIndex;
-            default -> controlEntries.add(new ControlEntry(lastIndex, type, key));
+        recentWrites.addEntry(lastIndex, type, key);
+        if (type != EntryType.WRITE && type != EntryType.EXPIRE) {
+            controlEntries.add(new ControlEntry(lastIndex, type, key));
         }
-    }
-
-    private int getBucket(long namespaceHash) {
-        return Long.hashCode(namespaceHash) & (lastWriteBounds.length - 1);
     }
 
     private LogChunk getWritableChunk(int entryBytes) {

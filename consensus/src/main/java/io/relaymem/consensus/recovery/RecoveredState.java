@@ -8,6 +8,7 @@ import io.relaymem.consensus.log.EntryFormat;
 import io.relaymem.consensus.log.EntryLog;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.port.BufferAllocator;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.port.WalRecordSink;
@@ -25,8 +26,8 @@ public final class RecoveredState implements WalRecordSink {
     private HardState hardState = HardState.INITIAL;
     private @Nullable SnapshotDescriptor snapshot;
 
-    public RecoveredState(LogLimits limits) {
-        ChunkPool pool = new ChunkPool(limits.chunkBytes());
+    public RecoveredState(LogLimits limits, BufferAllocator logAllocator) {
+        ChunkPool pool = new ChunkPool(limits.chunkBytes(), logAllocator);
         legacy = new LayerState(new EntryLog(Layer.LEGACY, pool));
         raft = new LayerState(new EntryLog(Layer.RAFT, pool));
     }

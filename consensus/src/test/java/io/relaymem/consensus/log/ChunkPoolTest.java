@@ -12,7 +12,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ChunkPoolTest {
     private static final int CHUNK_BYTES = LogLimits.DEFAULT.chunkBytes();
 
-    private final ChunkPool pool = new ChunkPool(CHUNK_BYTES);
+    private int allocationCount;
+    private final ChunkPool pool = new ChunkPool(CHUNK_BYTES, byteCount -> {
+        allocationCount++;
+        return ByteBuffer.allocate(byteCount);
+    });
 
     @ParameterizedTest
     @ValueSource(ints = {100, 210_000, 350_000, 530_000, 1_050_000})
@@ -20,6 +24,21 @@ class ChunkPoolTest {
         int capacity = pool.acquireBuffer(entryBytes).capacity();
 
         assertThat(capacity % entryBytes).isLessThan(capacity / 4);
+    }
+
+    @Test
+    void freesOnlyTheBuffersThatStayUnused() {
+        ByteBuffer idle = pool.acquireBuffer(1);
+        ByteBuffer busy = pool.acquireBuffer(1);
+        pool.releaseBuffer(idle);
+        for (int tick = 0; tick < 5_000; tick++) {
+            pool.releaseBuffer(busy);
+            pool.freeIdleBuffer();
+            busy = pool.acquireBuffer(1);
+        }
+        assertThat(allocationCount).isEqualTo(2);
+        pool.acquireBuffer(1);
+        assertThat(allocationCount).isEqualTo(3);
     }
 
     @Test

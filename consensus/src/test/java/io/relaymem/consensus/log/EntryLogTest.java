@@ -2,6 +2,7 @@ package io.relaymem.consensus.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -20,7 +21,7 @@ class EntryLogTest {
 
     @Test
     void restartKeepsOnlyALogThatContainsThePosition() {
-        EntryLog log = new EntryLog(Layer.RAFT, new ChunkPool(128));
+        EntryLog log = new EntryLog(Layer.RAFT, new ChunkPool(128, ByteBuffer::allocate));
         for (int count = 0; count < 5; count++) {
             log.append(EntryType.REJOIN, 2, 0, 7, new byte[0]);
         }
@@ -35,7 +36,7 @@ class EntryLogTest {
     }
 
     private static void runRandomOperations(SplittableRandom random) {
-        EntryLog log = new EntryLog(Layer.LEGACY, new ChunkPool(256));
+        EntryLog log = new EntryLog(Layer.LEGACY, new ChunkPool(256, ByteBuffer::allocate));
         List<Expected> model = new ArrayList<>();
         for (int step = 0; step < 200; step++) {
             int index = random.nextInt((int) log.getBase().index(), model.size() + 1);

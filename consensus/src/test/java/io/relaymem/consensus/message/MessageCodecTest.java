@@ -85,7 +85,7 @@ class MessageCodecTest {
         Position legacy = new Position(Layer.LEGACY, 4, 90);
         Position raft = new Position(Layer.RAFT, 2, 11);
         Fence fence = new Fence(new Position(Layer.RAFT, 1, 6), 5, legacy);
-        EntryLog log = new EntryLog(Layer.RAFT, new ChunkPool(256));
+        EntryLog log = new EntryLog(Layer.RAFT, new ChunkPool(256, ByteBuffer::allocate));
         log.append(EntryType.FENCE, 1, 1_000, 0, EntryFormat.encodeFencePayload(5, legacy));
         log.append(EntryType.WRITE, 2, 1_001, 42, new byte[] {1, 2, 3});
         EntryBatch entries = log.copyEntries();

@@ -50,7 +50,7 @@ public final class NodeCore implements AutoCloseable {
     public static NodeCore open(NodeCoreConfig config, NodePorts ports) {
         StorageContext context =
                 new StorageContext(config.storage(), ports.disk(), ports.executors(), ports.storageListener());
-        RecoveringNode node = new RecoveringNode(config);
+        RecoveringNode node = new RecoveringNode(config, ports.logAllocator());
         SnapshotContent content = new EngineSnapshotContent(node::getEngine, ports.hook());
         NodeStorage storage = null;
         try {

@@ -1,5 +1,6 @@
 package io.relaymem.server.core;
 
+import io.relaymem.consensus.port.BufferAllocator;
 import io.relaymem.consensus.port.Clock;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.port.Transport;
@@ -14,6 +15,7 @@ public record NodePorts(
         RandomGenerator random,
         Transport transport,
         Disk disk,
+        BufferAllocator logAllocator,
         StorageExecutors executors,
         ReplicaListener replicaListener,
         StorageListener storageListener,

@@ -1,5 +1,6 @@
 package io.relaymem.server.core;
 
+import io.relaymem.consensus.port.BufferAllocator;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.recovery.RecoveredState;
@@ -11,12 +12,14 @@ import org.jspecify.annotations.Nullable;
 /** The consensus state and the engine while storage rebuilds them. Both start over if it finds damage. */
 final class RecoveringNode implements RecoveryTarget {
     private final NodeCoreConfig config;
+    private final BufferAllocator logAllocator;
     private RecoveredState state;
     private MemoryEngine engine;
 
-    RecoveringNode(NodeCoreConfig config) {
+    RecoveringNode(NodeCoreConfig config, BufferAllocator logAllocator) {
         this.config = config;
-        this.state = new RecoveredState(config.replica().limits());
+        this.logAllocator = logAllocator;
+        this.state = new RecoveredState(config.replica().limits(), logAllocator);
         this.engine = new MemoryEngine(config.engine());
     }
 
@@ -36,7 +39,7 @@ final class RecoveringNode implements RecoveryTarget {
 
     @Override
     public void discardState() {
-        state = new RecoveredState(config.replica().limits());
+        state = new RecoveredState(config.replica().limits(), logAllocator);
         engine.close();
         engine = new MemoryEngine(config.engine());
     }

@@ -11,6 +11,7 @@ import io.relaymem.server.core.StateMachineHook;
 import io.relaymem.simulator.event.EventQueue;
 import io.relaymem.storage.StorageException;
 import io.relaymem.storage.StorageExecutors;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -70,6 +71,7 @@ final class NodeProcess implements StateMachineHook {
                 new SplittableRandom(cluster.getRandom().nextLong()),
                 cluster.getNetwork()::sendMessage,
                 node.getDisk().getDevice(),
+                ByteBuffer::allocate,
                 new StorageExecutors(
                         this::enqueueInput, storageThreads.get(0), storageThreads.get(1), storageThreads.get(2)),
                 (event, detail) -> cluster.notifyObservers(observer -> observer.onReplicaEvent(node, event, detail)),

@@ -24,6 +24,7 @@ import io.relaymem.storage.StorageException;
 import io.relaymem.storage.StorageExecutors;
 import io.relaymem.storage.StorageListener;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -122,6 +123,7 @@ class NodeCoreRestartTest implements Clock {
                         fixture.random,
                         (nodeId, envelope) -> {},
                         fixture.disk,
+                        ByteBuffer::allocate,
                         executors,
                         (event, detail) -> {},
                         listener,
