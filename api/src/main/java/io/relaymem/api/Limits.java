@@ -9,6 +9,7 @@ public final class Limits {
     public static final int MAX_TEXT_BYTES = 64 << 10;
     public static final int MAX_METADATA_BYTES = 16 << 10;
     public static final int MAX_METADATA_DEPTH = 128;
+    public static final int MAX_METADATA_CONDITIONS = 16;
 
     /** The limit for {@code k} and {@code limit}. */
     public static final int MAX_RESULT_COUNT = 1_000;

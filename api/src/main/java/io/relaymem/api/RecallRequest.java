@@ -1,24 +1,43 @@
 package io.relaymem.api;
 
+import io.relaymem.api.filter.Filter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A read of one namespace. */
+/** A read of one namespace, or of a cluster's namespace names. */
 public sealed interface RecallRequest extends Request {
     /** The {@code minIndex} of a linearizable recall. */
     long LINEARIZABLE = -1;
 
     long minIndex();
 
-    boolean withVector();
+    default boolean withVector() {
+        return false;
+    }
 
     /** Recall by id. */
     record Get(byte[] namespace, byte[] id, long minIndex, boolean withVector) implements RecallRequest {}
 
-    /** Recall of the memories that have all {@code tags}, highest version first. */
+    /** Recall of the memories that have all {@code tags} and satisfy {@code filter}, highest version first. */
     record ListByTags(
-            byte[] namespace, List<byte[]> tags, int limit, byte @Nullable [] cursor, long minIndex, boolean withVector)
-            implements RecallRequest {}
+            byte[] namespace,
+            List<byte[]> tags,
+            @Nullable Filter filter,
+            int limit,
+            byte @Nullable [] cursor,
+            long minIndex,
+            boolean withVector)
+            implements RecallRequest {
+        public ListByTags(
+                byte[] namespace,
+                List<byte[]> tags,
+                int limit,
+                byte @Nullable [] cursor,
+                long minIndex,
+                boolean withVector) {
+            this(namespace, tags, null, limit, cursor, minIndex, withVector);
+        }
+    }
 
     /** Recall of the {@code k} most similar memories. {@code minScore} is negative infinity if not given. */
     record Search(
@@ -26,8 +45,33 @@ public sealed interface RecallRequest extends Request {
             float[] vector,
             int k,
             List<byte[]> tags,
+            @Nullable Filter filter,
             double minScore,
             long minIndex,
             boolean withVector)
-            implements RecallRequest {}
+            implements RecallRequest {
+        public Search(
+                byte[] namespace,
+                float[] vector,
+                int k,
+                List<byte[]> tags,
+                double minScore,
+                long minIndex,
+                boolean withVector) {
+            this(namespace, vector, k, tags, null, minScore, minIndex, withVector);
+        }
+    }
+
+    /** The number of memories that have all {@code tags} and satisfy {@code filter}. */
+    record Count(
+            byte[] namespace, List<byte[]> tags, @Nullable Filter filter, long minIndex) implements RecallRequest {}
+
+    /** The names of one cluster's namespaces that start with {@code prefix} and sort bytewise after {@code cursor}. */
+    record ListNamespaces(byte[] prefix, int limit, byte @Nullable [] cursor, long minIndex) implements RecallRequest {
+        /** Returns the prefix, which stands for the namespaces in admission and authorization. It has no slot. */
+        @Override
+        public byte[] namespace() {
+            return prefix;
+        }
+    }
 }

@@ -138,6 +138,7 @@ final class InMemoryTarget implements Target {
             case RecallRequest.Get get -> Stream.ofNullable(memories.get(new String(get.id(), US_ASCII)));
             case RecallRequest.ListByTags list -> listEntries(list, memories);
             case RecallRequest.Search search -> searchEntries(search, memories);
+            default -> throw new IllegalArgumentException("the generator sends only get, list and search");
         };
     }
 

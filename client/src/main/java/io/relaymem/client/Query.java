@@ -2,6 +2,8 @@ package io.relaymem.client;
 
 import io.relaymem.api.Limits;
 import io.relaymem.api.RecallRequest;
+import io.relaymem.api.filter.Filter;
+import io.relaymem.api.parse.JsonRequestParser;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,7 @@ public final class Query {
     private final byte[] id;
     private final float[] vector;
     private List<byte[]> tags = List.of();
+    private @Nullable Filter filter;
     private int limit = Limits.DEFAULT_RESULT_COUNT;
     private byte @Nullable [] cursor;
     private double minScore = Double.NEGATIVE_INFINITY;
@@ -48,6 +51,18 @@ public final class Query {
     public Query withTags(String... tags) {
         requireApplicable("tags", kind != Kind.GET);
         this.tags = Arguments.encodeTags(tags);
+        return this;
+    }
+
+    /** Restricts a list or search to the memories that satisfy {@code filter} as it is now. */
+    public Query withFilter(MemoryFilter filter) {
+        return withFilter(filter.toJson());
+    }
+
+    /** Sets the filter from its JSON form. */
+    public Query withFilter(String json) {
+        requireApplicable("filter", kind != Kind.GET);
+        filter = JsonRequestParser.parseFilter(Arguments.encodeText("filter", json));
         return this;
     }
 
@@ -89,8 +104,14 @@ public final class Query {
     RecallRequest toRequest(byte[] namespace) {
         return switch (kind) {
             case GET -> new RecallRequest.Get(namespace, id, minIndex, allFields);
-            case LIST -> new RecallRequest.ListByTags(namespace, tags, limit, cursor, minIndex, allFields);
-            case SEARCH -> new RecallRequest.Search(namespace, vector, limit, tags, minScore, minIndex, allFields);
+            case LIST -> new RecallRequest.ListByTags(namespace, tags, filter, limit, cursor, minIndex, allFields);
+            case SEARCH ->
+                new RecallRequest.Search(namespace, vector, limit, tags, filter, minScore, minIndex, allFields);
         };
+    }
+
+    RecallRequest toCountRequest(byte[] namespace) {
+        Arguments.requireValid(kind == Kind.LIST && cursor == null, "query must be a list without a cursor");
+        return new RecallRequest.Count(namespace, tags, filter, minIndex);
     }
 }

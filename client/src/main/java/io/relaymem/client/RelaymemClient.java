@@ -7,6 +7,9 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.relaymem.api.ErrorCode;
+import io.relaymem.api.HashSlots;
+import io.relaymem.api.Limits;
+import io.relaymem.api.RecallRequest;
 import io.relaymem.api.Request;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.RequestIds;
@@ -27,8 +30,10 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A thread-safe client for a cluster or a fleet. A request fails with {@link RequestException}; after a write fails,
@@ -42,9 +47,11 @@ public final class RelaymemClient implements AutoCloseable {
             1, new DefaultThreadFactory("relaymem-client", true), NioIoHandler.newFactory());
     private final EventLoop loop = group.next();
     private final ClientCore core;
+    private final List<ClusterLayout> clusters;
     private final AtomicBoolean closed = new AtomicBoolean();
 
     private RelaymemClient(List<ClusterLayout> clusters, ClientOptions options) {
+        this.clusters = clusters;
         core = new ClientCore(loop, NioSocketChannel::new, new RespProtocol(options), clusters, options);
     }
 
@@ -95,10 +102,68 @@ public final class RelaymemClient implements AutoCloseable {
         return submitRequest(query.toRequest(Arguments.encodeText("namespace", namespace)), Recall.class);
     }
 
+    /** Counts the memories on all pages of the list {@code query}. */
+    public Count count(String namespace, Query query) {
+        return waitForResult(() -> countAsync(namespace, query));
+    }
+
+    public CompletableFuture<Count> countAsync(String namespace, Query query) {
+        return submitRequest(query.toCountRequest(Arguments.encodeText("namespace", namespace)), Count.class);
+    }
+
+    /**
+     * Lists the namespaces of all clusters that start with {@code prefix} and hold a memory.
+     *
+     * @param cursor that of the previous page, or null for the first page
+     */
+    public NamespacePage listNamespaces(String prefix, int limit, @Nullable String cursor) {
+        return waitForResult(() -> listNamespacesAsync(prefix, limit, cursor));
+    }
+
+    public CompletableFuture<NamespacePage> listNamespacesAsync(String prefix, int limit, @Nullable String cursor) {
+        List<CompletableFuture<NamespacePage>> pages = clusters.stream()
+                .map(cluster -> listClusterNamespaces(cluster, prefix, limit, cursor))
+                .toList();
+        return CompletableFuture.allOf(pages.toArray(CompletableFuture[]::new))
+                .thenApply(_ -> NamespacePage.mergePages(
+                        pages.stream().map(CompletableFuture::join).toList(), limit));
+    }
+
+    /**
+     * Passes each namespace that starts with {@code prefix} to {@code action}, one cluster after another. On a fleet, this
+     * is cheaper than {@link #listNamespaces}, which asks every cluster for every page.
+     */
+    public void forEachNamespace(String prefix, Consumer<String> action) {
+        for (ClusterLayout cluster : clusters) {
+            String nextCursor = null;
+            do {
+                String cursor = nextCursor;
+                NamespacePage page =
+                        waitForResult(() -> listClusterNamespaces(cluster, prefix, Limits.MAX_RESULT_COUNT, cursor));
+                page.names().forEach(action);
+                nextCursor = page.cursor();
+            } while (nextCursor != null);
+        }
+    }
+
+    private CompletableFuture<NamespacePage> listClusterNamespaces(
+            ClusterLayout cluster, String prefix, int limit, @Nullable String cursor) {
+        Request request = new RecallRequest.ListNamespaces(
+                Arguments.encodeText("prefix", prefix),
+                limit,
+                cursor == null ? null : Arguments.encodeText("cursor", cursor),
+                RecallRequest.LINEARIZABLE);
+        return submitRequest(request, cluster.slots().getFirst().first(), NamespacePage.class);
+    }
+
     private <T> CompletableFuture<T> submitRequest(Request request, Class<T> resultType) {
-        FutureCallback<T> callback = new FutureCallback<>(new CompletableFuture<>(), resultType);
+        return submitRequest(request, HashSlots.computeSlot(request.namespace()), resultType);
+    }
+
+    private <T> CompletableFuture<T> submitRequest(Request request, int slot, Class<T> resultType) {
+        FutureCallback<T> callback = new FutureCallback<>(request, new CompletableFuture<>(), resultType);
         try {
-            loop.execute(() -> core.submitRequest(request, callback));
+            loop.execute(() -> core.submitRequest(request, slot, callback));
         } catch (RejectedExecutionException _) {
             callback.onFailed(ErrorCode.INVALID_ARGUMENT, "the client is closed");
         }
@@ -127,7 +192,8 @@ public final class RelaymemClient implements AutoCloseable {
     }
 
     /** Completes {@code future} with the outcome of one request. */
-    private record FutureCallback<T>(CompletableFuture<T> future, Class<T> resultType) implements Callback {
+    private record FutureCallback<T>(Request request, CompletableFuture<T> future, Class<T> resultType)
+            implements Callback {
         @Override
         public void onWritten(WriteResult result) {
             future.complete(resultType.cast(result));
@@ -135,7 +201,12 @@ public final class RelaymemClient implements AutoCloseable {
 
         @Override
         public void onRecalled(RecallReply reply) {
-            future.complete(resultType.cast(Recall.copyOf(reply)));
+            Object result = switch (request) {
+                case RecallRequest.Count _ -> new Count(reply.getIndex(), reply.getMatchCount());
+                case RecallRequest.ListNamespaces _ -> new NamespacePage(reply.copyNamespaces(), reply.getCursor());
+                default -> Recall.copyOf(reply);
+            };
+            future.complete(resultType.cast(result));
         }
 
         @Override

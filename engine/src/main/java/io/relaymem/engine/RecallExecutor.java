@@ -6,8 +6,10 @@ import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.RequestException;
 import io.relaymem.engine.offheap.Prefetcher;
+import io.relaymem.engine.query.CountScan;
 import io.relaymem.engine.query.GetScan;
 import io.relaymem.engine.query.ListScan;
+import io.relaymem.engine.query.NamespaceScan;
 import io.relaymem.engine.query.Scan;
 import io.relaymem.engine.query.SearchScan;
 import io.relaymem.engine.store.EngineState;
@@ -44,8 +46,12 @@ final class RecallExecutor {
     static boolean isExpensive(MemoryStore memories, RecallRequest request) {
         if (request instanceof RecallRequest.Get
                 || (request instanceof RecallRequest.ListByTags list
-                        && list.tags().isEmpty())) {
+                        && list.tags().isEmpty()
+                        && list.filter() == null)) {
             return false;
+        }
+        if (request instanceof RecallRequest.ListNamespaces) {
+            return true;
         }
         NamespaceTable namespaces = memories.getNamespaces();
         long nameHash = namespaces.hashName(request.namespace());
@@ -61,6 +67,10 @@ final class RecallExecutor {
 
     void executeRecall(EngineState state, RecallRequest request, RecallSink sink) {
         MemoryStore memories = state.getMemories();
+        if (request instanceof RecallRequest.ListNamespaces listing) {
+            listNamespaces(memories, listing, sink);
+            return;
+        }
         Scan scan = beginScan(state, request);
         long nameHash = memories.getNamespaces().hashName(request.namespace());
         Shard shard = memories.getNamespaces().getShardByHash(nameHash);
@@ -81,7 +91,7 @@ final class RecallExecutor {
         }
         try {
             if (!isComplete) {
-                completeScan(scan, pin);
+                completeScan(scan, pin, sink);
             }
             emitResults(scan, pin.getIndex(), sink);
         } finally {
@@ -89,10 +99,24 @@ final class RecallExecutor {
         }
     }
 
+    private static void listNamespaces(MemoryStore memories, RecallRequest.ListNamespaces request, RecallSink sink) {
+        try (NamespaceScan scan = new NamespaceScan(
+                memories.getNamespaces(), request, () -> getReadableIndex(memories, request.minIndex()))) {
+            long index = scan.selectIndex();
+            while (!scan.runStep()) {
+                sink.checkDeadline();
+            }
+            sink.onNamespaces(
+                    index, scan.getPage().getNextCursor(), scan.getPage().getNames());
+        }
+    }
+
     private Scan beginScan(EngineState state, RecallRequest request) {
         return switch (request) {
             case RecallRequest.Get get -> getScan.begin(get, state.getMemories());
             case RecallRequest.ListByTags list -> listScan.begin(list);
+            case RecallRequest.Count count -> new CountScan(count);
+            case RecallRequest.ListNamespaces _ -> throw new IllegalArgumentException("request has no namespace");
             case RecallRequest.Search search -> {
                 // The scan reads this many components from native memory, so it cannot rely on the caller's check.
                 if (search.vector().length != state.getDimension()) {
@@ -106,6 +130,10 @@ final class RecallExecutor {
     }
 
     void emitResults(Scan scan, long index, RecallSink sink) {
+        if (scan instanceof CountScan count) {
+            sink.onCount(index, count.getMatchCount());
+            return;
+        }
         LongArrayList records = scan.getResults();
         MemoryRecord.prefetchTexts(records, prefetcher);
         sink.onHeader(index, scan.getNextCursor(), records.size());
@@ -115,12 +143,13 @@ final class RecallExecutor {
         }
     }
 
-    private static void completeScan(Scan scan, Pin pin) {
+    private static void completeScan(Scan scan, Pin pin, RecallSink sink) {
         LongArrayList removedRecords = null;
         while (removedRecords == null) {
+            sink.checkDeadline();
             pin.getShard().lockRead();
             try {
-                if (scan.runStep(pin.getNamespace(), pin.getIndex())) {
+                if (scan.runPinnedStep(pin)) {
                     removedRecords = pin.getRemovedRecords().clone();
                 }
             } finally {
@@ -151,8 +180,11 @@ final class RecallExecutor {
     }
 
     private static double estimateNanos(long namespace, RecallRequest request) {
-        return request instanceof RecallRequest.Search search
-                ? SearchScan.estimateNanos(namespace, search.vector().length, search.k())
-                : ListScan.estimateNanos(namespace);
+        return switch (request) {
+            case RecallRequest.Search search -> SearchScan.estimateNanos(namespace, search);
+            case RecallRequest.ListByTags list -> ListScan.estimateNanos(namespace, list);
+            case RecallRequest.Count count -> CountScan.estimateNanos(namespace, count);
+            default -> 0;
+        };
     }
 }

@@ -1,5 +1,6 @@
 package io.relaymem.engine;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,4 +12,17 @@ public interface RecallSink {
     void onHeader(long index, byte @Nullable [] cursor, int memoryCount);
 
     void onMemory(MemoryView memory);
+
+    /** Receives the whole result of a count. */
+    default void onCount(long index, long memoryCount) {
+        throw new UnsupportedOperationException("this sink accepts only memories");
+    }
+
+    /** Receives the whole result of a namespace listing. {@code cursor} is null unless there is another page. */
+    default void onNamespaces(long index, byte @Nullable [] cursor, List<byte[]> names) {
+        throw new UnsupportedOperationException("this sink accepts only memories");
+    }
+
+    /** Called between the steps of a long scan, before any result. An exception ends the recall. */
+    default void checkDeadline() {}
 }

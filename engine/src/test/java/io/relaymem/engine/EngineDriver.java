@@ -13,9 +13,10 @@ import java.util.Map;
 /** Plays the log's role for one engine: it assigns indexes and timestamps. */
 final class EngineDriver implements AutoCloseable {
     static final long EPOCH = 3;
+    static final long START_MS = 1_800_000_000_000L;
 
     final MemoryEngine engine;
-    long nowMs = 1_800_000_000_000L;
+    long nowMs = START_MS;
 
     EngineDriver(EngineOptions options) {
         engine = new MemoryEngine(options);

@@ -1,15 +1,16 @@
 package io.relaymem.engine;
 
-import static io.relaymem.engine.Requests.createList;
-import static io.relaymem.engine.Requests.createSearch;
 import static io.relaymem.engine.Requests.toBytes;
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
 import io.relaymem.api.Limits;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.WriteRequest;
+import io.relaymem.api.filter.Filter;
 import io.relaymem.engine.format.Buffers;
+import io.relaymem.engine.query.CountScan;
 import io.relaymem.engine.query.ListScan;
+import io.relaymem.engine.query.NamespaceScan;
 import io.relaymem.engine.query.Scan;
 import io.relaymem.engine.query.SearchScan;
 import io.relaymem.engine.store.EngineState;
@@ -18,6 +19,7 @@ import io.relaymem.engine.store.Pin;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,7 +29,7 @@ final class PinnedScanTest {
     private static final EngineOptions OPTIONS = EngineDriver.createOptions(DIMENSION);
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final RequestGenerator generator = new RequestGenerator(random, DIMENSION, 1, 1_200);
+    private RequestGenerator generator = new RequestGenerator(random, DIMENSION, 1, 1_200);
     private final ReferenceEngine reference = new ReferenceEngine(OPTIONS);
 
     @AutoClose
@@ -36,25 +38,67 @@ final class PinnedScanTest {
     private final MemoryStore memories = state.getMemories();
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void scanReturnsStateAtItsFirstStep(boolean isSearch) {
+    @ValueSource(strings = {"list", "search", "count"})
+    void scanReturnsStateAtItsFirstStep(String operation) {
         for (int interruptedCount = 0; interruptedCount < 60; ) {
             applyRandomWrites();
             long namespace = memories.findNamespace(toBytes("n0"));
             if (namespace == NULL) {
                 continue;
             }
-            RecallRequest request = isSearch
-                    ? createSearch("n0", generator.nextVector(), 1 << random.nextInt(10))
-                    : createList("n0", random.nextInt(200, 600), null, "t0");
-            Scan scan = request instanceof RecallRequest.Search search
-                    ? new SearchScan().begin(search, memories.getVectorIndex())
-                    : new ListScan().begin((RecallRequest.ListByTags) request);
+            RecallRequest request = createRequest(operation);
+            Scan scan = switch (request) {
+                case RecallRequest.Search search -> new SearchScan().begin(search, memories.getVectorIndex());
+                case RecallRequest.Count count -> new CountScan(count);
+                default -> new ListScan().begin((RecallRequest.ListByTags) request);
+            };
             if (!scan.runStep(namespace, memories.getAppliedIndex())) {
                 checkInterruptedScan(request, scan, namespace);
                 interruptedCount++;
             }
         }
+    }
+
+    @Test
+    void namespaceListingReturnsStateAtItsIndex() {
+        generator = new RequestGenerator(random, DIMENSION, 100, 1);
+        for (int iteration = 0; iteration < 20; iteration++) {
+            RecallRequest.ListNamespaces request = generator.nextNamespaceListing();
+            try (NamespaceScan scan = new NamespaceScan(memories.getNamespaces(), request, memories::getAppliedIndex)) {
+                applyRandomWrites();
+                long index = scan.selectIndex();
+                Map<String, Map<String, StoredMemory>> expectedState = reference.copyNamespaces();
+                do {
+                    applyRandomWrites();
+                } while (!scan.runStep());
+                RecallResult result = new RecallResult();
+                result.onNamespaces(
+                        index, scan.getPage().getNextCursor(), scan.getPage().getNames());
+                ReferenceRecalls.checkResult(expectedState, request, result);
+            }
+        }
+    }
+
+    private RecallRequest createRequest(String operation) {
+        byte[] namespace = toBytes("n0");
+        Filter filter = generator.nextFilter();
+        long minIndex = RecallRequest.LINEARIZABLE;
+        return switch (operation) {
+            case "list" ->
+                new RecallRequest.ListByTags(
+                        namespace, Requests.toTags("t0"), filter, random.nextInt(200, 600), null, minIndex, true);
+            case "count" -> new RecallRequest.Count(namespace, Requests.toTags("t0"), filter, minIndex);
+            default ->
+                new RecallRequest.Search(
+                        namespace,
+                        generator.nextVector(),
+                        1 << random.nextInt(10),
+                        Requests.toTags(),
+                        filter,
+                        Double.NEGATIVE_INFINITY,
+                        minIndex,
+                        true);
+        };
     }
 
     private void checkInterruptedScan(RecallRequest request, Scan scan, long namespace) {
@@ -64,7 +108,7 @@ final class PinnedScanTest {
         try {
             do {
                 applyRandomWrites();
-            } while (!scan.runStep(namespace, pin.getIndex()));
+            } while (!scan.runPinnedStep(pin));
             scan.mergeRemovedRecords(pin.getRemovedRecords());
             new RecallExecutor().emitResults(scan, pin.getIndex(), result);
         } finally {

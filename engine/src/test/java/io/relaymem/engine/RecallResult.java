@@ -7,11 +7,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A copy of everything that a recall sent to its sink. */
-final class RecallResult implements RecallSink {
+class RecallResult implements RecallSink {
     final List<StoredMemory> memories = new ArrayList<>();
     final List<Double> scores = new ArrayList<>();
     long index;
     byte[] cursor;
+    long matchCount = -1;
+    List<String> namespaces;
     private int declaredCount = -1;
 
     static RecallResult recall(MemoryEngine engine, RecallRequest request) {
@@ -38,5 +40,17 @@ final class RecallResult implements RecallSink {
         if (memory.hasScore()) {
             scores.add(memory.getScore());
         }
+    }
+
+    @Override
+    public void onCount(long recallIndex, long memoryCount) {
+        onHeader(recallIndex, null, 0);
+        matchCount = memoryCount;
+    }
+
+    @Override
+    public void onNamespaces(long recallIndex, byte[] nextCursor, List<byte[]> names) {
+        onHeader(recallIndex, nextCursor, 0);
+        namespaces = names.stream().map(Requests::toText).toList();
     }
 }

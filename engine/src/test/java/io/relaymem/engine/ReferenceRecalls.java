@@ -25,19 +25,42 @@ final class ReferenceRecalls {
                         .isEqualTo(Stream.ofNullable(memories.get(toText(get.id())))
                                 .toList());
             case RecallRequest.ListByTags list -> {
-                List<StoredMemory> expected = listMemories(memories, list.tags());
+                List<StoredMemory> expected =
+                        listMemories(ReferenceFilter.applyFilter(memories, list.filter()), list.tags());
                 assertThat(actual.memories)
                         .isEqualTo(expected.stream().limit(list.limit()).toList());
                 assertThat(actual.cursor != null).isEqualTo(expected.size() > list.limit());
             }
+            case RecallRequest.Count count ->
+                assertThat(actual.matchCount)
+                        .isEqualTo(filterByTags(ReferenceFilter.applyFilter(memories, count.filter()), count.tags())
+                                .count());
+            case RecallRequest.ListNamespaces listing -> checkNamespaces(namespaces, listing, actual);
             case RecallRequest.Search search -> {
-                List<ScoredMemory> expected = searchMemories(memories, search);
+                List<ScoredMemory> expected =
+                        searchMemories(ReferenceFilter.applyFilter(memories, search.filter()), search);
                 assertThat(actual.memories)
                         .isEqualTo(expected.stream().map(ScoredMemory::memory).toList());
                 assertThat(actual.scores)
                         .isEqualTo(expected.stream().map(ScoredMemory::score).toList());
             }
         }
+    }
+
+    private static void checkNamespaces(
+            Map<String, Map<String, StoredMemory>> namespaces,
+            RecallRequest.ListNamespaces listing,
+            RecallResult actual) {
+        String cursor = listing.cursor() == null ? "" : toText(listing.cursor());
+        List<String> expected = namespaces.keySet().stream()
+                .filter(name -> !namespaces.get(name).isEmpty() && name.startsWith(toText(listing.prefix())))
+                .filter(name -> StoredMemory.BYTEWISE.compare(name, cursor) > 0)
+                .sorted(StoredMemory.BYTEWISE)
+                .toList();
+        assertThat(actual.namespaces)
+                .isEqualTo(expected.stream().limit(listing.limit()).toList());
+        assertThat(actual.cursor)
+                .isEqualTo(expected.size() > listing.limit() ? Requests.toBytes(actual.namespaces.getLast()) : null);
     }
 
     static List<StoredMemory> listMemories(Map<String, StoredMemory> memories, List<byte[]> tags) {

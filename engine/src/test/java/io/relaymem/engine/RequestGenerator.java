@@ -6,6 +6,7 @@ import io.relaymem.api.Limits;
 import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.WriteRequest;
+import io.relaymem.api.filter.Filter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -49,14 +50,37 @@ final class RequestGenerator {
         byte[] namespace = toBytes(nextNamespace());
         int count = random.nextInt(8) == 0 ? Limits.MAX_RESULT_COUNT : random.nextInt(1, 20);
         double minScore = random.nextInt(4) == 0 ? random.nextDouble(-1, 1) : Double.NEGATIVE_INFINITY;
-        return switch (random.nextInt(3)) {
+        return switch (random.nextInt(7)) {
             case 0 -> new RecallRequest.Get(namespace, toBytes(nextId()), RecallRequest.LINEARIZABLE, true);
-            case 1 ->
-                new RecallRequest.ListByTags(namespace, nextTags(2), count, null, RecallRequest.LINEARIZABLE, true);
+            case 1, 2 ->
+                new RecallRequest.ListByTags(
+                        namespace, nextTags(2), nextFilter(), count, null, RecallRequest.LINEARIZABLE, true);
+            case 3 -> new RecallRequest.Count(namespace, nextTags(1), nextFilter(), RecallRequest.LINEARIZABLE);
+            case 4 -> nextNamespaceListing();
             default ->
                 new RecallRequest.Search(
-                        namespace, nextVector(), count, nextTags(1), minScore, RecallRequest.LINEARIZABLE, true);
+                        namespace,
+                        nextVector(),
+                        count,
+                        nextTags(1),
+                        nextFilter(),
+                        minScore,
+                        RecallRequest.LINEARIZABLE,
+                        true);
         };
+    }
+
+    RecallRequest.ListNamespaces nextNamespaceListing() {
+        return new RecallRequest.ListNamespaces(
+                toBytes(nextNamespace().substring(0, random.nextInt(3))),
+                1 << random.nextInt(10),
+                random.nextBoolean() ? null : toBytes(nextNamespace()),
+                RecallRequest.LINEARIZABLE);
+    }
+
+    /** Returns null half of the time. */
+    Filter nextFilter() {
+        return random.nextBoolean() ? null : new FilterGenerator(random).nextFilter();
     }
 
     String nextNamespace() {
@@ -137,7 +161,7 @@ final class RequestGenerator {
     }
 
     private byte[] nextMetadata() {
-        return omitRandomly(toBytes("{\"n\":" + random.nextLong() + "}"));
+        return omitRandomly(toBytes(new FilterGenerator(random).nextMetadata()));
     }
 
     private long nextTtlMs() {

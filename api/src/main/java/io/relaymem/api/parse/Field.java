@@ -20,7 +20,9 @@ public enum Field {
     K,
     MIN_SCORE,
     MIN_INDEX,
-    WITH_VECTOR;
+    WITH_VECTOR,
+    FILTER,
+    PREFIX;
 
     private final String jsonName = name().toLowerCase(Locale.ROOT);
 

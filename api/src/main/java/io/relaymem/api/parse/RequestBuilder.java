@@ -5,6 +5,7 @@ import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.Request;
 import io.relaymem.api.WriteRequest;
+import io.relaymem.api.filter.Filter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -23,6 +24,7 @@ public final class RequestBuilder {
     private final int dimension;
     private int givenMask;
     private byte[] namespace = UNSET;
+    private byte[] prefix = UNSET;
     private byte[] id = UNSET;
     private byte[] requestId = UNSET;
     private byte @Nullable [] text;
@@ -30,6 +32,7 @@ public final class RequestBuilder {
     private float @Nullable [] vector;
     private byte @Nullable [] metadata;
     private byte @Nullable [] cursor;
+    private @Nullable Filter filter;
     private List<Operation> operations = List.of();
     private long ttlMs = Operation.NO_TTL;
     private long ifVersion = Operation.ANY_VERSION;
@@ -52,6 +55,7 @@ public final class RequestBuilder {
         String name = field.getJsonName();
         switch (field) {
             case NAMESPACE -> namespace = checkName(name, value);
+            case PREFIX -> prefix = checkString(name, value, Limits.MAX_NAME_BYTES);
             case ID -> id = checkName(name, value);
             case REQUEST_ID -> requestId = checkName(name, value);
             case TEXT -> text = checkString(name, value, Limits.MAX_TEXT_BYTES);
@@ -134,6 +138,13 @@ public final class RequestBuilder {
         metadata = checkString("metadata", compactJson, Limits.MAX_METADATA_BYTES);
     }
 
+    void setFilter(Filter value) {
+        markGiven(Field.FILTER);
+        filter = value;
+        // The indexes serve the request's own tags.
+        value.allTags().forEach(this::addTag);
+    }
+
     void setOperations(List<Operation> value) {
         markGiven(Field.OPERATIONS);
         if (value.isEmpty()) {
@@ -144,16 +155,29 @@ public final class RequestBuilder {
 
     public Request buildRequest(RequestKind kind) {
         checkFields(kind, kind.getRequiredMask());
-        List<byte[]> filter = Objects.requireNonNullElse(tags, List.of());
+        List<byte[]> requiredTags = Objects.requireNonNullElse(tags, List.of());
         return switch (kind) {
             case REMEMBER, UPDATE, FORGET, FORGET_ALL ->
                 new WriteRequest(namespace, requestId, List.of(createOperation(kind)));
             case BATCH -> new WriteRequest(namespace, requestId, operations);
             case GET -> new RecallRequest.Get(namespace, id, minIndex, withVector);
-            case LIST -> new RecallRequest.ListByTags(namespace, filter, resultCount, cursor, minIndex, withVector);
+            case LIST ->
+                new RecallRequest.ListByTags(
+                        namespace, requiredTags, filter, resultCount, cursor, minIndex, withVector);
             case SEARCH ->
                 new RecallRequest.Search(
-                        namespace, Objects.requireNonNull(vector), resultCount, filter, minScore, minIndex, withVector);
+                        namespace,
+                        Objects.requireNonNull(vector),
+                        resultCount,
+                        requiredTags,
+                        filter,
+                        minScore,
+                        minIndex,
+                        withVector);
+            case COUNT -> new RecallRequest.Count(namespace, requiredTags, filter, minIndex);
+            case NAMESPACES ->
+                new RecallRequest.ListNamespaces(
+                        prefix, resultCount, cursor == null ? null : checkName("cursor", cursor), minIndex);
         };
     }
 
@@ -203,14 +227,14 @@ public final class RequestBuilder {
         return Field.values()[Integer.numberOfTrailingZeros(mask)].getJsonName();
     }
 
-    private static byte[] checkName(String field, byte[] value) {
+    static byte[] checkName(String field, byte[] value) {
         if (value.length == 0) {
             throw RequestErrors.createInvalid(field + " must not be empty");
         }
         return checkString(field, value, Limits.MAX_NAME_BYTES);
     }
 
-    private static byte[] checkString(String field, byte[] value, int maxBytes) {
+    static byte[] checkString(String field, byte[] value, int maxBytes) {
         if (value.length > maxBytes) {
             throw RequestErrors.createTooLarge(field, maxBytes, "bytes, got " + value.length);
         }

@@ -1,6 +1,7 @@
 package io.relaymem.api.parse;
 
 import static io.relaymem.api.parse.Field.CURSOR;
+import static io.relaymem.api.parse.Field.FILTER;
 import static io.relaymem.api.parse.Field.ID;
 import static io.relaymem.api.parse.Field.IF_VERSION;
 import static io.relaymem.api.parse.Field.K;
@@ -10,6 +11,7 @@ import static io.relaymem.api.parse.Field.MIN_INDEX;
 import static io.relaymem.api.parse.Field.MIN_SCORE;
 import static io.relaymem.api.parse.Field.NAMESPACE;
 import static io.relaymem.api.parse.Field.OPERATIONS;
+import static io.relaymem.api.parse.Field.PREFIX;
 import static io.relaymem.api.parse.Field.REQUEST_ID;
 import static io.relaymem.api.parse.Field.TAGS;
 import static io.relaymem.api.parse.Field.TEXT;
@@ -28,8 +30,10 @@ public enum RequestKind {
     FORGET_ALL(combineMasks(NAMESPACE, REQUEST_ID), combineMasks()),
     BATCH(combineMasks(NAMESPACE, REQUEST_ID, OPERATIONS), combineMasks()),
     GET(combineMasks(NAMESPACE, ID), combineMasks(MIN_INDEX, WITH_VECTOR)),
-    LIST(combineMasks(NAMESPACE), combineMasks(TAGS, LIMIT, CURSOR, MIN_INDEX, WITH_VECTOR)),
-    SEARCH(combineMasks(NAMESPACE, VECTOR), combineMasks(TAGS, K, MIN_SCORE, MIN_INDEX, WITH_VECTOR));
+    LIST(combineMasks(NAMESPACE), combineMasks(TAGS, FILTER, LIMIT, CURSOR, MIN_INDEX, WITH_VECTOR)),
+    SEARCH(combineMasks(NAMESPACE, VECTOR), combineMasks(TAGS, FILTER, K, MIN_SCORE, MIN_INDEX, WITH_VECTOR)),
+    COUNT(combineMasks(NAMESPACE), combineMasks(TAGS, FILTER, MIN_INDEX)),
+    NAMESPACES(combineMasks(), combineMasks(PREFIX, LIMIT, CURSOR, MIN_INDEX));
 
     private final String label = name().toLowerCase(Locale.ROOT).replace('_', '-');
     private final int requiredMask;

@@ -75,6 +75,7 @@ final class HttpProtocol implements Protocol {
                 json.put("k", search.k()).putPOJO("vector", search.vector());
                 yield "search";
             }
+            default -> throw new IllegalArgumentException("the generator does not send " + request.getClass());
         };
     }
 

@@ -7,6 +7,10 @@ import org.jspecify.annotations.Nullable;
 /** One request, from submission to its outcome, across all attempts. */
 final class Call {
     final Request request;
+
+    /** A hash slot of the cluster that must answer. */
+    final int routingSlot;
+
     final Callback callback;
     final long deadlineNanos;
     final boolean write;
@@ -31,8 +35,9 @@ final class Call {
     @Nullable
     Call next;
 
-    Call(Request request, Callback callback, long deadlineNanos) {
+    Call(Request request, int routingSlot, Callback callback, long deadlineNanos) {
         this.request = request;
+        this.routingSlot = routingSlot;
         this.callback = callback;
         this.deadlineNanos = deadlineNanos;
         write = request instanceof WriteRequest;

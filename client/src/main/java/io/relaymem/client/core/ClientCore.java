@@ -84,12 +84,18 @@ public final class ClientCore {
 
     /** Starts {@code request}, whose arrays must not change until {@code callback} has been called. */
     public void submitRequest(Request request, Callback callback) {
+        // One cluster owns every slot, so its requests need no checksum.
+        submitRequest(request, singleCluster ? 0 : HashSlots.computeSlot(request.namespace()), callback);
+    }
+
+    /** Starts {@code request} on the cluster that owns {@code routingSlot}. */
+    public void submitRequest(Request request, int routingSlot, Callback callback) {
         if (closed) {
             callback.onFailed(ErrorCode.INVALID_ARGUMENT, "the client is closed");
         } else if (pendingCalls.getCount() >= options.maxPendingRequests()) {
             callback.onFailed(ErrorCode.OVERLOADED, queueFullMessage);
         } else {
-            Call call = new Call(request, callback, getNowNanos() + timeoutNanos);
+            Call call = new Call(request, routingSlot, callback, getNowNanos() + timeoutNanos);
             pendingCalls.addCall(call);
             retries.getBudget().recordRequest();
             routeCall(call);
@@ -104,17 +110,12 @@ public final class ClientCore {
     }
 
     private void routeCall(Call call) {
-        ClusterRouter router = routersBySlot[computeRoutingSlot(call)];
+        ClusterRouter router = routersBySlot[call.routingSlot];
         if (!router.equals(lastRouter)) {
             activeRouters.add(router);
             lastRouter = router;
         }
         router.enqueueCall(call);
-    }
-
-    /** One cluster owns every slot, so its requests need no checksum. */
-    private int computeRoutingSlot(Call call) {
-        return singleCluster ? 0 : HashSlots.computeSlot(call.request.namespace());
     }
 
     /** Returns the time of the first event of this event-loop iteration, and schedules the iteration's flush. */
@@ -174,7 +175,7 @@ public final class ClientCore {
     void onRedirected(Call call, Node source, InetSocketAddress address) {
         Node target =
                 nodesByAddress.computeIfAbsent(address, _ -> source.getRouter().addNode(address, getNowNanos()));
-        routersBySlot[computeRoutingSlot(call)] = target.getRouter();
+        routersBySlot[call.routingSlot] = target.getRouter();
         target.getRouter().onRedirected(source, target);
         retryLatestAttempt(call, source);
     }

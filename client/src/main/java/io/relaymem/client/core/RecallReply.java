@@ -2,6 +2,7 @@ package io.relaymem.client.core;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ public final class RecallReply {
     private static final int INITIAL_CAPACITY = 16;
 
     private final OutputBuffer copiedBytes = new OutputBuffer();
+    private final List<String> namespaces = new ArrayList<>();
     private byte[] bytes = copiedBytes.getArray();
     private int[] rows = new int[INITIAL_CAPACITY * ROW_WIDTH];
     private long[] integerRows = new long[INITIAL_CAPACITY * INTEGER_ROW_WIDTH];
@@ -45,6 +47,7 @@ public final class RecallReply {
     private int[] tagRanges = new int[INITIAL_CAPACITY];
     private int tagRangeEnd;
     private int memoryCount;
+    private long matchCount;
     private long index;
     private @Nullable String cursor;
 
@@ -54,6 +57,7 @@ public final class RecallReply {
         cursor = null;
         memoryCount = 0;
         tagRangeEnd = 0;
+        namespaces.clear();
         copiedBytes.truncate(0);
     }
 
@@ -116,6 +120,24 @@ public final class RecallReply {
         tagRanges[tagRangeEnd++] = offset;
         tagRanges[tagRangeEnd++] = length;
         rows[(memoryCount - 1) * ROW_WIDTH + TAG_COUNT_COLUMN]++;
+    }
+
+    void setMatchCount(long matchCount) {
+        this.matchCount = matchCount;
+    }
+
+    void addNamespace(String name) {
+        namespaces.add(name);
+    }
+
+    /** Returns the answer to a count. */
+    public long getMatchCount() {
+        return matchCount;
+    }
+
+    /** Returns the answer to a namespace listing. */
+    public List<String> copyNamespaces() {
+        return List.copyOf(namespaces);
     }
 
     public long getIndex() {

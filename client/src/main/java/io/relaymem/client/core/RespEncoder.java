@@ -8,6 +8,7 @@ import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.Request;
 import io.relaymem.api.WriteRequest;
+import io.relaymem.api.filter.Filter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -23,9 +24,12 @@ final class RespEncoder {
     private static final byte[] GET = encodeAscii("MEM.GET");
     private static final byte[] LIST = encodeAscii("MEM.LIST");
     private static final byte[] SEARCH = encodeAscii("MEM.SEARCH");
+    private static final byte[] COUNT = encodeAscii("MEM.COUNT");
+    private static final byte[] NAMESPACES = encodeAscii("MEM.NAMESPACES");
     private static final byte[] REQUEST_ID = encodeAscii("REQID");
     private static final byte[] TEXT = encodeAscii("TEXT");
     private static final byte[] TAG = encodeAscii("TAG");
+    private static final byte[] FILTER = encodeAscii("FILTER");
     private static final byte[] VECTOR = encodeAscii("VECTOR");
     private static final byte[] METADATA = encodeAscii("META");
     private static final byte[] TTL = encodeAscii("TTL");
@@ -107,17 +111,29 @@ final class RespEncoder {
             case RecallRequest.ListByTags list -> {
                 addPair(LIST, list.namespace());
                 addTags(list.tags());
+                addFilter(list.filter());
                 addInteger(LIMIT, list.limit(), Limits.DEFAULT_RESULT_COUNT);
                 addPair(CURSOR, list.cursor());
             }
             case RecallRequest.Search search -> {
                 addPair(SEARCH, search.namespace());
                 addTags(search.tags());
+                addFilter(search.filter());
                 addInteger(K, search.k(), Limits.DEFAULT_RESULT_COUNT);
                 if (search.minScore() != Double.NEGATIVE_INFINITY) {
                     addPair(MIN_SCORE, encodeAscii(Double.toString(search.minScore())));
                 }
                 vector = search.vector();
+            }
+            case RecallRequest.Count count -> {
+                addPair(COUNT, count.namespace());
+                addTags(count.tags());
+                addFilter(count.filter());
+            }
+            case RecallRequest.ListNamespaces listing -> {
+                addPair(NAMESPACES, listing.prefix());
+                addInteger(LIMIT, listing.limit(), Limits.DEFAULT_RESULT_COUNT);
+                addPair(CURSOR, listing.cursor());
             }
         }
         if (recall.withVector()) {
@@ -129,6 +145,12 @@ final class RespEncoder {
     private void addTags(List<byte[]> tags) {
         for (byte[] tag : tags) {
             addPair(TAG, tag);
+        }
+    }
+
+    private void addFilter(@Nullable Filter filter) {
+        if (filter != null) {
+            addPair(FILTER, FilterJson.encodeFilter(filter));
         }
     }
 

@@ -6,6 +6,7 @@ import io.relaymem.client.core.RecallReply.Field;
 import io.relaymem.client.core.RecallReply.IntegerField;
 import io.relaymem.client.core.RespReader.IncompleteInputException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -14,6 +15,7 @@ import java.util.stream.Stream;
 /** Decodes the replies to data commands. The shape of a reply determines its kind. */
 final class RespReplies {
     private static final int BRIEF_MEMORY_FIELD_COUNT = 6;
+    private static final int COUNT_REPLY_LENGTH = 2;
     private static final Map<String, ErrorCode> CODES_BY_NAME =
             Stream.of(ErrorCode.values()).collect(Collectors.toUnmodifiableMap(ErrorCode::name, code -> code));
     private static final Pattern RETRY_AFTER = Pattern.compile("retry_after_ms=(\\d{1,9})");
@@ -32,15 +34,25 @@ final class RespReplies {
             }
             return;
         }
-        reader.readArrayLength();
+        int elementCount = reader.readArrayLength();
         long first = reader.readInteger();
+        if (elementCount == COUNT_REPLY_LENGTH) {
+            reply.reset(first);
+            reply.setMatchCount(reader.readInteger());
+            listener.onRecalled(sequence, reply);
+            return;
+        }
         if (reader.peekType() == ':') {
             listener.onWritten(sequence, new WriteResult(first, reader.readInteger(), (int) reader.readInteger()));
             return;
         }
         reply.wrapBytes(reader.getBytes(), first, reader.readBulkText());
         for (int remaining = reader.readArrayLength(); remaining > 0; remaining--) {
-            decodeMemory(reader, reply);
+            if (reader.peekType() == '$') {
+                reply.addNamespace(Objects.requireNonNull(reader.readBulkText()));
+            } else {
+                decodeMemory(reader, reply);
+            }
         }
         listener.onRecalled(sequence, reply);
     }

@@ -4,6 +4,7 @@ import io.relaymem.consensus.log.EntryLog;
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.state.ReplicaState;
 
 /** Locates a namespace's last write in this node's history, across the fence, whether committed or not. */
@@ -33,6 +34,9 @@ final class LastWrites {
 
     private static Position findInLayer(ReplicaState state, Layer layer, long namespaceHash, long maxIndex) {
         EntryLog log = state.getLog(layer);
+        if (namespaceHash == ReadSubmission.ALL_NAMESPACES) {
+            return log.getPosition(Math.clamp(maxIndex, log.getBase().index(), log.getLastIndex()));
+        }
         return log.getPosition(
                 log.findLastWrite(namespaceHash, state.getLayer(layer).getAppliedIndex(), maxIndex));
     }

@@ -5,6 +5,9 @@ package io.relaymem.consensus.request;
  * {@link #refuse} once, on its thread, possibly during submission. Neither may call the replica.
  */
 public interface ReadSubmission {
+    /** The hash of a recall that waits for the writes of every namespace. A namespace with this hash only waits longer. */
+    long ALL_NAMESPACES = Long.MIN_VALUE;
+
     /** Returns the same hash as {@link WriteSubmission#getNamespaceHash}. */
     long getNamespaceHash();
 

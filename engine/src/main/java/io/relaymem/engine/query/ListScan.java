@@ -28,6 +28,8 @@ public final class ListScan implements Scan {
     private final LongArrayList results = new LongArrayList();
     private final Prefetcher prefetcher = new Prefetcher();
     private List<byte[]> tags = List.of();
+    private @Nullable RecordFilter filter;
+    private int readsPerStep;
     private int signature;
     private int limit;
     private @Nullable ListCursor cursor;
@@ -36,16 +38,18 @@ public final class ListScan implements Scan {
     private boolean hasNextPage;
 
     /** Returns a rough upper estimate of the time to list by a tag that no memory has. */
-    public static double estimateNanos(long namespace) {
+    public static double estimateNanos(long namespace, RecallRequest.ListByTags request) {
         double memoryCount = Namespace.getMemoryCount(namespace);
-        return memoryCount
-                * (0.5 + 30 * Tags.estimateFalsePositiveRate(Namespace.getTagCount(namespace) / memoryCount));
+        return memoryCount * (0.5 + 30 * Tags.estimateFalsePositiveRate(Namespace.getTagCount(namespace) / memoryCount))
+                + RecordFilter.estimateNanos(namespace, request.filter());
     }
 
     public Scan begin(RecallRequest.ListByTags request) {
         cursor = request.cursor() == null ? null : ListCursor.decode(request.cursor());
         tags = request.tags();
         signature = Tags.computeSignature(tags);
+        filter = RecordFilter.compile(request.filter());
+        readsPerStep = RecordFilter.limitStepSize(request.filter(), MAX_READS_PER_STEP);
         limit = request.limit();
         resumeRecord = NULL;
         hasNextPage = false;
@@ -58,11 +62,11 @@ public final class ListScan implements Scan {
         long position = findStartPosition(namespace);
         readCount = 0;
         while (position != VersionIndex.NO_POSITION && results.size() <= limit) {
-            if (readCount >= MAX_READS_PER_STEP) {
+            if (readCount >= readsPerStep) {
                 resumeRecord = VersionIndex.getRecord(namespace, position);
                 return false;
             }
-            int batchSize = Math.min(MAX_READS_PER_STEP, limit + 1 - results.size());
+            int batchSize = Math.min(readsPerStep, limit + 1 - results.size());
             position = collectCandidates(namespace, position, batchSize);
             readCount += candidates.size();
             addMatches(candidates);
@@ -111,7 +115,7 @@ public final class ListScan implements Scan {
         candidates.clear();
         long position = startPosition;
         for (int pageCount = 0;
-                position != VersionIndex.NO_POSITION && candidates.size() < maxCount && readCount < MAX_READS_PER_STEP;
+                position != VersionIndex.NO_POSITION && candidates.size() < maxCount && readCount < readsPerStep;
                 pageCount++) {
             if (signature != 0 && pageCount % PREFETCHED_PAGE_COUNT == 0) {
                 VersionIndex.prefetchBackwards(namespace, position, PREFETCHED_PAGE_COUNT, prefetcher);
@@ -127,7 +131,9 @@ public final class ListScan implements Scan {
         MemoryRecord.prefetchHeaders(records, prefetcher);
         for (int i = 0; i < records.size(); i++) {
             long record = records.getLong(i);
-            if (Tags.containsAll(record, tags) && (cursor == null || cursor.precedesRecord(record))) {
+            if (Tags.containsAll(record, tags)
+                    && (cursor == null || cursor.precedesRecord(record))
+                    && (filter == null || filter.matchesRecord(record))) {
                 results.add(record);
             }
         }

@@ -1,5 +1,6 @@
 package io.relaymem.engine.query;
 
+import io.relaymem.engine.store.Pin;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 public interface Scan {
     /** Continues the scan of the state at {@code index}, and returns whether it is complete. */
     boolean runStep(long namespace, long index);
+
+    /** Runs a step after the first. */
+    default boolean runPinnedStep(Pin pin) {
+        return runStep(pin.getNamespace(), pin.getIndex());
+    }
 
     /** Considers the records that the writer removed during the scan. A step may have seen some of them already. */
     void mergeRemovedRecords(LongArrayList records);

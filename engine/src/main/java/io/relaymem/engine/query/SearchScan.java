@@ -37,6 +37,7 @@ public final class SearchScan implements Scan {
     private QueryVector query = new QueryVector(0);
     private @Nullable VectorIndex vectors;
     private List<byte[]> tags = List.of();
+    private @Nullable RecordFilter filter;
     private int signature;
     private double minScore;
     private int slotsPerStep;
@@ -48,9 +49,11 @@ public final class SearchScan implements Scan {
     private boolean mayRepeat;
 
     /** Returns a rough estimate of the time of a search. */
-    public static double estimateNanos(long namespace, int dimension, int k) {
+    public static double estimateNanos(long namespace, RecallRequest.Search request) {
         double memoryCount = Namespace.getMemoryCount(namespace);
-        return (dimension + 16) * (0.15 * VectorIndex.getSlotCount(namespace) + 2 * Math.min(k, memoryCount));
+        return (request.vector().length + 16)
+                        * (0.15 * VectorIndex.getSlotCount(namespace) + 2 * Math.min(request.k(), memoryCount))
+                + RecordFilter.estimateNanos(namespace, request.filter());
     }
 
     public Scan begin(RecallRequest.Search request, VectorIndex vectorIndex) {
@@ -62,8 +65,10 @@ public final class SearchScan implements Scan {
         topRecords.reset(request.k());
         tags = request.tags();
         signature = Tags.computeSignature(tags);
+        filter = RecordFilter.compile(request.filter());
         minScore = request.minScore();
-        slotsPerStep = roundUpToBlock(Math.min(MAX_SLOTS_PER_STEP, MAX_COMPONENTS_PER_STEP / request.vector().length));
+        int maxSlotCount = RecordFilter.limitStepSize(request.filter(), MAX_SLOTS_PER_STEP);
+        slotsPerStep = roundUpToBlock(Math.min(maxSlotCount, MAX_COMPONENTS_PER_STEP / request.vector().length));
         endSlot = Integer.MAX_VALUE;
         mayRepeat = false;
         isSorted = false;
@@ -150,7 +155,8 @@ public final class SearchScan implements Scan {
             long record = batch.getLong(i);
             if (MemoryRecord.getVersion(record) <= maxVersion
                     && MemoryRecord.hasVector(record)
-                    && Tags.containsAll(record, tags)) {
+                    && Tags.containsAll(record, tags)
+                    && (filter == null || filter.matchesRecord(record))) {
                 offerRecord(record, query.computeScore(MemoryRecord.getVectorAddress(record)));
             }
         }

@@ -113,6 +113,7 @@ public final class MemoryStore {
 
     public long createNamespace(byte[] name) {
         long namespace = namespaces.addNamespace(name, captureId);
+        namespaces.getChanges().publishChange(namespace, /* isCreation= */ true, appliedIndex);
         namespaceCount++;
         logicalBytes += Namespace.getLogicalBytes(namespace);
         return namespace;
@@ -228,6 +229,7 @@ public final class MemoryStore {
         namespaces.removeNamespace(namespace);
         indexes.expiries().removeNamespace(namespace);
         Namespace.markDropped(namespace);
+        namespaces.getChanges().publishChange(namespace, /* isCreation= */ false, appliedIndex);
         namespaceCount--;
         digest -= Namespace.getDigest(namespace);
         logicalBytes -= Namespace.getLogicalBytes(namespace);

@@ -53,6 +53,10 @@ public final class Namespace {
         return readBytes(namespace + NAME, getNameLength(namespace));
     }
 
+    public static long getNameAddress(long namespace) {
+        return namespace + NAME;
+    }
+
     public static int getMemoryCount(long namespace) {
         return getInt(namespace + MEMORY_COUNT);
     }
@@ -71,7 +75,7 @@ public final class Namespace {
     }
 
     /** Returns the logical size of the name and the memories. */
-    static long getLogicalBytes(long namespace) {
+    public static long getLogicalBytes(long namespace) {
         return getLong(namespace + LOGICAL_BYTES);
     }
 

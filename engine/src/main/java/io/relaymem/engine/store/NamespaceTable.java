@@ -8,12 +8,13 @@ import java.util.Arrays;
 /** Maps names to namespaces. It is partitioned into shards, each with one lock for its table and its namespaces. */
 public final class NamespaceTable {
     /** One bit of {@link #lockedShards} for each shard. */
-    static final int SHARD_COUNT = Long.SIZE;
+    public static final int SHARD_COUNT = Long.SIZE;
 
     /** Selects hash bits that {@link HashIndex} uses neither for the directory nor for the slot. */
     private static final int SHARD_HASH_SHIFT = 24;
 
     private final Shard[] shards = new Shard[SHARD_COUNT];
+    private final NamespaceChanges changes = new NamespaceChanges();
     private final Allocator allocator;
     private final HashIndex names;
     private final long tables;
@@ -39,7 +40,11 @@ public final class NamespaceTable {
         return names.findItem(getTable(getShardIndex(nameHash)), name, nameHash);
     }
 
-    Shard getShard(int shardIndex) {
+    public NamespaceChanges getChanges() {
+        return changes;
+    }
+
+    public Shard getShard(int shardIndex) {
         return shards[shardIndex];
     }
 
@@ -47,7 +52,7 @@ public final class NamespaceTable {
         return shards[Namespace.getShardIndex(namespace)];
     }
 
-    long getTable(int shardIndex) {
+    public long getTable(int shardIndex) {
         return tables + (long) shardIndex * HashIndex.HEADER_BYTES;
     }
 

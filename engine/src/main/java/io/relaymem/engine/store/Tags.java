@@ -59,6 +59,15 @@ public final class Tags {
         return true;
     }
 
+    public static boolean containsAny(long record, List<byte[]> tags) {
+        for (int i = 0; i < tags.size(); i++) {
+            if (containsTag(record, tags.get(i))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private static boolean containsTag(long record, byte[] expected) {
         long end = MemoryRecord.getTextAddress(record);
         for (long tag = MemoryRecord.getFirstTag(record); tag < end; tag = getNext(tag)) {

@@ -10,6 +10,7 @@ import io.relaymem.server.reply.ReplyFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a recall's result as an HTTP response with a JSON body. */
@@ -37,10 +38,7 @@ final class JsonRecallEncoder implements ReplyFormat.RecallEncoder {
     @Override
     public void onHeader(long index, byte @Nullable [] cursor, int memoryCount) {
         try {
-            generator.writeStartObject();
-            generator.writeNumberField("index", index);
-            generator.writeStringField("cursor", cursor == null ? null : new String(cursor, StandardCharsets.US_ASCII));
-            generator.writeArrayFieldStart("memories");
+            beginPage(index, cursor, "memories");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -66,16 +64,47 @@ final class JsonRecallEncoder implements ReplyFormat.RecallEncoder {
     }
 
     @Override
+    public void onCount(long index, long memoryCount) {
+        try {
+            beginResult(index);
+            generator.writeNumberField("count", memoryCount);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void onNamespaces(long index, byte @Nullable [] cursor, List<byte[]> names) {
+        try {
+            beginPage(index, cursor, "namespaces");
+            for (byte[] name : names) {
+                generator.writeUTF8String(name, 0, name.length);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
     public void finishReply() {
         try {
-            generator.writeEndArray();
-            generator.writeEndObject();
-            generator.close();
+            generator.close(); // Also ends the open array and object.
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         buffer.write('\n');
         format.finishResponse(buffer, 200, HttpFormat.JSON_HEADERS);
+    }
+
+    private void beginResult(long index) throws IOException {
+        generator.writeStartObject();
+        generator.writeNumberField("index", index);
+    }
+
+    private void beginPage(long index, byte @Nullable [] cursor, String arrayName) throws IOException {
+        beginResult(index);
+        generator.writeStringField("cursor", cursor == null ? null : new String(cursor, StandardCharsets.UTF_8));
+        generator.writeArrayFieldStart(arrayName);
     }
 
     private void writeContent(MemoryView memory) throws IOException {

@@ -5,6 +5,7 @@ import io.relaymem.engine.MemoryView;
 import io.relaymem.engine.RecallSink;
 import io.relaymem.server.reply.ReplyBuffer;
 import io.relaymem.server.reply.ReplyFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one recall against the engine, and stops encoding once the reply exceeds a size limit. */
@@ -15,11 +16,13 @@ final class BoundedRecall implements RecallSink {
     private final ReplyFormat.RecallEncoder encoder;
     private final ReplyBuffer buffer;
     private final int maxBytes;
+    private final long deadlineNanos;
     private boolean truncated;
 
     private BoundedRecall(PendingRecall recall, ReplyBuffer buffer, int maxBytes) {
         this.buffer = buffer;
         this.maxBytes = maxBytes;
+        deadlineNanos = recall.getDeadlineNanos();
         encoder = recall.format.createRecallEncoder(buffer, recall.request.withVector());
     }
 
@@ -45,6 +48,23 @@ final class BoundedRecall implements RecallSink {
         truncated |= buffer.getByteCount() > maxBytes;
         if (!truncated) {
             encoder.onMemory(memory);
+        }
+    }
+
+    @Override
+    public void onCount(long index, long memoryCount) {
+        encoder.onCount(index, memoryCount);
+    }
+
+    @Override
+    public void onNamespaces(long index, byte @Nullable [] cursor, List<byte[]> names) {
+        encoder.onNamespaces(index, cursor, names);
+    }
+
+    @Override
+    public void checkDeadline() {
+        if (System.nanoTime() - deadlineNanos > 0) {
+            throw Refusals.SCAN_TIMEOUT;
         }
     }
 }

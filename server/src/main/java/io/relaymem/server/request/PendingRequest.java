@@ -1,6 +1,5 @@
 package io.relaymem.server.request;
 
-import io.relaymem.api.NamespaceHash;
 import io.relaymem.api.Request;
 import io.relaymem.api.parse.RequestKind;
 import io.relaymem.consensus.request.Refusal;
@@ -42,7 +41,7 @@ abstract sealed class PendingRequest permits PendingWrite, PendingRecall {
         this.kind = kind;
         this.format = format;
         slot = connection.replies.reserveSlot(format.isOrdered());
-        namespaceHash = NamespaceHash.computeHash(request.namespace());
+        namespaceHash = BarrierKeys.computeNamespaceHash(request);
         receivedNanos = connection.processor.getNowNanos();
         deadlineNanos = receivedNanos + connection.processor.timeout.getTimeoutNanos();
         heapBytes = 384 + 2 * wireBytes;

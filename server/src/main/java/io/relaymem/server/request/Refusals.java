@@ -17,6 +17,8 @@ public final class Refusals {
             new RequestException(ErrorCode.OVERLOADED, "this node has too many requests queued");
     static final RequestException NO_REPLY_MEMORY = new RequestException(
             ErrorCode.OVERLOADED, "this node has no buffer space for a reply of this size; lower limit or k, or retry");
+    static final RequestException SCAN_TIMEOUT =
+            new RequestException(ErrorCode.OVERLOADED, "the scan did not finish within the request's timeout");
     static final RequestException PREDECESSOR_UNDECIDED = new RequestException(
             ErrorCode.NO_QUORUM, "not executed, because an earlier request on this connection timed out");
 

@@ -1,5 +1,6 @@
 package io.relaymem.server.resp;
 
+import io.relaymem.api.parse.Field;
 import io.relaymem.api.parse.RequestKind;
 import java.util.Collection;
 import java.util.List;
@@ -53,7 +54,9 @@ final class CommandTable {
         Map<String, Description> descriptions = new TreeMap<>();
         for (RequestKind kind : RequestKind.values()) {
             String name = RespRequestParser.getCommandName(kind).toLowerCase(Locale.ROOT);
-            descriptions.put(name, new Description(name, -2, kind.isWrite() ? "write" : "readonly", 1));
+            int keyIndex = kind.requiresField(Field.NAMESPACE) ? 1 : 0;
+            descriptions.put(
+                    name, new Description(name, -1 - keyIndex, kind.isWrite() ? "write" : "readonly", keyIndex));
         }
         for (String name : List.of(
                 "mem.status",

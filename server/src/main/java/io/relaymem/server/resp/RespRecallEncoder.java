@@ -4,9 +4,10 @@ import io.relaymem.engine.ByteView;
 import io.relaymem.engine.MemoryView;
 import io.relaymem.server.reply.ReplyBuffer;
 import io.relaymem.server.reply.ReplyFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes a recall's result as {@code [index, cursor, [memory, ...]]}. */
+/** Encodes a recall's result as {@code [index, cursor, [memory, ...]]}, or a count as {@code [index, count]}. */
 record RespRecallEncoder(RespWriter writer, boolean withVector) implements ReplyFormat.RecallEncoder {
     private static final int SCORE_DECIMALS = 7;
     private static final long SCORE_SCALE = 10_000_000;
@@ -39,6 +40,19 @@ record RespRecallEncoder(RespWriter writer, boolean withVector) implements Reply
         if (withVector) {
             writeFullFields(memory);
         }
+    }
+
+    @Override
+    public void onCount(long index, long memoryCount) {
+        writer.writeArrayHeader(2);
+        writer.writeInteger(index);
+        writer.writeInteger(memoryCount);
+    }
+
+    @Override
+    public void onNamespaces(long index, byte @Nullable [] cursor, List<byte[]> names) {
+        onHeader(index, cursor, names.size());
+        names.forEach(writer::writeBulk);
     }
 
     @Override

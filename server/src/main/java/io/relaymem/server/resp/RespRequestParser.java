@@ -31,7 +31,8 @@ final class RespRequestParser {
         IFVERSION(Field.IF_VERSION),
         MININDEX(Field.MIN_INDEX),
         MINSCORE(Field.MIN_SCORE),
-        CURSOR(Field.CURSOR);
+        CURSOR(Field.CURSOR),
+        FILTER(Field.FILTER);
 
         private final Field field;
 
@@ -56,8 +57,12 @@ final class RespRequestParser {
         return null;
     }
 
+    /** Returns the first argument. For a namespace listing, that is the prefix, which may be omitted. */
     static byte[] copyNamespace(RespArguments arguments) {
         if (arguments.getCount() < 2) {
+            if (findKind(arguments) == RequestKind.NAMESPACES) {
+                return new byte[0];
+            }
             throw RequestErrors.createInvalid("namespace is required");
         }
         return arguments.copyBytes(1);
@@ -65,7 +70,7 @@ final class RespRequestParser {
 
     static Request parseRequest(RequestKind kind, byte[] namespace, RespArguments arguments, int dimension) {
         RequestBuilder builder = new RequestBuilder(dimension);
-        builder.setString(Field.NAMESPACE, namespace);
+        builder.setString(kind == RequestKind.NAMESPACES ? Field.PREFIX : Field.NAMESPACE, namespace);
         int index = 2;
         if (kind.requiresField(Field.ID) && index < arguments.getCount()) {
             builder.setString(Field.ID, arguments.copyBytes(index++));
@@ -94,7 +99,7 @@ final class RespRequestParser {
             case K, LIMIT, TTL, IFVERSION, MININDEX ->
                 builder.setInteger(field, arguments.parseLong(valueIndex, field.getJsonName()));
             case MINSCORE -> builder.setMinScore(arguments.parseDouble(valueIndex, field.getJsonName()));
-            case META -> JsonRequestParser.parseField(field, arguments.copyBytes(valueIndex), builder);
+            case META, FILTER -> JsonRequestParser.parseField(field, arguments.copyBytes(valueIndex), builder);
             case VECTOR -> parseVectorBytes(arguments, valueIndex, builder);
             case VALUES -> {
                 parseVectorValues(arguments, valueIndex, builder);

@@ -1,12 +1,12 @@
 package io.relaymem.simulator.cluster;
 
-import io.relaymem.api.NamespaceHash;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.engine.MemoryView;
 import io.relaymem.engine.RecallSink;
+import io.relaymem.server.request.BarrierKeys;
 import io.relaymem.simulator.model.Memory;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,14 +17,15 @@ public final class RecallAttempt extends Attempt<RecallAttempt.Outcome> implemen
     /** The answer to a recall. */
     public sealed interface Outcome {}
 
-    /** The memories in the state at {@code index}. */
-    public record Served(long index, List<Memory> memories) implements Outcome {}
+    /** The memories, or for a namespace listing the names, in the state at {@code index}. */
+    public record Served(long index, List<Memory> memories, List<String> namespaces) implements Outcome {}
 
     /** A retryable failure. */
     public record Refused(Refusal refusal) implements Outcome {}
 
     private static final class Collector implements RecallSink {
         final List<Memory> memories = new ArrayList<>();
+        List<String> namespaces = List.of();
         long stateIndex;
 
         @Override
@@ -35,6 +36,12 @@ public final class RecallAttempt extends Attempt<RecallAttempt.Outcome> implemen
         @Override
         public void onMemory(MemoryView memory) {
             memories.add(Memory.copyOf(memory));
+        }
+
+        @Override
+        public void onNamespaces(long index, byte @Nullable [] cursor, List<byte[]> names) {
+            stateIndex = index;
+            namespaces = names.stream().map(Memory::toText).toList();
         }
     }
 
@@ -55,7 +62,7 @@ public final class RecallAttempt extends Attempt<RecallAttempt.Outcome> implemen
 
     @Override
     public long getNamespaceHash() {
-        return NamespaceHash.computeHash(request.namespace());
+        return BarrierKeys.computeNamespaceHash(request);
     }
 
     @Override
@@ -67,7 +74,7 @@ public final class RecallAttempt extends Attempt<RecallAttempt.Outcome> implemen
     public void allow() {
         Collector collector = new Collector();
         getNode().getEngine().recall(request, collector);
-        recordOutcome(new Served(collector.stateIndex, collector.memories));
+        recordOutcome(new Served(collector.stateIndex, collector.memories, collector.namespaces));
     }
 
     @Override

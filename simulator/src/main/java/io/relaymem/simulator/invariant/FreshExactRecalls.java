@@ -4,7 +4,6 @@ import io.relaymem.api.RecallRequest;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.Attempt;
 import io.relaymem.simulator.cluster.RecallAttempt;
-import io.relaymem.simulator.model.Memory;
 import io.relaymem.simulator.model.MemoryModel;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +28,7 @@ final class FreshExactRecalls extends Invariant {
             requiredIndexByAttemptId.put(
                     recall.getId(),
                     recall.getMinIndex() == RecallRequest.LINEARIZABLE
-                            ? model.getLastChangeIndex(recall.getRequest().namespace())
+                            ? getLastChangeIndex(recall.getRequest())
                             : recall.getMinIndex());
         }
     }
@@ -44,12 +43,24 @@ final class FreshExactRecalls extends Invariant {
             throw createViolation(
                     recall + " returned index " + served.index() + ", expected at least " + requiredIndex);
         }
-        List<Memory> expected = model.answerRecall(recall.getRequest(), served.index());
-        if (!served.memories().equals(expected)) {
+        RecallAttempt.Served expected = computeAnswer(recall.getRequest(), served.index());
+        if (!served.equals(expected)) {
             throw createViolation(recall + " returned " + served + ", expected " + expected);
         }
         if (recall.getNode().getState().getHardState().legacyStatus() != DiskStatus.CURRENT) {
             throw createViolation(recall + " was served by a node that is not current");
         }
+    }
+
+    private long getLastChangeIndex(RecallRequest request) {
+        return request instanceof RecallRequest.ListNamespaces
+                ? model.getLastChangeIndex()
+                : model.getLastChangeIndex(request.namespace());
+    }
+
+    private RecallAttempt.Served computeAnswer(RecallRequest request, long index) {
+        return request instanceof RecallRequest.ListNamespaces
+                ? new RecallAttempt.Served(index, List.of(), model.listNamespaces(index))
+                : new RecallAttempt.Served(index, model.answerRecall(request, index), List.of());
     }
 }

@@ -61,6 +61,18 @@ public final class MemoryModel {
         return getStates(Memory.toText(namespace)).lastKey();
     }
 
+    /** Returns the index of the last entry that changed any namespace, or 0. */
+    public long getLastChangeIndex() {
+        return states.values().stream().mapToLong(NavigableMap::lastKey).max().orElse(0);
+    }
+
+    /** Returns the names of the namespaces that hold a memory at {@code index}. */
+    public List<String> listNamespaces(long index) {
+        return states.keySet().stream()
+                .filter(namespace -> !getMemories(namespace, index).isEmpty())
+                .toList();
+    }
+
     /** Returns the answer to {@code request} in the state at {@code index}. A list has no cursor. */
     public List<Memory> answerRecall(RecallRequest request, long index) {
         Map<String, Memory> memories = getMemories(Memory.toText(request.namespace()), index);
@@ -78,6 +90,7 @@ public final class MemoryModel {
                         .sorted(Comparator.comparingLong(memory -> -computeScaledScore(search.vector(), memory)))
                         .limit(search.k())
                         .toList();
+            default -> throw new IllegalArgumentException(request.getClass() + " returns no memories");
         };
     }
 

@@ -29,4 +29,9 @@ public final class Requests {
         return new RecallRequest.ListByTags(
                 toBytes(namespace), List.of(), Limits.MAX_RESULT_COUNT, null, minIndex, true);
     }
+
+    /** Returns a listing of all namespaces. */
+    public static RecallRequest createNamespaceListing(long minIndex) {
+        return new RecallRequest.ListNamespaces(new byte[0], Limits.MAX_RESULT_COUNT, null, minIndex);
+    }
 }

@@ -93,6 +93,29 @@ class RecallTest extends Scenario {
     }
 
     @Test
+    void followerThatLacksAnyWriteDoesNotListNamespaces() {
+        script.enterRaftPhase(A);
+        holdMessages(selectAppends(RAFT).to(E));
+        script.commitWrite(A);
+
+        assertThat(script.waitForAnswer(submitNamespaceListing(E)).getOutcome())
+                .isEqualTo(new RecallAttempt.Refused(Refusal.REPLICA_BEHIND));
+        assertThat(script.waitForAnswer(submitNamespaceListing(B)).isServed()).isTrue();
+    }
+
+    @Test
+    void namespaceListingWaitsForAnUnappliedWrite() {
+        script.enterRaftPhase(A);
+        script.commitWrite(A);
+        script.runOnly(B, C, D, E);
+        RecallAttempt listing = submitNamespaceListing(E);
+        script.replicateLogs();
+
+        assertThat(listing.isFinished()).isFalse();
+        assertThat(script.runAll().waitForAnswer(listing).isServed()).isTrue();
+    }
+
+    @Test
     void expiryCountsAsAWrite() {
         script.enterRaftPhase(A);
         WriteRequest request = Requests.createWrite(Script.NAMESPACE, "r1", Requests.createRemember("m1", "text", 500));
@@ -103,6 +126,10 @@ class RecallTest extends Scenario {
 
         assertThat(isServed(A, Script.NAMESPACE, RecallRequest.LINEARIZABLE)).isTrue();
         assertThat(isServed(E, Script.NAMESPACE, RecallRequest.LINEARIZABLE)).isFalse();
+    }
+
+    private RecallAttempt submitNamespaceListing(int nodeId) {
+        return script.getCluster().submitRecall(nodeId, Requests.createNamespaceListing(RecallRequest.LINEARIZABLE));
     }
 
     private void replaceLeaderAWithC() {

@@ -1,0 +1,48 @@
+package io.relaymem.client.core;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.relaymem.api.filter.Filter;
+import io.relaymem.api.filter.MetadataCondition;
+import io.relaymem.api.filter.TimeRange;
+import java.util.List;
+
+/** The JSON form of a filter, which both protocols use. */
+final class FilterJson {
+    private FilterJson() {}
+
+    static byte[] encodeFilter(Filter filter) {
+        ObjectNode json = JsonNodeFactory.instance.objectNode();
+        putTags(json, "any", filter.anyTags());
+        putTags(json, "none", filter.excludedTags());
+        putRange(json, "created_at_ms", filter.createdAt());
+        putRange(json, "updated_at_ms", filter.updatedAt());
+        filter.metadata().forEach(condition -> putCondition(json.withObjectProperty("metadata"), condition));
+        return json.toString().getBytes(UTF_8);
+    }
+
+    private static void putTags(ObjectNode json, String operator, List<byte[]> tags) {
+        if (!tags.isEmpty()) {
+            json.withObjectProperty("tags").set(operator, OperationJson.encodeTags(tags));
+        }
+    }
+
+    private static void putRange(ObjectNode json, String name, TimeRange range) {
+        if (!range.equals(TimeRange.ALL)) {
+            json.putObject(name).put("gte", range.minMs()).put("lte", range.maxMs());
+        }
+    }
+
+    private static void putCondition(ObjectNode metadata, MetadataCondition condition) {
+        ObjectNode operators = metadata.withObjectProperty(condition.key());
+        String operator = condition.comparison().getJsonName();
+        if (condition.operandType() == MetadataCondition.OperandType.STRING) {
+            operators.put(operator, condition.operand());
+        } else {
+            operators.putRawValue(operator, new RawValue(condition.operand()));
+        }
+    }
+}

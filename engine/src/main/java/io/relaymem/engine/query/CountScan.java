@@ -1,0 +1,105 @@
+package io.relaymem.engine.query;
+
+import static io.relaymem.engine.offheap.NativeMemory.NULL;
+
+import io.relaymem.api.RecallRequest;
+import io.relaymem.engine.offheap.Prefetcher;
+import io.relaymem.engine.store.MemoryRecord;
+import io.relaymem.engine.store.Namespace;
+import io.relaymem.engine.store.Pin;
+import io.relaymem.engine.store.Tags;
+import io.relaymem.engine.store.VersionIndex;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Counts the memories that a list would return, by reading the version index backwards. It has no result records. */
+public final class CountScan implements Scan {
+    /** The pages and records that one step may read. */
+    private static final int MAX_READS_PER_STEP = 256;
+
+    private final LongArrayList candidates = new LongArrayList();
+    private final Prefetcher prefetcher = new Prefetcher();
+
+    /** The records that the writer removed before the scan reached them. */
+    private final LongArrayList missedRecords = new LongArrayList();
+
+    private final List<byte[]> tags;
+    private final int signature;
+    private final @Nullable RecordFilter filter;
+    private final int readsPerStep;
+    private long resumeRecord = NULL;
+    private int classifiedRemovalCount;
+    private long matchCount;
+
+    public CountScan(RecallRequest.Count request) {
+        tags = request.tags();
+        signature = Tags.computeSignature(tags);
+        filter = RecordFilter.compile(request.filter());
+        readsPerStep = RecordFilter.limitStepSize(request.filter(), MAX_READS_PER_STEP);
+    }
+
+    /** Returns a rough upper estimate of the time to count by a tag that every memory has. */
+    public static double estimateNanos(long namespace, RecallRequest.Count request) {
+        return (request.tags().isEmpty() ? 0 : 30.0 * Namespace.getMemoryCount(namespace))
+                + RecordFilter.estimateNanos(namespace, request.filter());
+    }
+
+    public long getMatchCount() {
+        return matchCount;
+    }
+
+    @Override
+    public boolean runStep(long namespace, long index) {
+        if (tags.isEmpty() && filter == null) {
+            matchCount = Namespace.getMemoryCount(namespace);
+            return true;
+        }
+        long position = resumeRecord == NULL
+                ? VersionIndex.getLastPosition(namespace)
+                : VersionIndex.findPositionAtOrBefore(namespace, resumeRecord);
+        candidates.clear();
+        for (int pageCount = 0;
+                position != VersionIndex.NO_POSITION && pageCount + candidates.size() < readsPerStep;
+                pageCount++) {
+            position = VersionIndex.collectBackwards(
+                    namespace, position, signature, readsPerStep - candidates.size(), candidates);
+        }
+        countMatches(candidates);
+        resumeRecord = position == VersionIndex.NO_POSITION ? NULL : VersionIndex.getRecord(namespace, position);
+        return resumeRecord == NULL;
+    }
+
+    /** A count cannot remove duplicates at the end, so it decides now which of the newly removed records it has seen. */
+    @Override
+    public boolean runPinnedStep(Pin pin) {
+        LongArrayList removedRecords = pin.getRemovedRecords();
+        for (; classifiedRemovalCount < removedRecords.size(); classifiedRemovalCount++) {
+            long record = removedRecords.getLong(classifiedRemovalCount);
+            if (MemoryRecord.compareVersionOrder(record, resumeRecord) <= 0) {
+                missedRecords.add(record);
+            }
+        }
+        return Scan.super.runPinnedStep(pin);
+    }
+
+    @Override
+    public void mergeRemovedRecords(LongArrayList records) {
+        countMatches(missedRecords);
+    }
+
+    @Override
+    public LongArrayList getResults() {
+        return LongArrayList.of();
+    }
+
+    private void countMatches(LongArrayList records) {
+        MemoryRecord.prefetchHeaders(records, prefetcher);
+        for (int i = 0; i < records.size(); i++) {
+            long record = records.getLong(i);
+            if (Tags.containsAll(record, tags) && (filter == null || filter.matchesRecord(record))) {
+                matchCount++;
+            }
+        }
+    }
+}

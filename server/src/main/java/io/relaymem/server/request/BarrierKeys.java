@@ -1,0 +1,17 @@
+package io.relaymem.server.request;
+
+import io.relaymem.api.NamespaceHash;
+import io.relaymem.api.RecallRequest;
+import io.relaymem.api.Request;
+import io.relaymem.consensus.request.ReadSubmission;
+
+/** Tells the read barrier which writes a request depends on. */
+public final class BarrierKeys {
+    private BarrierKeys() {}
+
+    public static long computeNamespaceHash(Request request) {
+        return request instanceof RecallRequest.ListNamespaces
+                ? ReadSubmission.ALL_NAMESPACES
+                : NamespaceHash.computeHash(request.namespace());
+    }
+}

@@ -1,0 +1,114 @@
+package io.relaymem.server;
+
+import static io.relaymem.server.testing.SocketClient.getElement;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.relaymem.server.testing.InProcessCluster;
+import io.relaymem.server.testing.SocketClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Tests filters, counts and the namespace listing over both protocols. */
+class QueryProtocolTest {
+    private static InProcessCluster cluster;
+    private static SocketClient http;
+    private static SocketClient resp;
+
+    /** Stores m3, m2 and m1 in that order, so that lists and searches for [1,0] both return m1 first. */
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws Exception {
+        cluster = InProcessCluster.startServing(directory, 1);
+        http = cluster.connectHttp(1);
+        resp = cluster.connectResp(1);
+        rememberFields("u", "m3", ",'vector':[0,1]");
+        rememberFields(
+                "u", "m2", ",'vector':[1,1],'tags':['b'],'metadata':{'n':9007199254740992,'s':'\\u00e9\\n','x':null}");
+        rememberFields(
+                "u", "m1", ",'vector':[1,0],'tags':['a','b'],'metadata':{ 'n': 9007199254740993, 'o': {'p': [true]} }");
+        for (String namespace : List.of("team/é", "team/b", "team/😀", "team/a")) {
+            rememberFields(namespace, "m", "");
+        }
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {}                                                       | m1 m2 m3
+            {'tags':{'any':null},'created_at_ms':{'lt':null}}        | m1 m2 m3
+            {'tags':{'any':['a','z']}}                               | m1
+            {'tags':{'all':['b'],'none':['a']}}                      | m2
+            {'tags':{'none':['b']}}                                  | m3
+            {'created_at_ms':{'gte':1}}                              | m1 m2 m3
+            {'updated_at_ms':{'gte':1,'lt':1000}}                    | ``
+            {'metadata':{'n':9007199254740993}}                      | m1
+            {'metadata':{'n':{'gt':1e15,'lt':9007199254740993}}}     | m2
+            {'metadata':{'s':'é\\u000a','x':null}}                   | m2
+            {'metadata':{'/o/p/0':true}}                             | m1
+            """)
+    void filterSelectsTheSameMemoriesInEveryOperation(String filter, String ids) throws IOException {
+        List<String> expected = ids.isEmpty() ? List.of() : List.of(ids.split(" "));
+        String fields = "'namespace':'u','filter':" + filter;
+        String json = filter.replace('\'', '"');
+
+        assertThat(postFields("list", fields).findValuesAsText("id")).isEqualTo(expected);
+        assertThat(postFields("search", fields + ",'vector':[1,0],'k':1").findValuesAsText("id"))
+                .isEqualTo(expected.stream().limit(1).toList());
+        assertThat(postFields("count", fields).get("count").asInt()).isEqualTo(expected.size());
+        assertThat(extractIds(resp.callCommand("MEM.LIST", "u", "FILTER", json)))
+                .isEqualTo(expected);
+        assertThat(extractIds(resp.callCommand("MEM.SEARCH", "u", "VALUES", 2, 1, 0, "filter", json)))
+                .isEqualTo(expected);
+        assertThat(getElement(resp.callCommand("MEM.COUNT", "u", "FILTER", json), 1))
+                .isEqualTo((long) expected.size());
+    }
+
+    @Test
+    void countsByTagAndInAnAbsentNamespace() throws IOException {
+        assertThat(getElement(resp.callInline("MEM.COUNT u TAG b"), 1)).isEqualTo(2L);
+        assertThat(getElement(resp.callInline("MEM.COUNT u MININDEX 1"), 1)).isEqualTo(3L);
+        assertThat(postFields("count", "'namespace':'absent'").toString()).matches("\\{\"index\":\\d+,\"count\":0}");
+    }
+
+    @Test
+    void listsNamespacesByPrefixInPages() throws IOException {
+        JsonNode firstPage = postFields("namespaces", "'prefix':'team/','limit':3");
+        Object lastPage = resp.callCommand(
+                "MEM.NAMESPACES", "team/", "CURSOR", firstPage.get("cursor").asText());
+
+        assertThat(firstPage.get("namespaces")).map(JsonNode::asText).containsExactly("team/a", "team/b", "team/é");
+        assertThat(getElement(lastPage, 1)).isEqualTo("$-1");
+        assertThat(getElement(lastPage, 2)).isEqualTo(List.of("team/😀"));
+        assertThat(getElement(resp.callInline("MEM.NAMESPACES"), 2, 4)).isEqualTo("u");
+        assertThat(postFields("namespaces", "'prefix':'absent'").get("namespaces"))
+                .isEmpty();
+    }
+
+    private static void rememberFields(String namespace, String id, String fields) throws IOException {
+        postFields(
+                "remember",
+                "'namespace':'%s','id':'%s','request_id':'%2$s','text':'t'%s".formatted(namespace, id, fields));
+    }
+
+    private static JsonNode postFields(String operation, String fields) throws IOException {
+        SocketClient.Response response = http.postJson("/v1/" + operation, "{" + fields + "}");
+        assertThat(response.status()).as(response.body()).isEqualTo(200);
+        return response.parseJson();
+    }
+
+    private static List<Object> extractIds(Object reply) {
+        return ((List<?>) getElement(reply, 2))
+                .stream().map(memory -> getElement(memory, 0)).toList();
+    }
+}
