@@ -557,3 +557,115 @@
     - in: consensus.state.ReplicaState
       from: "context.getNowNanos() - storeFailureEndNanos < 0"
       to: "false"
+
+- name: superseded_machine_continues
+  rule: A machine stops when it learns of its replacement
+  test: scenario.ReplacementTest#replacedLeaderCommitsNothingAndStopsWhenItLearns
+  edits:
+    - in: consensus.recovery.Replacements
+      from: "SupersededException.throwIfSuperseded(context.getNodeId(), known, received);"
+      to: ""
+
+- name: superseded_sender_counts
+  rule: Messages of a replaced machine are discarded
+  test: scenario.ReplacementTest#lateBarrierReplyOfTheOldMachineIsNotCounted
+  edits:
+    - in: consensus.recovery.Replacements
+      from: "return !known.getGeneration(envelope.sender())"
+      to: "return true || !known.getGeneration(envelope.sender())"
+
+- name: superseded_barrier_reply_stays
+  rule: A replaced machine's counted barrier reply is discarded
+  test: scenario.ReplacementTest#countedBarrierReplyOfTheOldMachineIsDiscarded
+  edits:
+    - in: consensus.read.ReadBarrier
+      from: "endRound.discardReply(nodeId);"
+      to: ""
+
+- name: superseded_namespace_reply_stays
+  rule: So is its reply to a namespace round
+  test: scenario.ReplacementTest#countedNamespaceReplyOfTheOldMachineIsDiscarded
+  edits:
+    - in: consensus.read.ReadBarrier
+      from: "namespaceRound.discardReply(nodeId);"
+      to: ""
+
+- name: superseded_ack_stays
+  rule: So is its acknowledgement
+  test: scenario.ReplacementTest#countedAcknowledgementOfTheOldMachineIsDiscarded
+  edits:
+    - in: consensus.Replica
+      from: "getLeader(layer).discardAcknowledgement(nodeId);"
+      to: ""
+
+- name: superseded_vote_stays
+  rule: So is its grant, vote or seal
+  test: scenario.ReplacementTest#confirmedVoteOfTheOldMachineIsDiscarded
+  edits:
+    - in: consensus.Replica
+      from: "getRound(kind).discardReply(nodeId);"
+      to: ""
+
+- name: generation_not_durable
+  rule: Adopted generations survive a restart
+  test: scenario.ReplacementTest#generationSurvivesARestart
+  edits:
+    - in: consensus.recovery.RecoveredState
+      from: "stored.merge(configured)"
+      to: "configured"
+
+- name: replacement_trusts_old_disk
+  rule: A replacement starts stale, whatever its disk holds
+  test: scenario.ReplacementTest#replacementWithACopyOfTheOldDiskStartsStale
+  edits:
+    - in: consensus.recovery.RecoveredState
+      from: "lowerStatus(DiskStatus.STALE);"
+      to: ""
+
+- name: generation_ignores_address
+  rule: Two replacements with one number are ordered by address
+  test: scenario.ReplacementTest#twoReplacementsWithOneNumberHaveOneWinner
+  edits:
+    - in: consensus.config.Generation
+      from: "address.compareTo(other.address)"
+      to: "0"
+
+- name: wiped_node_names_owner
+  rule: A wiped node names no owner until it knows one
+  test: scenario.MaintenanceTest#wipedNodeNamesNoOwnerUntilItKnowsOne
+  edits:
+    - in: consensus.status.ViewPublisher
+      from: ": Phase.UNKNOWN"
+      to: ": state.getRecordedPhase()"
+
+- name: resignation_not_relayed
+  rule: A lease holder's successor relays the resignation before it campaigns
+  test: scenario.MaintenanceTest#successorsRequestMayOvertakeTheResignation
+  edits:
+    - in: consensus.election.Election
+      from: "context.broadcast(resignation);"
+      to: ""
+
+- name: check_discards_digests
+  rule: A digest check that times out returns the digests that arrived
+  test: scenario.SeedRegressionTest#digestCheckThatTimesOutReturnsTheDigestsThatArrived
+  edits:
+    - in: consensus.handoff.MigrationRequests
+      from: "&& !isTimedOut"
+      to: ""
+
+- name: rejoin_records_own_layer_first
+  rule: A rejoin records its own layer last
+  test: scenario.SeedRegressionTest#legacyRejoinRecordsItsOwnLayerLast
+  edits:
+    - in: consensus.recovery.Rejoin
+      from: "if (layer == Layer.LEGACY &&"
+      to: "state.markCurrent(layer, ReplicaListener.Event.REJOINED); if (layer == Layer.LEGACY &&"
+
+- name: current_quorum_without_commit
+  rule: Current nodes that cannot commit do not keep unverified ones out
+  test: scenario.SeedRegressionTest#currentNodeThatAnswersButStoresNothingDoesNotBlockUnverifiedNodes
+  edits:
+    - in: consensus.replication.Leader
+      from: "nowNanos - commitProgressNanos <"
+      to: "0 <"

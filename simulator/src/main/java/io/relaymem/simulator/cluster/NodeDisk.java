@@ -91,6 +91,11 @@ public final class NodeDisk {
         return device;
     }
 
+    void markUnformatted() {
+        wiped = true;
+        witnessRemoved = true;
+    }
+
     void applyCrash(CrashKind kind) {
         switch (kind) {
             case PROCESS -> device.crashProcess();

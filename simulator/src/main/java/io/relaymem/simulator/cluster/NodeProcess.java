@@ -4,6 +4,7 @@ import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.consensus.port.StateMachine;
+import io.relaymem.consensus.recovery.SupersededException;
 import io.relaymem.server.core.NodeCore;
 import io.relaymem.server.core.NodeCoreConfig;
 import io.relaymem.server.core.NodePorts;
@@ -62,14 +63,14 @@ final class NodeProcess implements StateMachineHook {
     void openCore() {
         ClusterSettings settings = cluster.getSettings();
         NodeCoreConfig config = new NodeCoreConfig(
-                settings.createReplicaConfig(node.getId()),
-                Generations.INITIAL,
+                settings.createReplicaConfig(node.getNodeId()),
+                Generations.INITIAL.merge(node.getNodeId(), node.getGeneration()),
                 node.getStorageConfig(),
                 settings.engine().withHashSeed(cluster.getRandom().nextLong()));
         NodePorts ports = new NodePorts(
                 node.getClock(),
                 new SplittableRandom(cluster.getRandom().nextLong()),
-                cluster.getNetwork()::sendMessage,
+                (nodeId, envelope) -> cluster.sendMessage(node, nodeId, envelope),
                 node.getDisk().getDevice(),
                 ByteBuffer::allocate,
                 new StorageExecutors(
@@ -145,8 +146,13 @@ final class NodeProcess implements StateMachineHook {
         if (!canRun()) {
             return;
         }
-        while (!inputs.isEmpty()) {
-            inputs.removeFirst().run();
+        try {
+            while (!inputs.isEmpty()) {
+                inputs.removeFirst().run();
+            }
+        } catch (SupersededException error) {
+            node.onSuperseded(error);
+            return;
         }
         long delayNanos = getCore().getReplica().poll();
         scheduleWakeUp(node.getClock()

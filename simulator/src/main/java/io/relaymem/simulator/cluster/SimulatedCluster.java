@@ -5,7 +5,9 @@ import ch.qos.logback.classic.Logger;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.RequestIds;
 import io.relaymem.api.WriteRequest;
+import io.relaymem.consensus.config.Generation;
 import io.relaymem.consensus.log.EntryType;
+import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.simulator.event.EventQueue;
 import io.relaymem.simulator.event.SeededRandom;
@@ -23,6 +25,8 @@ import org.slf4j.LoggerFactory;
  * clocks. The seed and the calls to this object determine everything that happens.
  */
 public final class SimulatedCluster implements AutoCloseable {
+    public static final int MAX_REPLACEMENT_COUNT = 4;
+
     static {
         // Storage logs each injected I/O error with the real time. The trace has the same facts in simulated time.
         ((Logger) LoggerFactory.getLogger(NodeStorage.class.getPackageName())).setLevel(Level.OFF);
@@ -33,6 +37,7 @@ public final class SimulatedCluster implements AutoCloseable {
     private final EventQueue events = new EventQueue();
     private final Network network;
     private final List<SimulatedNode> nodes = new ArrayList<>();
+    private final List<SimulatedNode> machines = new ArrayList<>();
     private final List<ClusterObserver> observers = new ArrayList<>();
     private final List<Attempt<?>> attempts = new ArrayList<>();
     private final List<AppliedEntry> history = new ArrayList<>();
@@ -43,13 +48,14 @@ public final class SimulatedCluster implements AutoCloseable {
         this.settings = settings;
         this.random = random;
         this.network = new Network(
-                settings.nodeCount(),
+                settings.nodeCount() + MAX_REPLACEMENT_COUNT,
                 events,
                 random,
                 packet -> getNode(packet.receiver()).receivePacket(packet));
         for (int nodeId = 1; nodeId <= settings.nodeCount(); nodeId++) {
-            nodes.add(new SimulatedNode(this, nodeId));
+            nodes.add(new SimulatedNode(this, nodeId, Generation.INITIAL));
         }
+        machines.addAll(nodes);
     }
 
     public void addObserver(ClusterObserver observer) {
@@ -77,12 +83,35 @@ public final class SimulatedCluster implements AutoCloseable {
         return network;
     }
 
+    /** Returns the latest machine of each node id. */
     public List<SimulatedNode> getNodes() {
         return nodes;
     }
 
-    public SimulatedNode getNode(int nodeId) {
-        return nodes.get(nodeId - 1);
+    /** Returns {@link #getNodes}, followed by the machines that were replaced. */
+    public List<SimulatedNode> getMachines() {
+        return machines;
+    }
+
+    public SimulatedNode getNode(int id) {
+        return machines.get(id - 1);
+    }
+
+    /**
+     * Gives {@code nodeId} to a new machine, which has an empty disk and is not started. No process is told: the old
+     * machine continues, and receives the messages of every node that does not know {@code generation}.
+     *
+     * @return the id by which the old machine is known from now on
+     */
+    public int replaceMachine(int nodeId, Generation generation) {
+        SimulatedNode oldMachine = getNode(nodeId);
+        machines.add(oldMachine);
+        oldMachine.reportAction("replaced by " + generation + "; continues as machine " + machines.size());
+        oldMachine.setId(machines.size());
+        SimulatedNode replacement = new SimulatedNode(this, nodeId, generation);
+        nodes.set(nodeId - 1, replacement);
+        machines.set(nodeId - 1, replacement);
+        return oldMachine.getId();
     }
 
     /** Returns each entry as the first node applied it. The entry with index i is element i - 1. */
@@ -122,8 +151,20 @@ public final class SimulatedCluster implements AutoCloseable {
     @Override
     public void close() {
         observers.clear();
-        nodes.forEach(node -> node.getPendingAttempts().clear());
-        nodes.forEach(node -> node.crashProcess(CrashKind.PROCESS));
+        machines.forEach(node -> node.getPendingAttempts().clear());
+        machines.forEach(node -> node.crashProcess(CrashKind.PROCESS));
+    }
+
+    /** Sends to the machine that the sender believes to hold {@code nodeId}. */
+    void sendMessage(SimulatedNode sender, int nodeId, Envelope envelope) {
+        int receiverId = nodeId;
+        for (int id = nodes.size() + 1; id <= machines.size(); id++) {
+            if (getNode(id).getNodeId() == nodeId
+                    && getNode(id).getGeneration().equals(envelope.generations().getGeneration(nodeId))) {
+                receiverId = id;
+            }
+        }
+        network.sendMessage(sender.getId(), receiverId, envelope);
     }
 
     WriteAttempt getWriteAttempt(int attemptId) {

@@ -1,8 +1,10 @@
 package io.relaymem.simulator.cluster;
 
 import io.relaymem.consensus.Replica;
+import io.relaymem.consensus.config.Generation;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.port.HardState;
+import io.relaymem.consensus.recovery.SupersededException;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.DiskStatus;
@@ -24,28 +26,54 @@ import org.jspecify.annotations.Nullable;
 /** One machine: its clock, its disk and at most one process. */
 public final class SimulatedNode {
     private final SimulatedCluster cluster;
-    private final int id;
+    private final int nodeId;
+    private final Generation generation;
     private final NodeClock clock;
     private final NodeDisk disk;
     private final StorageConfig storageConfig;
     private final List<Attempt<?>> pendingAttempts = new ArrayList<>();
+    private int id;
     private @Nullable NodeProcess process;
     private CrashKind scheduledCrashKind = CrashKind.PROCESS;
     private boolean paused;
     private boolean diskStalled;
 
-    SimulatedNode(SimulatedCluster cluster, int id) {
+    SimulatedNode(SimulatedCluster cluster, int id, Generation generation) {
         this.cluster = cluster;
         this.id = id;
+        this.nodeId = id;
+        this.generation = generation;
         // As with System.nanoTime, the origin is arbitrary and can be negative.
         this.clock = new NodeClock(cluster.getEvents(), cluster.getRandom().nextLong(-1000, 1000) * EventQueue.SECOND);
         this.disk = new NodeDisk(this, cluster.getRandom().nextLong());
         this.storageConfig = SimulatedDisk.createConfig(id, StorageLimits.TINY);
-        NodeStorage.format(disk.getDevice(), storageConfig);
+        if (generation.equals(Generation.INITIAL)) {
+            NodeStorage.format(disk.getDevice(), storageConfig);
+        } else {
+            disk.markUnformatted();
+        }
     }
 
+    /** Returns the id by which scripts and the network know this machine: its node id, until it is replaced. */
     public int getId() {
         return id;
+    }
+
+    void setId(int newId) {
+        id = newId;
+    }
+
+    /** Returns the node id in this machine's configuration. */
+    public int getNodeId() {
+        return nodeId;
+    }
+
+    public Generation getGeneration() {
+        return generation;
+    }
+
+    public boolean isReplaced() {
+        return id != nodeId;
     }
 
     public NodeClock getClock() {
@@ -228,9 +256,19 @@ public final class SimulatedNode {
             code.run();
         } catch (SimulatedCrash crash) {
             crashProcess(scheduledCrashKind);
+        } catch (SupersededException error) {
+            onSuperseded(error);
         } catch (StorageException error) {
             onStorageFailure(error);
         }
+    }
+
+    void onSuperseded(SupersededException error) {
+        if (!isReplaced()) {
+            throw error;
+        }
+        reportAction(error.toString());
+        crashProcess(CrashKind.PROCESS);
     }
 
     void onStorageFailure(StorageException error) {

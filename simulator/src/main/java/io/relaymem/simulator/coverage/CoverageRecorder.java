@@ -28,31 +28,30 @@ import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.simulator.cluster.WriteAttempt;
 import io.relaymem.simulator.network.Packet;
 import io.relaymem.storage.RecoveryDiagnosis;
-import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Recognizes the {@link RareState}s in a run. */
 public final class CoverageRecorder implements ClusterObserver {
     private final SimulatedCluster cluster;
     private final Coverage coverage;
-    private final boolean[] isStarted;
-    private final boolean[] hasAppliedFence;
-    private final Position[] durableEnds;
+    private final Set<SimulatedNode> startedNodes = new HashSet<>();
+    private final Set<SimulatedNode> nodesWithAppliedFence = new HashSet<>();
+    private final Map<SimulatedNode, Position> durableEnds = new HashMap<>();
     private @Nullable Fence lastAppendedFence;
 
     public CoverageRecorder(SimulatedCluster cluster, Coverage coverage) {
         this.cluster = cluster;
         this.coverage = coverage;
-        this.isStarted = new boolean[cluster.getSettings().nodeCount() + 1];
-        this.hasAppliedFence = new boolean[isStarted.length];
-        this.durableEnds = new Position[isStarted.length];
-        Arrays.fill(durableEnds, Position.ORIGIN);
     }
 
     @Override
     public void onPolled(SimulatedNode node) {
-        durableEnds[node.getId()] = node.getState().getDurableEnd();
+        durableEnds.put(node, node.getState().getDurableEnd());
     }
 
     @Override
@@ -67,13 +66,13 @@ public final class CoverageRecorder implements ClusterObserver {
 
     @Override
     public void onStarted(SimulatedNode node, RecoveryDiagnosis diagnosis) {
-        isStarted[node.getId()] = true;
+        startedNodes.add(node);
         recordIf(diagnosis.detectedStatus() == DiskStatus.STALE, RareState.STARTED_STALE);
         recordIf(diagnosis.quarantineDirectory() != null, RareState.DISK_QUARANTINED);
         recordIf(
                 diagnosis.detectedStatus() == DiskStatus.UNVERIFIED
                         && node.getDisk().isAltered()
-                        && !node.getState().getEnd().isAtLeast(durableEnds[node.getId()]),
+                        && !node.getState().getEnd().isAtLeast(durableEnds.getOrDefault(node, Position.ORIGIN)),
                 RareState.UNDETECTED_LOSS_OF_DURABLE_ENTRIES);
         recordIf(
                 node.getState().getFence() != null
@@ -87,18 +86,16 @@ public final class CoverageRecorder implements ClusterObserver {
 
     @Override
     public void onStopped(SimulatedNode node) {
-        isStarted[node.getId()] = false;
-        hasAppliedFence[node.getId()] = false;
+        startedNodes.remove(node);
+        nodesWithAppliedFence.remove(node);
     }
 
     @Override
     public void onSnapshotLoaded(SimulatedNode node, SnapshotMetadata snapshot, long digest) {
-        boolean isDownload = isStarted[node.getId()];
+        boolean isDownload = startedNodes.contains(node);
         coverage.recordState(isDownload ? RareState.SNAPSHOT_INSTALLED : RareState.STARTED_FROM_SNAPSHOT);
-        recordIf(
-                isDownload && snapshot.fence() != null && !hasAppliedFence[node.getId()],
-                RareState.SNAPSHOT_INSTALLED_ACROSS_FENCE);
-        hasAppliedFence[node.getId()] = snapshot.fence() != null;
+        boolean crossesFence = snapshot.fence() != null && nodesWithAppliedFence.add(node);
+        recordIf(isDownload && crossesFence, RareState.SNAPSHOT_INSTALLED_ACROSS_FENCE);
     }
 
     @Override
@@ -112,6 +109,8 @@ public final class CoverageRecorder implements ClusterObserver {
             case SNAPSHOT_FAILED -> coverage.recordState(RareState.SNAPSHOT_FAILED);
             case WAL_RELEASED -> coverage.recordState(RareState.WAL_RELEASED);
             case BECAME_LEADER -> {
+                recordIf(node.getGeneration().number() > 0, RareState.REPLACEMENT_LED);
+                recordIf(node.isReplaced(), RareState.REPLACED_MACHINE_LED);
                 for (Layer layer : Layer.values()) {
                     recordIf(
                             node.isLeader(layer) && node.getState().getStatus(layer) == DiskStatus.UNVERIFIED,
@@ -131,7 +130,7 @@ public final class CoverageRecorder implements ClusterObserver {
                         && entry.index() > legacy.getCommitIndex(),
                 RareState.LEGACY_ENTRY_COMMITTED_BY_FENCE);
         if (entry.type() == EntryType.FENCE) {
-            hasAppliedFence[node.getId()] = true;
+            nodesWithAppliedFence.add(node);
             coverage.recordState(RareState.FENCE_COMMITTED);
             recordIf(legacy.getLog().getLastIndex() >= entry.index(), RareState.LEGACY_ENTRY_DISCARDED_BY_FENCE);
             recordIf(
@@ -160,6 +159,12 @@ public final class CoverageRecorder implements ClusterObserver {
 
     @Override
     public void onSubmitted(Attempt<?> attempt) {
+        SimulatedNode latestMachine = cluster.getNode(attempt.getNode().getNodeId());
+        recordIf(
+                attempt.getNode().isReplaced()
+                        && latestMachine.isRunning()
+                        && latestMachine.getLowestStatus() == DiskStatus.CURRENT,
+                RareState.REPLACED_MACHINE_RECEIVED_REQUEST_AFTER_REJOIN);
         ClusterView view = attempt.getNode().getView();
         recordIf(
                 attempt instanceof WriteAttempt

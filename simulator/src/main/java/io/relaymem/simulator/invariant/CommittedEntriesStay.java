@@ -7,8 +7,9 @@ import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.state.LayerState;
 import io.relaymem.simulator.cluster.SimulatedCluster;
 import io.relaymem.simulator.cluster.SimulatedNode;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 
 /**
@@ -23,16 +24,15 @@ final class CommittedEntriesStay extends Invariant {
 
     private final SimulatedCluster cluster;
     private final List<TreeMap<Long, Commit>> committedByLayer = List.of(new TreeMap<>(), new TreeMap<>());
-    private final long[][] checkedIndexes;
+    private final Map<SimulatedNode, long[]> checkedIndexesByNode = new HashMap<>();
 
     CommittedEntriesStay(SimulatedCluster cluster) {
         this.cluster = cluster;
-        this.checkedIndexes = new long[cluster.getSettings().nodeCount() + 1][LAYERS.size()];
     }
 
     @Override
     public void onStopped(SimulatedNode node) {
-        Arrays.fill(checkedIndexes[node.getId()], 0);
+        checkedIndexesByNode.remove(node);
     }
 
     @Override
@@ -57,7 +57,8 @@ final class CommittedEntriesStay extends Invariant {
     private void checkCommitIndex(SimulatedNode node, Layer layer) {
         LayerState state = node.getState().getLayer(layer);
         EntryLog log = state.getLog();
-        long checkedIndex = checkedIndexes[node.getId()][layer.ordinal()];
+        long[] checkedIndexes = checkedIndexesByNode.computeIfAbsent(node, _ -> new long[LAYERS.size()]);
+        long checkedIndex = checkedIndexes[layer.ordinal()];
         if (state.getCommitIndex() < checkedIndex || state.getCommitIndex() > log.getLastIndex()) {
             throw createViolation(node + " has " + layer + " commitIndex=" + state.getCommitIndex() + ", expected "
                     + checkedIndex + " to " + log.getLastIndex());
@@ -72,7 +73,7 @@ final class CommittedEntriesStay extends Invariant {
                         node + " committed " + position + ", but another node committed " + known.position);
             }
         }
-        checkedIndexes[node.getId()][layer.ordinal()] = state.getCommitIndex();
+        checkedIndexes[layer.ordinal()] = state.getCommitIndex();
     }
 
     private void checkLeaderLog(SimulatedNode node, Layer layer) {

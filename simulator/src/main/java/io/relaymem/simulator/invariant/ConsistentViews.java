@@ -17,7 +17,7 @@ final class ConsistentViews extends Invariant {
     private record Authority(Owner owner, int leader) {}
 
     private final SimulatedCluster cluster;
-    private final Map<Integer, ClusterView> lastViewByNodeId = new HashMap<>();
+    private final Map<SimulatedNode, ClusterView> lastViewByNode = new HashMap<>();
     private final Map<Long, Authority> authorityByEpoch = new HashMap<>();
 
     ConsistentViews(SimulatedCluster cluster) {
@@ -26,13 +26,13 @@ final class ConsistentViews extends Invariant {
 
     @Override
     public void onStopped(SimulatedNode node) {
-        lastViewByNodeId.remove(node.getId());
+        lastViewByNode.remove(node);
     }
 
     @Override
     public void onPolled(SimulatedNode node) {
         ClusterView view = node.getView();
-        ClusterView published = lastViewByNodeId.put(node.getId(), view);
+        ClusterView published = lastViewByNode.put(node, view);
         if (published != null) {
             // Another thread could have read the previous view just before this poll.
             checkSuccession(node, published.resolveAt(node.getClock().getMonotonicNanos()), view);
@@ -56,7 +56,7 @@ final class ConsistentViews extends Invariant {
 
     private void checkAuthority(SimulatedNode node, ClusterView view) {
         boolean hasLeader = view.leader() != ClusterView.NO_NODE;
-        if (view.acceptsWrites() != (view.leader() == node.getId())
+        if (view.acceptsWrites() != (view.leader() == node.getNodeId())
                 || (hasLeader && view.owner() == Owner.NONE)
                 || (view.layers().sealed() && view.owner() == Owner.LEGACY)
                 || (view.servesRecalls() && view.layers().legacyStatus() != DiskStatus.CURRENT)) {

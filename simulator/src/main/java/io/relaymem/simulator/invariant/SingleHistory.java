@@ -4,7 +4,9 @@ import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.simulator.cluster.AppliedEntry;
 import io.relaymem.simulator.cluster.SimulatedCluster;
 import io.relaymem.simulator.cluster.SimulatedNode;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * All nodes apply the same entry at each index, without gaps, and reach the same digest, also through snapshots. Epochs
@@ -12,21 +14,20 @@ import java.util.List;
  */
 final class SingleHistory extends Invariant {
     private final List<AppliedEntry> history;
-    private final long[] appliedIndexes;
+    private final Map<SimulatedNode, Long> appliedIndexes = new HashMap<>();
 
     SingleHistory(SimulatedCluster cluster) {
         this.history = cluster.getHistory();
-        this.appliedIndexes = new long[cluster.getSettings().nodeCount() + 1];
     }
 
     @Override
     public void onStopped(SimulatedNode node) {
-        appliedIndexes[node.getId()] = 0;
+        appliedIndexes.remove(node);
     }
 
     @Override
     public void onApplied(SimulatedNode node, AppliedEntry entry) {
-        long expectedIndex = ++appliedIndexes[node.getId()];
+        long expectedIndex = appliedIndexes.merge(node, 1L, Long::sum);
         if (entry.index() != expectedIndex) {
             throw createViolation(node + " applied index " + entry.index() + ", expected " + expectedIndex);
         }
@@ -53,7 +54,7 @@ final class SingleHistory extends Invariant {
     @Override
     public void onSnapshotLoaded(SimulatedNode node, SnapshotMetadata snapshot, long digest) {
         long index = snapshot.getClientIndex();
-        appliedIndexes[node.getId()] = index;
+        appliedIndexes.put(node, index);
         if (index > history.size()) {
             throw createViolation(node + " loaded " + snapshot + ", but the history ends at " + history.size());
         }

@@ -1,18 +1,14 @@
 package io.relaymem.simulator.invariant;
 
 import io.relaymem.simulator.cluster.AppliedEntry;
-import io.relaymem.simulator.cluster.SimulatedCluster;
+import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.simulator.cluster.WriteAttempt;
-import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Writes that are not forwardable commit at most once, in the order of their submission to one node. */
 final class SubmissionOrder extends Invariant {
-    private final int[] lastCommittedIds;
-
-    SubmissionOrder(SimulatedCluster cluster) {
-        lastCommittedIds = new int[cluster.getSettings().nodeCount() + 1];
-        Arrays.fill(lastCommittedIds, -1);
-    }
+    private final Map<SimulatedNode, Integer> lastCommittedIds = new HashMap<>();
 
     @Override
     public void onCommitted(AppliedEntry entry) {
@@ -20,11 +16,9 @@ final class SubmissionOrder extends Invariant {
             return;
         }
         WriteAttempt attempt = entry.write().attempt();
-        int nodeId = attempt.getNode().getId();
-        if (attempt.getId() <= lastCommittedIds[nodeId]) {
-            throw createViolation(
-                    attempt + " committed at index " + entry.index() + ", after attempt " + lastCommittedIds[nodeId]);
+        Integer previousId = lastCommittedIds.put(attempt.getNode(), attempt.getId());
+        if (previousId != null && attempt.getId() <= previousId) {
+            throw createViolation(attempt + " committed at index " + entry.index() + ", after attempt " + previousId);
         }
-        lastCommittedIds[nodeId] = attempt.getId();
     }
 }

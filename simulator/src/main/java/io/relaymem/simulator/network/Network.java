@@ -28,12 +28,12 @@ public final class Network {
     private final long[][] lastArrivalNanos;
     private NetworkFaults faults = NetworkFaults.NONE;
 
-    public Network(int nodeCount, EventQueue events, SeededRandom random, Consumer<Packet> receiver) {
+    public Network(int machineCount, EventQueue events, SeededRandom random, Consumer<Packet> receiver) {
         this.events = events;
         this.random = random;
         this.receiver = receiver;
-        this.blockedReceivers = new int[nodeCount + 1];
-        this.lastArrivalNanos = new long[nodeCount + 1][nodeCount + 1];
+        this.blockedReceivers = new int[machineCount + 1];
+        this.lastArrivalNanos = new long[machineCount + 1][machineCount + 1];
     }
 
     public void setFaults(NetworkFaults newFaults) {
@@ -71,11 +71,12 @@ public final class Network {
         return NodeMasks.containsNode(blockedReceivers[senderId], receiverId);
     }
 
-    public void sendMessage(int receiverId, Envelope envelope) {
+    public void sendMessage(int senderId, int receiverId, Envelope envelope) {
         ByteBuffer bytes =
                 ByteBuffer.allocate(MessageCodec.getMaxEncodedSize(envelope)).order(ByteOrder.LITTLE_ENDIAN);
         MessageCodec.encode(envelope, bytes);
-        Packet packet = new Packet(receiverId, MessageCodec.decode(bytes.flip()), Arrays.hashCode(bytes.array()));
+        Packet packet =
+                new Packet(senderId, receiverId, MessageCodec.decode(bytes.flip()), Arrays.hashCode(bytes.array()));
         if (random.drawEvent(faults.lateRates().getOrDefault(packet.message().getClass(), 0))) {
             keepLatePacket(packet);
         } else if (!random.drawEvent(faults.lossRate())) {

@@ -3,10 +3,17 @@ package io.relaymem.simulator.network;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 
-/** A message in transit, as the production codec decoded it. {@code checksum} covers its encoded bytes. */
-public record Packet(int receiver, Envelope envelope, int checksum) {
-    public int sender() {
-        return envelope.sender();
+/**
+ * A message in transit, as the production codec decoded it. {@code sender} and {@code receiver} are the ids of machines,
+ * which differ from their node ids once they are replaced. {@code checksum} covers the encoded bytes.
+ */
+public record Packet(int sender, int receiver, Envelope envelope, int checksum) {
+    public Packet withReceiver(int newReceiver) {
+        return new Packet(sender, newReceiver, envelope, checksum);
+    }
+
+    public Packet withMessage(Message replacement) {
+        return new Packet(sender, receiver, envelope.withMessage(replacement), checksum);
     }
 
     public Message message() {

@@ -32,6 +32,9 @@ final class DiskFaultBound implements ClusterObserver {
 
     @Override
     public void onStarted(SimulatedNode node, RecoveryDiagnosis diagnosis) {
+        if (node.isReplaced()) {
+            return;
+        }
         exceeded |= (node.getDisk().isWiped() && !permitsWipe(node))
                 || (node.getDisk().isAltered() && !permitsAlteration(node));
         int nodeId = node.getId();
@@ -45,11 +48,13 @@ final class DiskFaultBound implements ClusterObserver {
     @Override
     public void onPolled(SimulatedNode node) {
         int nodeId = node.getId();
-        if (isRecovering[nodeId] && node.getLowestStatus() == DiskStatus.CURRENT) {
+        if (!node.isReplaced() && isRecovering[nodeId] && node.getLowestStatus() == DiskStatus.CURRENT) {
             isRecovering[nodeId] = false;
             node.getState().getSyncQueue().runWhenDurable(() -> {
-                durableStatuses[nodeId] = DiskStatus.CURRENT;
-                hasOldDisk[nodeId] = false;
+                if (!node.isReplaced()) {
+                    durableStatuses[nodeId] = DiskStatus.CURRENT;
+                    hasOldDisk[nodeId] = false;
+                }
             });
         }
     }
@@ -59,12 +64,14 @@ final class DiskFaultBound implements ClusterObserver {
         return exceeded;
     }
 
+    /** The disk of a replaced machine is left intact, which is its most dangerous state. */
     boolean permitsWipe(SimulatedNode target) {
         ClusterSettings settings = cluster.getSettings();
-        return getOtherNodes(target)
-                        .filter(node -> getWorstStatus(node) == DiskStatus.STALE)
-                        .count()
-                < settings.nodeCount() - settings.getMajority();
+        return !target.isReplaced()
+                && getOtherNodes(target)
+                                .filter(node -> getWorstStatus(node) == DiskStatus.STALE)
+                                .count()
+                        < settings.nodeCount() - settings.getMajority();
     }
 
     /** Returns whether the disk may be corrupted or replaced with an old copy, which a reboot can make undetectable. */
@@ -77,6 +84,9 @@ final class DiskFaultBound implements ClusterObserver {
 
     /** Returns whether a quorum would still qualify if {@code target} fell to {@code status}. Safety does not need it. */
     boolean keepsQuorum(SimulatedNode target, DiskStatus status) {
+        if (target.isReplaced()) {
+            return true;
+        }
         Quorum quorum = new Quorum(cluster.getSettings().createReplicaConfig(target.getId()));
         getOtherNodes(target).forEach(node -> quorum.add(node.getId(), getWorstStatus(node)));
         quorum.add(target.getId(), DiskStatus.min(status, getWorstStatus(target)));

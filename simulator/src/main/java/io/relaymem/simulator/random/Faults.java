@@ -80,6 +80,12 @@ final class Faults implements ClusterObserver {
         schedule.runAfterFaultDuration(node::startProcess);
     }
 
+    void addMaintenanceFaults(MaintenanceFaults maintenance) {
+        storageFaults.addAll(Collections.nCopies(storageFaults.size(), maintenance::replaceMachine));
+        allFaults.addAll(Collections.nCopies(allFaults.size() / 3 + 1, maintenance::replaceMachine));
+        addWithRandomWeights(allFaults, List.of(maintenance::stopGracefully, maintenance::requestTransfer), 6);
+    }
+
     void injectFault(SimulatedNode node) {
         random.drawElement(allFaults).accept(node);
     }

@@ -36,6 +36,13 @@ public final class RandomActivity {
         cluster.addObserver(aimedFaults);
     }
 
+    /** Adds the {@link MaintenanceFaults} to the faults that this run can draw. */
+    public void enableMaintenanceFaults() {
+        MaintenanceFaults maintenance = new MaintenanceFaults(cluster, diskFaultBound);
+        faults.addMaintenanceFaults(maintenance);
+        cluster.addObserver(maintenance);
+    }
+
     /** Runs an election or requests among a random group of nodes. It causes no crash and no disk fault. */
     public void runCoarseStep() {
         coarseSteps.runStep();

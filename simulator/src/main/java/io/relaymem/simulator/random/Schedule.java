@@ -45,7 +45,7 @@ final class Schedule {
     }
 
     SimulatedNode drawNode() {
-        return random.drawElement(cluster.getNodes());
+        return random.drawElement(cluster.getMachines());
     }
 
     /** Returns a node that considers itself the leader of {@code layer}, or any node if there is none. */
@@ -58,14 +58,14 @@ final class Schedule {
         return drawPreferredNode(node -> node.isRunning() && node.getView().acceptsWrites());
     }
 
-    /** Returns {@code size} distinct node ids that include {@code member}. */
+    /** Returns {@code size} distinct machine ids that include {@code member}. */
     int[] drawGroup(SimulatedNode member, int size) {
-        return random.drawNodeIds(cluster.getSettings().nodeCount(), member.getId(), size);
+        return random.drawNodeIds(cluster.getMachines().size(), member.getId(), size);
     }
 
     private SimulatedNode drawPreferredNode(Predicate<SimulatedNode> isPreferred) {
         List<SimulatedNode> preferred =
-                cluster.getNodes().stream().filter(isPreferred).toList();
+                cluster.getMachines().stream().filter(isPreferred).toList();
         return preferred.isEmpty() ? drawNode() : random.drawElement(preferred);
     }
 }

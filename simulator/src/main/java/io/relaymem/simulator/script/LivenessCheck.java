@@ -47,7 +47,7 @@ public final class LivenessCheck {
         script.setStepListener(() -> {});
         script.getNetwork().removeInterceptors();
         script.getNetwork().setFaults(NetworkFaults.NONE);
-        for (SimulatedNode node : cluster.getNodes()) {
+        for (SimulatedNode node : cluster.getMachines()) {
             node.setDiskStalled(false);
             node.getDisk().cancelPendingFaults();
             node.getClock().setRatePercent(100);

@@ -93,7 +93,7 @@ public final class Script implements AutoCloseable {
         cluster.reportAction("run only " + Arrays.toString(nodeIds));
         getNetwork().unblockLinks();
         int mask = NodeMasks.toMask(nodeIds);
-        for (SimulatedNode node : cluster.getNodes()) {
+        for (SimulatedNode node : cluster.getMachines()) {
             if (NodeMasks.containsNode(mask, node.getId())) {
                 node.resumeProcess();
             } else {
@@ -106,8 +106,7 @@ public final class Script implements AutoCloseable {
 
     /** Connects and resumes all nodes. */
     public Script runAll() {
-        return runOnly(
-                IntStream.rangeClosed(1, cluster.getSettings().nodeCount()).toArray());
+        return runOnly(IntStream.rangeClosed(1, cluster.getMachines().size()).toArray());
     }
 
     public void runFor(long durationNanos) {

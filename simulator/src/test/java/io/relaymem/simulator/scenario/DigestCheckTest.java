@@ -43,9 +43,6 @@ class DigestCheckTest {
 
     private static Packet invertDigest(Packet packet) {
         Message.DigestReport report = (Message.DigestReport) packet.message();
-        return new Packet(
-                packet.receiver(),
-                packet.envelope().withMessage(new Message.DigestReport(report.index(), ~report.digest())),
-                packet.checksum());
+        return packet.withMessage(new Message.DigestReport(report.index(), ~report.digest()));
     }
 }

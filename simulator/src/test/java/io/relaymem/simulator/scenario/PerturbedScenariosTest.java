@@ -32,6 +32,7 @@ class PerturbedScenariosTest {
                     MigrationCommandTest.class,
                     OldDiskTest.class,
                     RecallTest.class,
+                    ReplacementTest.class,
                     ReplicationTest.class,
                     SealTest.class,
                     SnapshotTest.class,
