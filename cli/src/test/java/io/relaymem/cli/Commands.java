@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Runs {@code relaymem} commands. Arguments are converted with {@code toString}. */
@@ -23,8 +24,12 @@ final class Commands {
         return new ProgramResult(exitCode, output.toString(), errorOutput.toString());
     }
 
-    /** Pipes the output through {@code cat}, which exits only if no node has inherited the pipe. */
     static ProgramResult runInNewProcess(Object... arguments) {
+        return runWithEnvironment(Map.of(), arguments);
+    }
+
+    /** Pipes the output through {@code cat}, which exits only if no node has inherited the pipe. */
+    static ProgramResult runWithEnvironment(Map<String, String> environment, Object... arguments) {
         Stream<Object> prefix = Stream.of(
                 "bash",
                 "-o",
@@ -37,9 +42,11 @@ final class Commands {
                 "-cp",
                 System.getProperty("java.class.path"),
                 Main.class.getName());
-        return ProgramResult.runProgram(new ProcessBuilder(Stream.concat(prefix, Arrays.stream(arguments))
+        ProcessBuilder builder = new ProcessBuilder(Stream.concat(prefix, Arrays.stream(arguments))
                 .map(Object::toString)
-                .toList()));
+                .toList());
+        builder.environment().putAll(environment);
+        return ProgramResult.runProgram(builder);
     }
 
     static void assertOneLineError(ProgramResult result, String... expectedParts) {

@@ -100,8 +100,7 @@ public final class ClusterTarget implements Target {
         ClusterLayout layout = ClusterLayout.ofAllSlots(
                 cluster.getNodes().stream().map(ClusterNode::getHttpAddress).toList());
         // Like common HTTP clients, the driver does not pipeline.
-        return new ClientDriver(
-                loop, List.of(layout), cluster.getCredentials(), connectionCount, 1, _ -> new HttpProtocol());
+        return new ClientDriver(loop, List.of(layout), cluster.getCredentials(), connectionCount, 1, HttpProtocol::new);
     }
 
     @Override

@@ -18,6 +18,7 @@ import io.relaymem.api.RecallRequest;
 import io.relaymem.api.Request;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.api.WriteResult;
+import io.relaymem.client.ClientOptions;
 import io.relaymem.client.core.Addresses;
 import io.relaymem.client.core.OperationJson;
 import io.relaymem.client.core.OutputBuffer;
@@ -32,6 +33,12 @@ final class HttpProtocol implements Protocol {
     private static final ObjectMapper JSON = new ObjectMapper();
 
     private final RecallReply reply = new RecallReply();
+    private final String authorizationHeader;
+
+    HttpProtocol(ClientOptions options) {
+        String token = options.credentials().token();
+        authorizationHeader = token == null ? "" : "Authorization: Bearer " + token + "\r\n";
+    }
 
     @Override
     public void initializePipeline(ChannelPipeline pipeline, ReplyListener listener) {
@@ -48,8 +55,9 @@ final class HttpProtocol implements Protocol {
         ObjectNode json = JSON.createObjectNode();
         String operation = putFields(request, json);
         byte[] body = json.toString().getBytes(UTF_8);
-        String header = "POST /v1/" + operation + " HTTP/1.1\r\nHost: " + Addresses.formatAddress(node)
-                + "\r\nContent-Type: application/json\r\nContent-Length: " + body.length + "\r\n\r\n";
+        String header = "POST /v1/" + operation + " HTTP/1.1\r\n" + authorizationHeader + "Host: "
+                + Addresses.formatAddress(node) + "\r\nContent-Type: application/json\r\nContent-Length: " + body.length
+                + "\r\n\r\n";
         output.appendBytes(header.getBytes(US_ASCII));
         output.appendBytes(body);
     }

@@ -158,6 +158,7 @@ public final class ClientCore {
                 .setRecvByteBufAllocator(
                         new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
         Connection connection = new Connection(this, node, channel, nowNanos);
+        ClientTls.addHandler(channel.pipeline(), node.getAddress(), options.credentials());
         protocol.initializePipeline(channel.pipeline(), connection);
         channel.pipeline().addLast(connection);
         // A separate task, because a channel can close while its node iterates over the connections.

@@ -1,0 +1,115 @@
+package io.relaymem.cluster.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.relaymem.cluster.ClusterOptions;
+import io.relaymem.server.config.ConfigException;
+import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.server.config.PrivateFiles;
+import io.relaymem.server.security.ClientSecurity;
+import io.relaymem.server.security.TokenEntry;
+import io.relaymem.server.security.TokenFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks that a node starts with generated security files, and names the fault in others. It opens no socket. */
+class SecurityFilesTest {
+    private static final String CONFIG = """
+            {
+              "version": 1, "cluster_name": "c1", "cluster_id": "0f8fad5b-d9cb-469f-a165-70867728950e",
+              "secret_file": "secret", "data_dir": "data", "witness_dir": "witness", "node_id": 1,
+              "nodes": [{"id": 1, "host": "192.0.2.1", "resp_port": 1, "http_port": 2, "peer_port": 3}],
+              "security": {"tokens_file": "tokens.json", "http_hosts": ["balancer.test"],
+                "tls": {"certificate_file": "own/node.pem", "key_file": "own/node.key", "ca_file": "own/ca.pem"}}
+            }
+            """;
+
+    @TempDir
+    private static Path directory;
+
+    @BeforeAll
+    static void generateFiles() throws IOException {
+        SecurityDirectory files = new SecurityDirectory(directory);
+        files.createTokens();
+        files.issueCertificate(List.of("192.0.2.1"), directory.resolve("own"));
+        new SecurityDirectory(directory.resolve("other"))
+                .issueCertificate(List.of("192.0.2.1"), directory.resolve("other"));
+        Files.setPosixFilePermissions(
+                Files.copy(directory.resolve("own/node.key"), directory.resolve("public.key")),
+                PosixFilePermissions.fromString("rw-r--r--"));
+        String tokens = Files.readString(files.getTokensFile());
+        PrivateFiles.writeText(directory.resolve("misspelt.json"), tokens.replace("\"read\"", "\"reed\""));
+        PrivateFiles.writeText(
+                directory.resolve("unhashed.json"), tokens.replaceFirst("\\p{XDigit}{64}", "rmem_inPlaceOfItsHash"));
+        PrivateFiles.writeText(directory.resolve("incomplete.json"), "{\"version\": 1}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"tokens.json", "own/node.pem", "own/node.key", "own/ca.pem"})
+    void acceptsAFileWithAByteOrderMarkAndCrlf(String file) throws IOException {
+        PrivateFiles.writeText(
+                directory.resolve("edited"),
+                "\uFEFF" + Files.readString(directory.resolve(file)).replace("\n", "\r\n"));
+        assertThatCode(() -> loadSecurity(CONFIG.replace(file, "edited"))).doesNotThrowAnyException();
+    }
+
+    @Test
+    void readsATokenWithOnlyItsRequiredKeys() throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("minimal.json"),
+                "{\"version\":1,\"tokens\":[{\"name\":\"a\",\"sha256\":\"" + "A".repeat(64) + "\"}]}");
+        assertThat(TokenFile.readTokens(file))
+                .containsExactly(new TokenEntry("a", "a".repeat(64), false, List.of(), List.of()));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            "tokens.json" | null              | 192.0.2.1 is not a loopback address
+            tokens.json   | absent.json       | cannot read tokens_file
+            tokens.json   | operator.token    | operator.token, line 1
+            tokens.json   | misspelt.json     | unknown key "tokens[0].reed"
+            tokens.json   | unhashed.json     | tokens[0]: sha256 must be
+            tokens.json   | incomplete.json   | incomplete.json: tokens
+            tokens_file   | token_file        | unknown key "security.token_file"
+            ca_file       | cafile            | unknown key "security.tls.cafile"
+            "own/ca.pem"  | null              | ca_file is required
+            own/ca.pem    | absent.pem        | absent.pem
+            own/ca.pem    | other/ca.pem      | certification path
+            own/node.key  | public.key        | accessible to other users
+            own/node.key  | other/node.key    | must match key_file
+            own/node.pem  | operator.token    | certificate
+            192.0.2.1     | 192.0.2.2         | matching IP address 192.0.2.2
+            balancer.test | https://balancer  | http_hosts[] must be a host name
+            """)
+    void namesTheFault(String original, String replacement, String expectedMessage) {
+        assertThatThrownBy(() -> loadSecurity(CONFIG.replace(original, replacement)))
+                .isInstanceOf(ConfigException.class)
+                .message()
+                .contains(expectedMessage)
+                .doesNotContainPattern("rmem_[\\w-]{4}");
+    }
+
+    @Test
+    void enablesTokensForHostsBeyondLoopback() {
+        assertThat(ClusterOptions.builder().hosts(List.of("192.0.2.1")).build().tokens())
+                .isTrue();
+        assertThat(ClusterOptions.builder().hosts(List.of("127.0.0.2")).build().tokens())
+                .isFalse();
+    }
+
+    private static void loadSecurity(String config) throws IOException {
+        new ClientSecurity(NodeConfigFile.readConfig(Files.writeString(directory.resolve("node.json"), config)))
+                .close();
+    }
+}
