@@ -45,16 +45,14 @@ class ReplacementTest extends Scenario {
 
     @Test
     void countedBarrierReplyOfTheOldMachineIsDiscarded() {
-        int oldB = commitWriteUnknownToDAndE();
-        RecallAttempt recall = recallWithLateReply(oldB, D);
+        RecallAttempt recall = recallWithLateReply(D);
 
         assertThat(script.waitForAnswer(recall).isServed()).isFalse();
     }
 
     @Test
     void lateBarrierReplyOfTheOldMachineIsNotCounted() {
-        int oldB = commitWriteUnknownToDAndE();
-        RecallAttempt recall = recallWithLateReply(oldB, oldB);
+        RecallAttempt recall = recallWithLateReply(B);
 
         assertThat(script.waitForAnswer(recall).isServed()).isFalse();
     }
@@ -144,7 +142,9 @@ class ReplacementTest extends Scenario {
         script.enterRaftPhase(A);
         startReplacement(new Generation(SECOND_MACHINE.number(), "host1"));
         waitUntilCurrent(B, LEGACY);
-        int firstReplacement = replaceUnknownToE(A);
+        int firstReplacement = startReplacement(SECOND_MACHINE);
+        script.runOnly(A, B, C, D).runFor(SECOND);
+        assertThat(getNode(B).getLowestStatus()).isEqualTo(DiskStatus.CURRENT);
         script.runOnly(A, B, C).commitWrite(A);
 
         RecallAttempt recall = script.runOnly(firstReplacement, D, E).submitRecall(E);
@@ -217,13 +217,19 @@ class ReplacementTest extends Scenario {
         return oldB;
     }
 
-    /** E asks D and the old machine for a barrier, and hears from {@code lateSenderId} last. */
-    private RecallAttempt recallWithLateReply(int oldB, int lateSenderId) {
-        Interceptor lateReplies =
-                holdMessages(MessageFilter.ALL.from(lateSenderId).to(E));
+    /** E asks D and B's old machine for a barrier, hears from {@code lateNodeId} last, and then reaches D's position. */
+    private RecallAttempt recallWithLateReply(int lateNodeId) {
+        script.enterRaftPhase(A);
+        Interceptor appends = holdMessages(selectAppends(RAFT).to(E));
+        int oldB = replaceUnknownToE(A);
+        appends.stopIntercepting();
+        script.runOnly(A, B, C).commitWrite(A);
+
+        Interceptor lateReplies = holdMessages(packet -> packet.envelope().sender() == lateNodeId);
         RecallAttempt recall = script.runOnly(oldB, D, E).submitRecall(E);
         exchangeMessages();
         lateReplies.releasePackets();
+        appends.releasePackets();
         return recall;
     }
 }
