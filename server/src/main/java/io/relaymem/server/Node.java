@@ -47,6 +47,7 @@ public final class Node implements AutoCloseable {
     private final RecallWorkers recallWorkers;
     private final List<RequestProcessor> processors;
     private final OperatorEndpoints operatorEndpoints;
+    private final GracefulStop gracefulStop;
 
     private volatile @Nullable FleetRouter fleet;
 
@@ -63,10 +64,11 @@ public final class Node implements AutoCloseable {
         host = new ReplicaHost(config, loops.getFirst(), events, onFatalError);
         recallWorkers = new RecallWorkers(onFatalError);
         processors = loops.stream()
-                .map(loop -> new RequestProcessor(loop, config, host, budget, recallWorkers))
+                .map(loop -> new RequestProcessor(loop, host, budget, recallWorkers))
                 .toList();
         List<RequestCounters> counters =
                 processors.stream().map(RequestProcessor::getCounters).toList();
+        gracefulStop = new GracefulStop(host, processors, budget);
         operatorEndpoints = new OperatorEndpoints(host, host, new NodeMetrics(counters, budget, events));
     }
 
@@ -103,17 +105,17 @@ public final class Node implements AutoCloseable {
         fleet = config.fleet() == null ? null : new FleetRouter(config, host::getView, onFatalError);
         NodeAddress address = config.getNode(config.nodeId());
         InetSocketAddress respAddress = Sockets.resolveAddress(address.host(), address.respPort());
-        Sockets.bindListener(
+        gracefulStop.addClientListener(Sockets.bindListener(
                 "RESP",
                 respAddress,
                 getClientLoops(),
-                channel -> RespConnection.initializeChannel(channel, getProcessor(channel), host, fleet, security));
-        Sockets.bindListener(
+                channel -> RespConnection.initializeChannel(channel, getProcessor(channel), host, fleet, security)));
+        gracefulStop.addClientListener(Sockets.bindListener(
                 "HTTP",
                 new InetSocketAddress(respAddress.getAddress(), address.httpPort()),
                 getClientLoops(),
                 channel -> HttpConnection.initializeChannel(
-                        channel, getProcessor(channel), config, operatorEndpoints, fleet, security));
+                        channel, getProcessor(channel), config, operatorEndpoints, fleet, security)));
         LOGGER.info(
                 "Node {} listens on {}: RESP port {}, HTTP port {}, peer port {}",
                 address.id(),
@@ -126,6 +128,11 @@ public final class Node implements AutoCloseable {
     /** Reads the snapshot and the WAL on the calling thread, and then starts the replica. */
     public void loadData() {
         host.loadData();
+    }
+
+    /** Transfers leadership, stops accepting clients and answers the admitted requests. It requires loaded data. */
+    public void drain() {
+        gracefulStop.drainNode();
     }
 
     @Override

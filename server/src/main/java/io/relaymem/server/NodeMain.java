@@ -1,6 +1,7 @@
 package io.relaymem.server;
 
 import io.netty.util.ResourceLeakDetector;
+import io.relaymem.consensus.recovery.SupersededException;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
@@ -16,6 +17,9 @@ public final class NodeMain {
     private static final int EXIT_FAILURE = 1;
     private static final int EXIT_USAGE = 2;
     private static final int EXIT_FATAL_ERROR = 70;
+
+    /** Another machine has replaced this one, so a supervisor should not restart the process. */
+    private static final int EXIT_SUPERSEDED = 78;
 
     private NodeMain() {}
 
@@ -51,6 +55,7 @@ public final class NodeMain {
         Runtime.getRuntime()
                 .addShutdownHook(new Thread(
                         () -> {
+                            node.drain();
                             node.close();
                             exitStatus.complete(0);
                         },
@@ -61,13 +66,15 @@ public final class NodeMain {
     /** Skips the shutdown hook: the replica's state is not trustworthy, and a restart recovers as after a crash. */
     private static void haltProcess(Throwable error) {
         try {
-            String reason = error instanceof StorageException
-                    ? "a storage failure: " + error.getMessage()
-                    : "an internal error: " + error;
+            String reason = switch (error) {
+                case StorageException _ -> "a storage failure: " + error.getMessage();
+                case SupersededException _ -> "learning that " + error.getMessage();
+                default -> "an internal error: " + error;
+            };
             System.err.println("relaymem: the node halts after " + reason);
             LOGGER.error("The node halts after {}", reason, error);
         } finally {
-            Runtime.getRuntime().halt(EXIT_FATAL_ERROR);
+            Runtime.getRuntime().halt(error instanceof SupersededException ? EXIT_SUPERSEDED : EXIT_FATAL_ERROR);
         }
     }
 }

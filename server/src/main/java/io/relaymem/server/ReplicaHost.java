@@ -1,10 +1,13 @@
 package io.relaymem.server;
 
 import io.relaymem.consensus.Replica;
+import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.message.Envelope;
+import io.relaymem.consensus.request.MaintenanceOutcome;
 import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.ReadSubmission;
+import io.relaymem.consensus.request.ReplacementRequest;
 import io.relaymem.consensus.request.WriteSubmission;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.DiskStatus;
@@ -12,6 +15,7 @@ import io.relaymem.consensus.view.Phase;
 import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.engine.EngineStatistics;
 import io.relaymem.engine.MemoryEngine;
+import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.core.NodeCore;
 import io.relaymem.server.loop.IoLoop;
@@ -23,19 +27,24 @@ import io.relaymem.server.status.NodeReport;
 import io.relaymem.server.status.StatusSource;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs a {@link NodeCore} on real threads, sockets and disks. It is the only class that knows both the replica and the
  * client-facing code, which sees it as a {@link ReplicaGateway} and a {@link StatusSource}.
  */
 final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaHost.class);
+
     /** The replica's versions start above this one. */
     private static final ClusterView LOADING_VIEW = new ClusterView(
             0,
-            Phase.LEGACY,
+            Phase.UNKNOWN,
             0,
             ClusterView.NO_NODE,
             false,
@@ -46,11 +55,15 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
             null,
             0);
 
-    private final NodeConfig config;
     private final IoLoop loop;
     private final PeerTransport transport;
     private final CoreEnvironment environment;
     private volatile @Nullable NodeCore core;
+
+    /** Has the addresses of {@link #appliedGenerations}. */
+    private volatile NodeConfig config;
+
+    private Generations appliedGenerations = Generations.INITIAL;
 
     ReplicaHost(NodeConfig config, IoLoop loop, EventCounters events, Consumer<Throwable> onFatalError) {
         this.config = config;
@@ -68,16 +81,23 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
         NodeCore opened = environment.openCore(config, loop, transport);
         loop.execute(() -> {
             // Publishes the replica's first view before any other thread can ask for it.
-            opened.getReplica().poll();
+            pollReplica(opened.getReplica());
             core = opened;
         });
     }
 
     /** Processes this iteration's input and sends the messages. Returns the nanoseconds until the next call is due. */
     long poll() {
-        long waitNanos = isLoaded() ? getReplica().poll() : Long.MAX_VALUE;
+        long waitNanos = isLoaded() ? pollReplica(getReplica()) : Long.MAX_VALUE;
         transport.flush();
         return waitNanos;
+    }
+
+    /** Resigns both layers. The result completes once another node leads or none can. */
+    CompletableFuture<?> prepareStop() {
+        CompletableFuture<?> resigned = new CompletableFuture<>();
+        loop.execute(() -> getReplica().prepareStop(() -> resigned.complete(null)));
+        return resigned;
     }
 
     /** Stops the storage threads. All loops must have stopped, and {@code readersStopped} covers the recall workers. */
@@ -162,6 +182,37 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
         getReplica().declareCurrent();
         // The caller answers with the status, which must show the change.
         poll();
+    }
+
+    @Override
+    public void requestTransfer(int targetId, Consumer<MaintenanceOutcome> callback) {
+        getReplica().requestTransfer(targetId, callback);
+    }
+
+    @Override
+    public void replaceMachine(ReplacementRequest request, Consumer<MaintenanceOutcome> callback) {
+        getReplica().replaceMachine(request, callback);
+    }
+
+    /** Addresses change first, so that no view names a leader whose address is outdated. */
+    private long pollReplica(Replica replica) {
+        if (!replica.getGenerations().equals(appliedGenerations)) {
+            updateAddresses(replica.getGenerations());
+        }
+        return replica.poll();
+    }
+
+    private void updateAddresses(Generations generations) {
+        List<NodeAddress> previousNodes = config.nodes();
+        NodeConfig updated = config.applyGenerations(generations);
+        config = updated;
+        appliedGenerations = generations;
+        for (NodeAddress node : updated.nodes()) {
+            if (!previousNodes.contains(node)) {
+                LOGGER.info("Node {} is on a new machine: {}", node.id(), node);
+                transport.replacePeer(node);
+            }
+        }
     }
 
     private Replica getReplica() {

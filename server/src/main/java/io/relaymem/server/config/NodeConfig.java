@@ -1,6 +1,7 @@
 package io.relaymem.server.config;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.storage.StorageConfig;
 import io.relaymem.storage.StorageLimits;
@@ -54,6 +55,23 @@ public record NodeConfig(
 
     public NodeAddress getNode(int id) {
         return nodes.get(id - 1);
+    }
+
+    /** Returns this configuration with the addresses of the replacements in {@code generations}. */
+    public NodeConfig applyGenerations(Generations generations) {
+        return new NodeConfig(
+                version,
+                clusterName,
+                clusterId,
+                secretFile,
+                nodeId,
+                nodes.stream().map(node -> node.applyGenerations(generations)).toList(),
+                dataDir,
+                witnessDir,
+                settings,
+                dialOverrides,
+                fleet,
+                security);
     }
 
     public StorageConfig toStorageConfig() {

@@ -56,6 +56,9 @@ public final class OperatorEndpoints {
         postHandlers.put(
                 "/v1/migration/check", (exchange, body) -> runMigration(exchange, body, replica::checkDigests));
         postHandlers.put("/v1/recovery/declare-current", this::declareCurrent);
+        MaintenanceCommands maintenance = new MaintenanceCommands(replica, this::sendStatus);
+        postHandlers.put("/v1/leader/transfer", maintenance::transferLeadership);
+        postHandlers.put("/v1/recovery/replace-node", maintenance::replaceMachine);
         for (MigrationStep step : MigrationStep.values()) {
             postHandlers.put(
                     "/v1/migration/" + step.name().toLowerCase(Locale.ROOT),

@@ -2,6 +2,7 @@ package io.relaymem.server.loop;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -59,7 +60,7 @@ public final class Sockets {
     }
 
     /** Listens on {@code address} and distributes the connections among {@code loops} in turn. */
-    public static void bindListener(
+    public static Channel bindListener(
             String protocol, InetSocketAddress address, List<IoLoop> loops, Consumer<SocketChannel> initializer) {
         ChannelFuture binding = new ServerBootstrap()
                 .group(loops.getFirst().getEventLoop(), createGroup(loops))
@@ -82,6 +83,7 @@ public final class Sockets {
                                     binding.cause().getMessage()),
                     binding.cause());
         }
+        return binding.channel();
     }
 
     private static EventLoopGroup createGroup(List<IoLoop> loops) {

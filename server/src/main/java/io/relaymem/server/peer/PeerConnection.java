@@ -31,6 +31,7 @@ final class PeerConnection extends ByteToMessageDecoder {
     private final PeerTransport transport;
     private final Channel channel;
     private final ChannelOutput output;
+    private final boolean dialed;
     private @Nullable PeerLink link;
     private byte[] localHello = new byte[0];
     private byte @Nullable [] remoteHello;
@@ -42,6 +43,7 @@ final class PeerConnection extends ByteToMessageDecoder {
         this.transport = transport;
         this.channel = channel;
         this.link = link;
+        dialed = link != null;
         output = new ChannelOutput(channel);
         channel.config()
                 .setRecvByteBufAllocator(
@@ -138,8 +140,11 @@ final class PeerConnection extends ByteToMessageDecoder {
         if (remoteHello == null) {
             handleHello(bytes);
         } else if (MessageDigest.isEqual(bytes, transport.getSecret().computeProof(remoteHello, localHello))) {
-            authenticated = true;
-            Objects.requireNonNull(link).adoptConnection(this);
+            authenticated =
+                    Objects.requireNonNull(link).offerConnection(this, PeerHello.decodeFrame(remoteHello), dialed);
+            if (!authenticated) {
+                close();
+            }
         } else {
             throw new IllegalArgumentException("the peer has another cluster secret");
         }

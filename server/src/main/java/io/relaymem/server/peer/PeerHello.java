@@ -5,12 +5,36 @@ import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.UUID;
 
-/** The first frame in each direction of a peer connection. A random nonce follows these fields. */
-record PeerHello(UUID clusterId, int nodeCount, int dimension, int sender, int receiver, TrafficClass trafficClass) {
+/**
+ * The first frame in each direction of a peer connection. A random nonce follows these fields.
+ *
+ * @param receiverGeneration the highest generation number of the receiver's node id that the sender knows
+ */
+record PeerHello(
+        UUID clusterId,
+        int nodeCount,
+        int dimension,
+        int sender,
+        int senderGeneration,
+        int receiver,
+        int receiverGeneration,
+        TrafficClass trafficClass) {
     private static final int MAGIC = 0x524D_5052; // "RMPR"
-    private static final int TRANSPORT_VERSION = 1;
+    private static final int TRANSPORT_VERSION = 2;
     private static final int NONCE_BYTES = 16;
-    private static final int ENCODED_BYTES = 8 * Integer.BYTES + 2 * Long.BYTES + NONCE_BYTES;
+    private static final int ENCODED_BYTES = 10 * Integer.BYTES + 2 * Long.BYTES + NONCE_BYTES;
+
+    PeerHello withReceiverGenerationAtLeast(int generation) {
+        return new PeerHello(
+                clusterId,
+                nodeCount,
+                dimension,
+                sender,
+                senderGeneration,
+                receiver,
+                Math.max(receiverGeneration, generation),
+                trafficClass);
+    }
 
     byte[] encodeWithNonce(SecureRandom random) {
         byte[] nonce = new byte[NONCE_BYTES];
@@ -25,7 +49,9 @@ record PeerHello(UUID clusterId, int nodeCount, int dimension, int sender, int r
                 .putInt(nodeCount)
                 .putInt(dimension)
                 .putInt(sender)
+                .putInt(senderGeneration)
                 .putInt(receiver)
+                .putInt(receiverGeneration)
                 .putInt(trafficClass.ordinal())
                 .put(nonce);
         return frame;
@@ -41,6 +67,8 @@ record PeerHello(UUID clusterId, int nodeCount, int dimension, int sender, int r
         requireEqual("message format version", MessageCodec.VERSION, input.getInt());
         return new PeerHello(
                 new UUID(input.getLong(), input.getLong()),
+                input.getInt(),
+                input.getInt(),
                 input.getInt(),
                 input.getInt(),
                 input.getInt(),

@@ -6,6 +6,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.SocketChannel;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.MessageCodec;
+import io.relaymem.consensus.recovery.SupersededException;
+import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.loop.Sockets;
 import java.net.InetSocketAddress;
@@ -18,6 +20,9 @@ import org.slf4j.LoggerFactory;
  * Keeps one connection of a traffic class to one peer. The node with the higher id dials. A silent connection is
  * replaced only once a new one is authenticated, so a paused peer never looks like a dead one, and a healed partition
  * does not wait for TCP's retransmission backoff.
+ *
+ * <p>Without a connection, the node with the lower id also dials, but only to exchange hellos. A replaced machine, which
+ * nobody dials any more, learns from such a probe that it must stop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // addListener returns its receiver.
 final class PeerLink {
@@ -32,9 +37,9 @@ final class PeerLink {
 
     private final PeerTransport transport;
     private final IoLoop loop;
-    private final PeerHello hello;
-    private final String host;
-    private final InetSocketAddress address;
+    private PeerHello hello;
+    private String host;
+    private DialTarget target;
     private @Nullable PeerConnection connection;
     private boolean sentSinceTick;
     private int silentTickCount;
@@ -43,16 +48,26 @@ final class PeerLink {
     /** The outgoing channel that is connecting or in its handshake. */
     private @Nullable Channel dialedChannel;
 
-    PeerLink(PeerTransport transport, PeerHello hello, String host, InetSocketAddress address) {
+    PeerLink(PeerTransport transport, PeerHello hello, String host, DialTarget target) {
         this.transport = transport;
         this.hello = hello;
         this.host = host;
-        this.address = address;
+        this.target = target;
         loop = transport.getLoop();
     }
 
     PeerHello getHello() {
         return hello;
+    }
+
+    /** Connects to {@code replacement} from now on. It may have connected before the replica learnt of it. */
+    void replacePeer(NodeAddress replacement) {
+        if (connection != null && replacement.generation() > hello.receiverGeneration()) {
+            connection.close();
+        }
+        hello = hello.withReceiverGenerationAtLeast(replacement.generation());
+        host = replacement.host();
+        target = new DialTarget(loop, host, replacement.peerPort());
     }
 
     void sendMessage(Envelope envelope) {
@@ -95,8 +110,55 @@ final class PeerLink {
 
     void dialIfNeeded() {
         boolean isHealthy = connection != null && silentTickCount < MAX_SILENT_TICKS;
-        if (isHealthy || dialedChannel != null || hello.sender() < hello.receiver()) {
+        if (isHealthy || dialedChannel != null) {
             return;
+        }
+        if (isDialer() || isProbeDue()) {
+            InetSocketAddress address = target.findAddress(this::dialIfNeeded);
+            if (address != null) {
+                dialAddress(address);
+            }
+        }
+    }
+
+    /**
+     * Adopts an authenticated connection and returns true, unless it is a probe or this machine has been replaced.
+     *
+     * @throws IllegalArgumentException if the remote machine has been replaced
+     */
+    boolean offerConnection(PeerConnection offered, PeerHello remote, boolean dialed) {
+        if (remote.receiverGeneration() > hello.senderGeneration()) {
+            loop.runGuarded(() -> {
+                throw new SupersededException(hello.sender(), hello.senderGeneration(), remote.receiverGeneration());
+            });
+            return false;
+        }
+        if (remote.senderGeneration() < hello.receiverGeneration()) {
+            throw new IllegalArgumentException(
+                    "the peer is a replaced machine of node %d: its generation is %d, expected %d"
+                            .formatted(hello.receiver(), remote.senderGeneration(), hello.receiverGeneration()));
+        }
+        if (dialed != isDialer()) {
+            return false;
+        }
+        hello = hello.withReceiverGenerationAtLeast(remote.senderGeneration());
+        adoptConnection(offered);
+        return true;
+    }
+
+    private boolean isDialer() {
+        return hello.sender() > hello.receiver();
+    }
+
+    private boolean isProbeDue() {
+        return connection == null
+                && silentTickCount == MAX_SILENT_TICKS
+                && hello.trafficClass() == TrafficClass.CONTROL;
+    }
+
+    private void dialAddress(InetSocketAddress address) {
+        if (!isDialer()) {
+            silentTickCount = 0;
         }
         Channel channel = Sockets.createBootstrap(loop)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
@@ -114,7 +176,7 @@ final class PeerLink {
         channel.closeFuture().addListener(ignored -> loop.runGuarded(() -> scheduleRedial(channel)));
     }
 
-    void adoptConnection(PeerConnection authenticated) {
+    private void adoptConnection(PeerConnection authenticated) {
         if (connection != null) {
             // The peer may not have switched yet, and would take an immediate close for the end of this process.
             connection.flush();

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.port.Transport;
+import io.relaymem.server.config.DialOverride;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.loop.IoLoop;
@@ -65,6 +66,13 @@ public final class PeerTransport implements Transport {
         }
     }
 
+    /** Drops the connections to the old machine of a node id, and connects to {@code replacement}. */
+    public void replacePeer(NodeAddress replacement) {
+        for (TrafficClass trafficClass : TrafficClass.values()) {
+            getLink(replacement.id(), trafficClass).replacePeer(replacement);
+        }
+    }
+
     PeerLink getLink(int nodeId, TrafficClass trafficClass) {
         for (PeerLink link : links) {
             if (link.getHello().receiver() == nodeId && link.getHello().trafficClass() == trafficClass) {
@@ -119,20 +127,21 @@ public final class PeerTransport implements Transport {
     }
 
     private void addLinks(NodeConfig config, NodeAddress peer) {
-        InetSocketAddress address = config.dialOverrides().stream()
+        DialOverride address = config.dialOverrides().stream()
                 .filter(override -> override.id() == peer.id())
                 .findFirst()
-                .map(override -> Sockets.resolveAddress(override.host(), override.port()))
-                .orElseGet(() -> Sockets.resolveAddress(peer.host(), peer.peerPort()));
+                .orElse(new DialOverride(peer.id(), peer.host(), peer.peerPort()));
         for (TrafficClass trafficClass : TrafficClass.values()) {
             PeerHello hello = new PeerHello(
                     config.clusterId(),
                     config.nodes().size(),
                     config.settings().dimension(),
                     config.nodeId(),
+                    config.getNode(config.nodeId()).generation(),
                     peer.id(),
+                    peer.generation(),
                     trafficClass);
-            links.add(new PeerLink(this, hello, peer.host(), address));
+            links.add(new PeerLink(this, hello, peer.host(), new DialTarget(loop, address.host(), address.port())));
         }
     }
 }

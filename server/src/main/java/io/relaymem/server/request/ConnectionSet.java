@@ -50,6 +50,10 @@ final class ConnectionSet {
         }
     }
 
+    void closeAfterReplies() {
+        connections.forEach(ClientConnection::closeAfterReplies);
+    }
+
     void checkTimeouts() {
         long nowNanos = System.nanoTime();
         List.copyOf(connections).forEach(connection -> connection.checkTimeouts(nowNanos));

@@ -1,11 +1,14 @@
 package io.relaymem.server.request;
 
+import io.relaymem.consensus.request.MaintenanceOutcome;
 import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.ReadSubmission;
+import io.relaymem.consensus.request.ReplacementRequest;
 import io.relaymem.consensus.request.WriteSubmission;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.engine.MemoryEngine;
+import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.loop.IoLoop;
 import java.util.function.Consumer;
 
@@ -13,6 +16,9 @@ import java.util.function.Consumer;
 public interface ReplicaGateway {
     /** Returns the loop that runs the replica. */
     IoLoop getLoop();
+
+    /** Returns the configuration with the latest address of each node. Any thread may call it. */
+    NodeConfig getConfig();
 
     /** Returns the view as of now. Any thread may call it. */
     ClusterView getView();
@@ -33,4 +39,8 @@ public interface ReplicaGateway {
     void checkDigests(Consumer<MigrationOutcome> callback);
 
     void declareCurrent();
+
+    void requestTransfer(int targetId, Consumer<MaintenanceOutcome> callback);
+
+    void replaceMachine(ReplacementRequest request, Consumer<MaintenanceOutcome> callback);
 }

@@ -8,7 +8,6 @@ import io.relaymem.api.parse.RequestKind;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.engine.WriteStatus;
-import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.loop.BatchQueue;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.reply.ReplyBuffer;
@@ -38,7 +37,7 @@ public final class RequestProcessor {
     final RecallScheduler recalls;
 
     private final IoLoop loop;
-    private final NodeConfig config;
+
     private final ReplicaGateway replica;
     private final RequestCounters counters = new RequestCounters();
     private final ArrayDeque<PendingRequest> unblockedRequests = new ArrayDeque<>();
@@ -48,10 +47,8 @@ public final class RequestProcessor {
     private boolean parsingTimed;
     private long parsingStartNanos;
 
-    public RequestProcessor(
-            IoLoop loop, NodeConfig config, ReplicaGateway replica, ClientBudget budget, RecallWorkers workers) {
+    public RequestProcessor(IoLoop loop, ReplicaGateway replica, ClientBudget budget, RecallWorkers workers) {
         this.loop = loop;
-        this.config = config;
         this.replica = replica;
         this.budget = budget;
         connections = new ConnectionSet(budget);
@@ -110,6 +107,11 @@ public final class RequestProcessor {
         refreshTime();
         timeout.endIteration();
         return recalls.hasQueuedRecalls() || !submissions.isEmpty() || connections.hasScheduledFlush();
+    }
+
+    /** Stops reading requests, and closes each connection once its admitted requests are answered. */
+    public void closeConnectionsAfterReplies() {
+        connections.closeAfterReplies();
     }
 
     /** Returns the time of the last {@link #refreshTime}. */
@@ -221,7 +223,10 @@ public final class RequestProcessor {
             case WriteOutcome.Applied applied -> handleAppliedWrite(write, applied);
             case WriteOutcome.Redirected(int leader) -> {
                 counters.countRedirect();
-                write.format.encodeRedirect(replyBuffer, write.request.namespace(), config.getNode(leader));
+                write.format.encodeRedirect(
+                        replyBuffer,
+                        write.request.namespace(),
+                        replica.getConfig().getNode(leader));
                 sendEncodedReply(write);
             }
             case WriteOutcome.Refused(Refusal refusal) -> {

@@ -7,7 +7,9 @@ import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.engine.EngineStatistics;
+import io.relaymem.server.config.NodeAddress;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,7 @@ public final class StatusJson {
         status.put("snapshot_index", report.progress().snapshotIndex())
                 .put("log_bytes", report.progress().logBytes());
         putRecovery(status.putObject("recovery"), report);
+        putAddresses(status.putArray("nodes"), report.config().nodes());
         ArrayNode peers = status.putArray("peers");
         for (ReplicaProgress.Peer peer : report.progress().peers()) {
             peers.addObject()
@@ -82,6 +85,18 @@ public final class StatusJson {
                 .put("leader", toNullableId(view.layers().legacyLeader()))
                 .put("sealed", view.layers().sealed());
         layers.putObject("raft").put("leader", toNullableId(view.layers().raftLeader()));
+    }
+
+    private static void putAddresses(ArrayNode target, List<NodeAddress> nodes) {
+        for (NodeAddress node : nodes) {
+            target.addObject()
+                    .put("id", node.id())
+                    .put("host", node.host())
+                    .put("resp_port", node.respPort())
+                    .put("http_port", node.httpPort())
+                    .put("peer_port", node.peerPort())
+                    .put("generation", node.generation());
+        }
     }
 
     private static void putRecovery(ObjectNode recovery, NodeReport report) {

@@ -73,11 +73,7 @@ class ConnectionSetTest {
                 new Class<?>[] {ReplicaGateway.class, StatusSource.class},
                 (proxy, method, arguments) -> resultsByMethod.get(method.getName()));
         RequestProcessor processor = new RequestProcessor(
-                loop,
-                config,
-                (ReplicaGateway) host,
-                new ClientBudget(config.settings()),
-                new RecallWorkers(fatalErrors::add));
+                loop, (ReplicaGateway) host, new ClientBudget(config.settings()), new RecallWorkers(fatalErrors::add));
         loop.start(() -> Long.MAX_VALUE);
         Sockets.bindListener(
                 "RESP",

@@ -57,7 +57,6 @@ class RequestOrderTest {
                 });
         RequestProcessor processor = new RequestProcessor(
                 loop,
-                config,
                 (ReplicaGateway) replica,
                 new ClientBudget(config.settings()),
                 new RecallWorkers(fatalErrors::add));

@@ -64,6 +64,10 @@ public final class InProcessCluster implements AutoCloseable {
         }
     }
 
+    public Node getNode(int nodeId) {
+        return nodes.get(nodeId - 1);
+    }
+
     public NodeAddress getAddress(int nodeId) {
         return configs.getFirst().getNode(nodeId);
     }

@@ -183,8 +183,8 @@ public final class SimulatedNode {
     public void closeConnections() {
         reportAction("connections closed");
         for (SimulatedNode peer : cluster.getNodes()) {
-            if (peer.id != id && !cluster.getNetwork().isBlocked(id, peer.id)) {
-                peer.callReplica(replica -> replica.onPeerDisconnected(id));
+            if (peer.id != nodeId && !cluster.getNetwork().isBlocked(id, peer.id)) {
+                peer.callReplica(replica -> replica.onPeerDisconnected(nodeId));
             }
         }
     }

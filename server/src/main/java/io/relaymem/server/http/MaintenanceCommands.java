@@ -1,0 +1,106 @@
+package io.relaymem.server.http;
+
+import io.relaymem.api.RequestException;
+import io.relaymem.api.parse.CommandParameters;
+import io.relaymem.api.parse.RequestErrors;
+import io.relaymem.consensus.request.MaintenanceOutcome;
+import io.relaymem.consensus.request.Refusal;
+import io.relaymem.consensus.request.ReplacementRequest;
+import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.server.config.ConfigException;
+import io.relaymem.server.config.NodeAddress;
+import io.relaymem.server.request.Refusals;
+import io.relaymem.server.request.ReplicaGateway;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Validates the commands that transfer leadership and replace a machine, and passes them to the replica. */
+final class MaintenanceCommands {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MaintenanceCommands.class);
+    private static final int MAX_PORT = 65_535;
+    private static final Map<String, CommandParameters.Type> TRANSFER_PARAMETERS =
+            Map.of("to", CommandParameters.Type.INTEGER);
+    private static final Map<String, CommandParameters.Type> REPLACEMENT_PARAMETERS = Map.of(
+            "id", CommandParameters.Type.INTEGER,
+            "host", CommandParameters.Type.STRING,
+            "resp_port", CommandParameters.Type.INTEGER,
+            "http_port", CommandParameters.Type.INTEGER,
+            "peer_port", CommandParameters.Type.INTEGER,
+            "accept_data_loss", CommandParameters.Type.BOOLEAN);
+
+    private final ReplicaGateway replica;
+    private final Consumer<HttpExchange> statusSender;
+
+    MaintenanceCommands(ReplicaGateway replica, Consumer<HttpExchange> statusSender) {
+        this.replica = replica;
+        this.statusSender = statusSender;
+    }
+
+    void transferLeadership(HttpExchange exchange, byte[] body) {
+        CommandParameters parameters = CommandParameters.parseBody(body, TRANSFER_PARAMETERS);
+        int targetId = parameters.isPresent("to") ? requireNodeId(parameters, "to") : ClusterView.NO_NODE;
+        runCommand(exchange, callback -> replica.requestTransfer(targetId, callback));
+    }
+
+    void replaceMachine(HttpExchange exchange, byte[] body) {
+        CommandParameters parameters = CommandParameters.parseBody(body, REPLACEMENT_PARAMETERS);
+        NodeAddress address = parseAddress(parameters);
+        requireUnusedAddress(address);
+        ReplacementRequest request =
+                new ReplacementRequest(address.id(), address.encodeAddress(), parameters.isEnabled("accept_data_loss"));
+        LOGGER.warn("An operator sent {}", request);
+        runCommand(exchange, callback -> replica.replaceMachine(request, callback));
+    }
+
+    private int requireNodeId(CommandParameters parameters, String name) {
+        return parameters.requireInteger(name, 1, replica.getConfig().nodes().size());
+    }
+
+    private NodeAddress parseAddress(CommandParameters parameters) {
+        try {
+            return new NodeAddress(
+                    requireNodeId(parameters, "id"),
+                    parameters.requireString("host"),
+                    parameters.requireInteger("resp_port", 1, MAX_PORT),
+                    parameters.requireInteger("http_port", 1, MAX_PORT),
+                    parameters.requireInteger("peer_port", 1, MAX_PORT));
+        } catch (ConfigException e) {
+            throw RequestErrors.createInvalid(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private void requireUnusedAddress(NodeAddress address) {
+        for (NodeAddress other : replica.getConfig().nodes()) {
+            if (other.id() != address.id()
+                    && other.host().equals(address.host())
+                    && !Collections.disjoint(listPorts(other), listPorts(address))) {
+                throw RequestErrors.createInvalid(
+                        "node " + other.id() + " already uses one of these ports on host " + address.host());
+            }
+        }
+    }
+
+    private static List<Integer> listPorts(NodeAddress address) {
+        return List.of(address.respPort(), address.httpPort(), address.peerPort());
+    }
+
+    private void runCommand(HttpExchange exchange, Consumer<Consumer<MaintenanceOutcome>> command) {
+        replica.getLoop()
+                .execute(() ->
+                        command.accept(outcome -> exchange.getLoop().execute(() -> sendOutcome(exchange, outcome))));
+    }
+
+    private void sendOutcome(HttpExchange exchange, MaintenanceOutcome outcome) {
+        switch (outcome) {
+            case MaintenanceOutcome.Done() -> statusSender.accept(exchange);
+            case MaintenanceOutcome.Rejected(String reason) -> exchange.sendError(RequestErrors.createInvalid(reason));
+            case MaintenanceOutcome.Unavailable(Refusal refusal, String reason) ->
+                exchange.sendError(
+                        new RequestException(Refusals.getError(refusal).getCode(), reason));
+        }
+    }
+}
