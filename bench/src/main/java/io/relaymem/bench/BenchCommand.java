@@ -3,9 +3,11 @@ package io.relaymem.bench;
 import io.relaymem.bench.relaymem.ClientProtocol;
 import io.relaymem.bench.relaymem.ClusterTarget;
 import io.relaymem.bench.relaymem.EndpointTarget;
+import io.relaymem.bench.relaymem.FleetTarget;
 import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Workload;
 import io.relaymem.client.core.Addresses;
+import io.relaymem.cluster.LocalFleet;
 import io.relaymem.cluster.security.CredentialOptions;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
@@ -31,7 +34,7 @@ public final class BenchCommand implements Callable<Integer> {
             names = "--dir",
             paramLabel = "D",
             description =
-                    "Use the running cluster in this directory; the workload's events apply to it. Default: a temporary cluster.")
+                    "Use the running cluster or fleet in this directory; the workload's events apply to it. Default: a temporary cluster.")
     private @Nullable Path directory;
 
     @Option(
@@ -56,6 +59,9 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private Target startTarget(Workload workload) {
+        if (endpoint == null && directory != null && LocalFleet.isFleetDirectory(directory)) {
+            return attachFleet(directory);
+        }
         if (endpoint == null) {
             return directory == null
                     ? ClusterTarget.startCluster(workload, protocol)
@@ -69,6 +75,14 @@ public final class BenchCommand implements Callable<Integer> {
                     "--endpoint cannot be combined with --dir, --protocol http or a workload that has events");
         }
         return new EndpointTarget(List.of(endpoint), credentials.readCredentials());
+    }
+
+    private Target attachFleet(Path fleetDirectory) {
+        CommandLine commandLine = Objects.requireNonNull(spec).commandLine();
+        if (protocol == ClientProtocol.HTTP) {
+            throw new ParameterException(commandLine, "--protocol http cannot be used with a fleet");
+        }
+        return new FleetTarget(fleetDirectory, commandLine.getErr()::println);
     }
 
     /** Parses {@code --endpoint}. */

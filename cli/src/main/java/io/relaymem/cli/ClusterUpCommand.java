@@ -1,19 +1,12 @@
 package io.relaymem.cli;
 
-import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.ClusterStatus;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.security.SecurityDirectory;
-import io.relaymem.consensus.view.Phase;
-import java.util.List;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
-/** {@code relaymem cluster up}. An absent option is null, so that the defaults exist only in {@link ClusterOptions}. */
+/** {@code relaymem cluster up}. */
 @Command(
         name = "up",
         description =
@@ -23,93 +16,17 @@ final class ClusterUpCommand implements Runnable {
     @Mixin
     private DirectoryOption directory = new DirectoryOption();
 
-    @Option(names = "--nodes", paramLabel = "COUNT", description = "3, 5 or 7 (default: 5).")
-    private @Nullable Integer nodeCount;
-
-    @Option(
-            names = "--base-port",
-            paramLabel = "PORT",
-            description = "The first of the cluster's 100 ports (default: 7400).")
-    private @Nullable Integer basePort;
-
-    @Option(
-            names = "--hosts",
-            paramLabel = "IP",
-            split = "\\s*,\\s*",
-            splitSynopsisLabel = ",",
-            description = "One local address for all nodes, or one for each (default: 127.0.0.1).")
-    private @Nullable List<String> hosts;
-
-    @Option(
-            names = "--phase",
-            paramLabel = "PHASE",
-            description = "legacy, shadow, raft or finalized (default: legacy).")
-    private @Nullable Phase phase;
-
-    @Option(
-            names = "--max-memory",
-            paramLabel = "SIZE",
-            converter = ByteSizeConverter.class,
-            description = "The limit on each node's stored memories (default: 200m).")
-    private @Nullable Long maxMemoryBytes;
-
-    @Option(names = "--lease-ms", paramLabel = "MS", description = "The duration of a legacy lease (default: 1000).")
-    private @Nullable Long leaseMs;
-
-    @Option(names = "--dimension", paramLabel = "COUNT", description = "The length of every vector (default: 64).")
-    private @Nullable Integer dimension;
-
-    @Option(
-            names = "--snapshot-trigger",
-            paramLabel = "SIZE",
-            converter = ByteSizeConverter.class,
-            description = "Starts a snapshot whenever the log has grown by this much (default: by size and time).")
-    private @Nullable Long snapshotTriggerBytes;
-
-    @Option(
-            names = "--io-threads",
-            paramLabel = "COUNT",
-            description = "Event loops of each node (default: one for every 8 cores).")
-    private @Nullable Integer ioThreadCount;
-
-    @Option(
-            names = "--tokens",
-            description =
-                    "Requires tokens, as any host beyond loopback does. The operator's is in DIRECTORY/security/operator.token.")
-    private @Nullable Boolean tokens;
-
-    @Option(names = "--tls", description = "Uses TLS on all ports. Clients must trust DIRECTORY/security/ca.pem.")
-    private @Nullable Boolean tls;
+    @Mixin
+    private ClusterCreationOptions creation = new ClusterCreationOptions();
 
     @Mixin
     private ReportOutput output = new ReportOutput();
 
-    /** An option's value, and the field of {@link ClusterOptions} that it sets. */
-    private record Setting<T>(
-            String optionName,
-            @Nullable T value,
-            BiConsumer<ClusterOptions.Builder, T> setter,
-            Function<ClusterOptions, T> getter) {
-        void applyTo(ClusterOptions.Builder builder) {
-            if (value != null) {
-                setter.accept(builder, value);
-            }
-        }
-
-        boolean differsFrom(ClusterOptions options) {
-            return value != null && !value.equals(getter.apply(options));
-        }
-    }
-
     @Override
     public void run() {
-        ClusterOptions.Builder builder = ClusterOptions.builder();
-        listSettings().forEach(setting -> setting.applyTo(builder));
-        try (LocalCluster cluster = LocalCluster.start(directory.getPath(), builder.build())) {
-            listSettings().stream()
-                    .filter(setting -> setting.differsFrom(cluster.getOptions()))
-                    .forEach(setting -> output.printWarning(
-                            setting.optionName() + " was ignored: an existing cluster keeps its own options"));
+        try (LocalCluster cluster =
+                LocalCluster.start(directory.getPath(), creation.createBuilder().build())) {
+            creation.warnAboutIgnoredOptions(cluster.getOptions(), output);
             ClusterStatus status = cluster.getClusterStatus();
             output.printReport(status.toJson(), TextReports.formatCluster(status) + describeCredentials(cluster));
         }
@@ -121,32 +38,5 @@ final class ClusterUpCommand implements Runnable {
                         ? "\nClients need a token. The operator's is in " + files.getOperatorTokenFile()
                         : "")
                 + (cluster.getOptions().tls() ? "\nClients need TLS, and must trust " + files.getCaFile() : "");
-    }
-
-    private List<Setting<?>> listSettings() {
-        return List.of(
-                new Setting<>("--nodes", nodeCount, ClusterOptions.Builder::nodeCount, ClusterOptions::nodeCount),
-                new Setting<>("--base-port", basePort, ClusterOptions.Builder::basePort, ClusterOptions::basePort),
-                new Setting<>("--hosts", hosts, ClusterOptions.Builder::hosts, ClusterOptions::hosts),
-                new Setting<>("--tokens", tokens, ClusterOptions.Builder::tokens, ClusterOptions::tokens),
-                new Setting<>("--tls", tls, ClusterOptions.Builder::tls, ClusterOptions::tls),
-                new Setting<>("--phase", phase, ClusterOptions.Builder::phase, ClusterOptions::phase),
-                new Setting<>(
-                        "--max-memory",
-                        maxMemoryBytes,
-                        ClusterOptions.Builder::maxMemoryBytes,
-                        ClusterOptions::maxMemoryBytes),
-                new Setting<>("--lease-ms", leaseMs, ClusterOptions.Builder::leaseMs, ClusterOptions::leaseMs),
-                new Setting<>("--dimension", dimension, ClusterOptions.Builder::dimension, ClusterOptions::dimension),
-                new Setting<>(
-                        "--snapshot-trigger",
-                        snapshotTriggerBytes,
-                        ClusterOptions.Builder::snapshotTriggerBytes,
-                        ClusterOptions::snapshotTriggerBytes),
-                new Setting<>(
-                        "--io-threads",
-                        ioThreadCount,
-                        ClusterOptions.Builder::ioThreadCount,
-                        ClusterOptions::ioThreadCount));
     }
 }

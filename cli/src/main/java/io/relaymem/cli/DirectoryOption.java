@@ -5,10 +5,14 @@ import io.relaymem.cluster.LocalCluster;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
-/** The {@code --dir} option of the {@code cluster} commands. */
+/** The {@code --dir} option of the {@code cluster} and {@code fleet} commands. */
 @SuppressWarnings("NullAway.Init")
 final class DirectoryOption {
-    @Option(names = "--dir", paramLabel = "DIRECTORY", required = true, description = "The cluster's directory.")
+    @Option(
+            names = "--dir",
+            paramLabel = "DIRECTORY",
+            required = true,
+            description = "The directory of the cluster or fleet.")
     private Path path;
 
     Path getPath() {

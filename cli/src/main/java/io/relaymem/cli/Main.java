@@ -23,6 +23,7 @@ import picocli.CommandLine.Model.OptionSpec;
             DemoCommand.class,
             NodeCommand.class,
             ClusterCommand.class,
+            FleetCommand.class,
             MigrateCommand.class,
             RecoverCommand.class,
             TokenCommand.class,

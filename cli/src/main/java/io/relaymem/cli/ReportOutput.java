@@ -18,6 +18,11 @@ final class ReportOutput {
         command.commandLine().getOut().println(json ? jsonReport.toString() : textReport);
     }
 
+    /** With {@code --json}, progress goes to standard error, so that standard output is one JSON object. */
+    void printProgress(String line) {
+        (json ? command.commandLine().getErr() : command.commandLine().getOut()).println(line);
+    }
+
     void printWarning(String message) {
         command.commandLine().getErr().println("relaymem: warning: " + message);
     }

@@ -78,7 +78,7 @@ final class TextReports {
     }
 
     /** A row may have fewer cells than the header. */
-    private static String formatTable(List<String> header, Stream<List<String>> bodyRows) {
+    static String formatTable(List<String> header, Stream<List<String>> bodyRows) {
         List<List<String>> rows = Stream.concat(Stream.of(header), bodyRows).toList();
         int[] columnWidths = new int[header.size()];
         for (List<String> row : rows) {

@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -30,23 +31,22 @@ final class Commands {
 
     /** Pipes the output through {@code cat}, which exits only if no node has inherited the pipe. */
     static ProgramResult runWithEnvironment(Map<String, String> environment, Object... arguments) {
+        ProcessBuilder builder = new ProcessBuilder("bash", "-o", "pipefail", "-c", "\"$@\" | cat", "bash");
+        builder.command().addAll(buildJavaCommand(arguments));
+        builder.environment().putAll(environment);
+        return ProgramResult.runProgram(builder);
+    }
+
+    static List<String> buildJavaCommand(Object... arguments) {
         Stream<Object> prefix = Stream.of(
-                "bash",
-                "-o",
-                "pipefail",
-                "-c",
-                "\"$@\" | cat",
-                "bash",
                 Path.of(System.getProperty("java.home"), "bin", "java"),
                 "-XX:TieredStopAtLevel=1",
                 "-cp",
                 System.getProperty("java.class.path"),
                 Main.class.getName());
-        ProcessBuilder builder = new ProcessBuilder(Stream.concat(prefix, Arrays.stream(arguments))
+        return Stream.concat(prefix, Arrays.stream(arguments))
                 .map(Object::toString)
-                .toList());
-        builder.environment().putAll(environment);
-        return ProgramResult.runProgram(builder);
+                .toList();
     }
 
     static void assertOneLineError(ProgramResult result, String... expectedParts) {

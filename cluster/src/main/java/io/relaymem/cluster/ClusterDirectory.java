@@ -11,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
@@ -21,7 +23,7 @@ record ClusterDirectory(Path root) {
     private static final String LOCK_FILE_NAME = "cluster.lock";
 
     /** A file lock excludes only other processes. */
-    private static final ReentrantLock THREAD_LOCK = new ReentrantLock();
+    private static final Map<Path, ReentrantLock> THREAD_LOCKS = new ConcurrentHashMap<>();
 
     private record StoredOptions(int formatVersion, ClusterOptions options) {}
 
@@ -43,16 +45,18 @@ record ClusterDirectory(Path root) {
         return root.resolve("secret");
     }
 
-    SecurityDirectory getSecurityDirectory() {
-        return SecurityDirectory.resolveIn(root);
+    /** The clusters of a fleet share their tokens and their certificate authority. */
+    SecurityDirectory getSecurityDirectory(ClusterOptions options) {
+        return SecurityDirectory.resolveIn(
+                options.fleet() == null ? root : FleetDirectory.ofCluster(this).root());
     }
 
     Credentials readCredentials(ClusterOptions options) {
         Credentials credentials = options.tls()
-                ? Credentials.NONE.withCaFile(getSecurityDirectory().getCaFile())
+                ? Credentials.NONE.withCaFile(getSecurityDirectory(options).getCaFile())
                 : Credentials.NONE;
         return options.tokens()
-                ? credentials.withTokenFile(getSecurityDirectory().getOperatorTokenFile())
+                ? credentials.withTokenFile(getSecurityDirectory(options).getOperatorTokenFile())
                 : credentials;
     }
 
@@ -106,8 +110,8 @@ record ClusterDirectory(Path root) {
             deleteIfEmpty(storage.witnessDirectory());
         }
         ClusterOptions options = readOptions();
-        if (options.tokens() || options.tls()) {
-            deletePath(getSecurityDirectory().root());
+        if (options.fleet() == null && (options.tokens() || options.tls())) {
+            deletePath(getSecurityDirectory(options).root());
         }
         listClusterPaths(nodeIds).forEach(ClusterDirectory::deletePath);
         deletePath(root.resolve(LOCK_FILE_NAME));
@@ -144,6 +148,10 @@ record ClusterDirectory(Path root) {
 
     void writeNodes(List<ClusterNode> nodes) {
         JsonFiles.replaceFile(getManifestFile(), new Manifest(nodes));
+        FleetShare share = hasCluster() ? readOptions().fleet() : null;
+        if (share != null) {
+            FleetDirectory.ofCluster(this).updateCluster(share);
+        }
     }
 
     /** The caller holds the lock. */
@@ -155,17 +163,18 @@ record ClusterDirectory(Path root) {
 
     /** Runs {@code action} while no other thread or process does, and creates the directory if it is absent. */
     void runLocked(Runnable action) {
-        THREAD_LOCK.lock();
-        try (FileChannel channel = FileChannel.open(
-                        Files.createDirectories(root).resolve(LOCK_FILE_NAME),
-                        StandardOpenOption.CREATE,
-                        StandardOpenOption.WRITE);
-                FileLock _ = channel.lock()) {
-            action.run();
+        try {
+            Path lockFile = Files.createDirectories(root).toRealPath().resolve(LOCK_FILE_NAME);
+            ReentrantLock threadLock = THREAD_LOCKS.computeIfAbsent(lockFile, _ -> new ReentrantLock());
+            threadLock.lock();
+            try (FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                    FileLock _ = channel.lock()) {
+                action.run();
+            } finally {
+                threadLock.unlock();
+            }
         } catch (IOException e) {
             throw ClusterException.fromIoFailure("use " + root + " as a cluster directory", e);
-        } finally {
-            THREAD_LOCK.unlock();
         }
     }
 
@@ -173,7 +182,7 @@ record ClusterDirectory(Path root) {
         directory.toFile().delete();
     }
 
-    private static void deletePath(Path path) {
+    static void deletePath(Path path) {
         try {
             if (Files.exists(path)) {
                 PathUtils.delete(path);

@@ -3,6 +3,7 @@ package io.relaymem.cluster;
 import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.DialOverride;
+import io.relaymem.server.config.FleetMembership;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
@@ -16,18 +17,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.SecureRandom;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates the files of a new cluster. No other code formats a disk: a formatted disk counts in quorums, so formatting
  * the empty disk of an existing node could lose acknowledged writes.
  */
 final class ClusterFormatter {
-    private static final String CLUSTER_NAME = "c1";
-    private static final int SECRET_BYTES = 32;
 
     private final ClusterDirectory directory;
     private final ClusterOptions options;
@@ -42,13 +40,23 @@ final class ClusterFormatter {
                 .toList();
     }
 
-    /** Validates everything first, so that a refused command can be repeated with other options. */
-    void formatCluster() {
-        NodeSettings settings = createSettings();
+    /** Validates everything without writing, so that a refused command can be repeated with other options. */
+    void checkPreconditions() {
+        createSettings();
+        if (LocalFleet.isFleetDirectory(directory.root())) {
+            throw new ClusterException(directory.root()
+                    + " holds a fleet; use `relaymem fleet up`, or the directory of one of its clusters");
+        }
         requireNoClusterFiles();
         nodes.forEach(FreePorts::requireFreePorts);
+    }
+
+    void formatCluster() {
+        checkPreconditions();
+        NodeSettings settings = createSettings();
         try {
-            writeSecret();
+            Files.createDirectories(directory.root());
+            PrivateFiles.writeText(directory.getSecretFile(), SecurityDirectory.generateClusterSecret());
             for (ClusterNode node : nodes) {
                 formatNode(node, settings);
             }
@@ -86,12 +94,6 @@ final class ClusterFormatter {
         }
     }
 
-    private void writeSecret() {
-        byte[] secret = new byte[SECRET_BYTES];
-        new SecureRandom().nextBytes(secret);
-        PrivateFiles.writeText(directory.getSecretFile(), HexFormat.of().formatHex(secret) + "\n");
-    }
-
     private void formatNode(ClusterNode node, NodeSettings settings) throws IOException {
         Path nodeDirectory = Files.createDirectory(
                 directory.getNodeDirectory(node.id()),
@@ -100,7 +102,7 @@ final class ClusterFormatter {
         // Relative paths let a stopped cluster be moved to another directory.
         NodeConfig config = new NodeConfig(
                 NodeConfig.VERSION,
-                CLUSTER_NAME,
+                options.getClusterName(),
                 clusterId,
                 nodeDirectory.relativize(directory.getSecretFile()),
                 node.id(),
@@ -109,7 +111,7 @@ final class ClusterFormatter {
                 witnessDirectory,
                 settings,
                 listDialOverrides(node.id()),
-                /* fleet= */ null,
+                createMembership(nodeDirectory),
                 provisionSecurity(node, nodeDirectory));
         NodeConfigFile.writeConfig(directory.getConfigFile(node.id()), config);
         JsonFiles.syncPath(directory.getConfigFile(node.id()));
@@ -118,7 +120,7 @@ final class ClusterFormatter {
     }
 
     private SecurityConfig provisionSecurity(ClusterNode node, Path nodeDirectory) {
-        SecurityDirectory files = directory.getSecurityDirectory();
+        SecurityDirectory files = directory.getSecurityDirectory(options);
         if (options.tokens()) {
             files.createTokens();
         }
@@ -126,6 +128,16 @@ final class ClusterFormatter {
                 options.tokens() ? nodeDirectory.relativize(files.getTokensFile()) : null,
                 options.tls() ? files.issueCertificate(List.of(node.host(), "localhost"), nodeDirectory) : null,
                 List.of());
+    }
+
+    private @Nullable FleetMembership createMembership(Path nodeDirectory) {
+        FleetShare share = options.fleet();
+        return share == null
+                ? null
+                : new FleetMembership(
+                        nodeDirectory.relativize(
+                                FleetDirectory.ofCluster(directory).getFleetFile()),
+                        share.slots());
     }
 
     private List<NodeAddress> listAddresses() {

@@ -1,10 +1,13 @@
 package io.relaymem.cluster;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.relaymem.consensus.view.Phase;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings with which a cluster is created. They are stored in its directory and apply to every later start.
@@ -18,6 +21,7 @@ import java.util.stream.IntStream;
  * @param proxyPeers whether peer connections pass through a {@link PeerNetwork} in the starting process
  * @param jvmOptions options that follow, and so override, the default JVM options of a node
  * @param classPathPrefix class path entries that precede those of the current process; may be empty
+ * @param fleet null if the cluster owns every slot
  */
 public record ClusterOptions(
         int nodeCount,
@@ -33,11 +37,12 @@ public record ClusterOptions(
         boolean tls,
         boolean proxyPeers,
         List<String> jvmOptions,
-        String classPathPrefix) {
+        String classPathPrefix,
+        @Nullable FleetShare fleet) {
     /** The number of consecutive ports that belong to one cluster. */
     public static final int PORT_COUNT = 100;
 
-    private static final int MAX_BASE_PORT = 65_536 - PORT_COUNT;
+    static final int MAX_BASE_PORT = 65_536 - PORT_COUNT;
     private static final int HTTP_PORT_OFFSET = 10;
     private static final int PEER_PORT_OFFSET = 20;
     private static final int PROXY_PORT_OFFSET = 30;
@@ -61,12 +66,17 @@ public record ClusterOptions(
         return new Builder();
     }
 
+    @JsonIgnore
+    public String getClusterName() {
+        return fleet == null ? "c1" : fleet.clusterName();
+    }
+
     List<Integer> listNodeIds() {
         return IntStream.rangeClosed(1, nodeCount).boxed().toList();
     }
 
     /** Returns the addresses of a node that has not been started yet. */
-    ClusterNode createNode(int nodeId, Path dataDirectory) {
+    public ClusterNode createNode(int nodeId, Path dataDirectory) {
         int respPort = basePort + nodeId;
         String host = hosts.get((nodeId - 1) % hosts.size());
         return new ClusterNode(
@@ -107,12 +117,13 @@ public record ClusterOptions(
         private long leaseMs = 1_000;
         private int dimension = 64;
         private long snapshotTriggerBytes;
-        private int ioThreadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_IO_THREAD);
+        private @Nullable Integer ioThreadCount;
         private boolean tokens;
         private boolean tls;
         private boolean proxyPeers;
         private List<String> jvmOptions = List.of();
         private String classPathPrefix = "";
+        private @Nullable FleetShare fleet;
 
         private Builder() {}
 
@@ -186,7 +197,13 @@ public record ClusterOptions(
             return this;
         }
 
+        Builder fleet(FleetShare value) {
+            fleet = value;
+            return this;
+        }
+
         public ClusterOptions build() {
+            int coreCount = Runtime.getRuntime().availableProcessors() / (fleet == null ? 1 : fleet.clusterCount());
             return new ClusterOptions(
                     nodeCount,
                     basePort,
@@ -196,12 +213,13 @@ public record ClusterOptions(
                     leaseMs,
                     dimension,
                     snapshotTriggerBytes,
-                    ioThreadCount,
+                    Objects.requireNonNullElse(ioThreadCount, Math.max(1, coreCount / CORES_PER_IO_THREAD)),
                     tokens,
                     tls,
                     proxyPeers,
                     jvmOptions,
-                    classPathPrefix);
+                    classPathPrefix,
+                    fleet);
         }
     }
 }

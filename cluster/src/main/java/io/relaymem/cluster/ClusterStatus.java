@@ -3,7 +3,6 @@ package io.relaymem.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -51,11 +50,8 @@ public record ClusterStatus(List<Member> members) {
         return members.stream().map(Member::status).filter(Objects::nonNull).toList();
     }
 
-    /** Returns the node that accepts writes. A replaced leader may still claim that, but under a lower epoch. */
     public Optional<NodeStatus> findLeader() {
-        return getStatuses().stream()
-                .filter(NodeStatus::acceptsWrites)
-                .max(Comparator.comparingLong(NodeStatus::epoch));
+        return NodeStatus.findLeader(getStatuses());
     }
 
     public Optional<String> findQuorumProblem() {

@@ -27,17 +27,24 @@ public final class FreePorts {
      * Returns the first of 100 free loopback ports. The process keeps the last port of its latest ranges bound, so that
      * a concurrent search skips them even while their nodes are down.
      */
-    public static synchronized int findBasePort() {
-        int firstRangeIndex = ThreadLocalRandom.current().nextInt(RANGE_COUNT);
-        for (int offset = 0; offset < RANGE_COUNT; offset++) {
-            int basePort = FIRST_BASE_PORT + ((firstRangeIndex + offset) % RANGE_COUNT) * ClusterOptions.PORT_COUNT;
-            if (tryReserveRange(basePort)) {
+    public static int findBasePort() {
+        return findBasePort(1);
+    }
+
+    /** Like {@link #findBasePort()}, for {@code clusterCount} consecutive ranges. */
+    public static synchronized int findBasePort(int clusterCount) {
+        int candidateCount = Math.max(1, RANGE_COUNT - clusterCount + 1);
+        int firstRangeIndex = ThreadLocalRandom.current().nextInt(candidateCount);
+        for (int offset = 0; offset < candidateCount; offset++) {
+            int basePort = FIRST_BASE_PORT + ((firstRangeIndex + offset) % candidateCount) * ClusterOptions.PORT_COUNT;
+            if (IntStream.range(0, clusterCount)
+                    .allMatch(index -> tryReserveRange(basePort + index * ClusterOptions.PORT_COUNT))) {
                 return basePort;
             }
         }
         throw new ClusterException("no %d consecutive ports are free from %d to %d"
                 .formatted(
-                        ClusterOptions.PORT_COUNT,
+                        clusterCount * ClusterOptions.PORT_COUNT,
                         FIRST_BASE_PORT,
                         FIRST_BASE_PORT + RANGE_COUNT * ClusterOptions.PORT_COUNT));
     }

@@ -14,7 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Objects;
 
 /** Reads and atomically replaces the JSON files of a cluster directory. */
-final class JsonFiles {
+public final class JsonFiles {
     static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .addModule(new SimpleModule().addSerializer(Path.class, ToStringSerializer.instance))
@@ -33,7 +33,7 @@ final class JsonFiles {
     }
 
     /** The caller holds the directory lock, which also protects the temporary file. */
-    static void replaceFile(Path file, Object value) {
+    public static void replaceFile(Path file, Object value) {
         Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
         try {
             String json = MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n";

@@ -9,9 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +80,7 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
     }
 
     public SecurityDirectory getSecurityDirectory() {
-        return directory.getSecurityDirectory();
+        return directory.getSecurityDirectory(options);
     }
 
     public List<Integer> getNodeIds() {
@@ -232,19 +230,7 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
 
     /** Returns the steps from the current phase to {@code targetPhase}; an interrupted start may have run some. */
     private List<MigrationStep> listStepsTo(Phase targetPhase) {
-        Phase currentPhase = callAnyNode(AdminClient::getStatus).phase();
-        Map<Phase, MigrationStep> stepByResult = Map.of(
-                Phase.SHADOW,
-                MigrationStep.START,
-                Phase.RAFT,
-                MigrationStep.HANDOFF,
-                Phase.FINALIZED,
-                MigrationStep.FINALIZE);
-        return stepByResult.keySet().stream()
-                .sorted()
-                .filter(phase -> phase.compareTo(currentPhase) > 0 && phase.compareTo(targetPhase) <= 0)
-                .map(stepByResult::get)
-                .toList();
+        return MigrationTarget.listSteps(callAnyNode(AdminClient::getStatus).phase(), targetPhase);
     }
 
     private void waitUntilServing(Duration timeout, Supplier<ClusterStatus> statusSource) {
@@ -273,26 +259,14 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
     }
 
     private <T> T callAnyNode(Function<AdminClient, T> idempotentCall) {
-        long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
-        while (true) {
-            try {
-                return idempotentCall.apply(selectAdmin());
-            } catch (AdminException e) {
-                if (!e.isRetryable() || System.nanoTime() - deadlineNanos >= 0) {
-                    throw e;
-                }
-                Polling.sleepInterval();
-            }
-        }
+        return Polling.retryAdminCall(RETRY_TIMEOUT, () -> idempotentCall.apply(selectAdmin()));
     }
 
-    /** Prefers a node that serves recalls, because it is in contact with a quorum. */
     private AdminClient selectAdmin() {
         ClusterStatus status = getClusterStatus();
         boolean isAnyRunning =
                 status.members().stream().anyMatch(member -> member.processState() == ProcessState.RUNNING);
-        return status.getStatuses().stream()
-                .max(Comparator.comparing(NodeStatus::servesRecalls).thenComparingLong(NodeStatus::appliedIndex))
+        return NodeStatus.findMostAdvanced(status.getStatuses())
                 .map(nodeStatus -> getAdmin(nodeStatus.node()))
                 .orElseThrow(() -> new AdminException(
                         AdminException.UNREACHABLE, "no node answers: " + status.summarizeStates(), isAnyRunning));

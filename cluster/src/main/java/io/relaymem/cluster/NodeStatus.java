@@ -5,6 +5,7 @@ import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.Owner;
 import io.relaymem.consensus.view.Phase;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,17 @@ public record NodeStatus(
                 json.path("commit_index").asLong(),
                 json.path("applied_index").asLong(),
                 json);
+    }
+
+    /** Returns the node that accepts writes. A replaced leader may still claim that, but under a lower epoch. */
+    public static Optional<NodeStatus> findLeader(List<NodeStatus> statuses) {
+        return statuses.stream().filter(NodeStatus::acceptsWrites).max(Comparator.comparingLong(NodeStatus::epoch));
+    }
+
+    /** Prefers a node that serves recalls, because it is in contact with a quorum. */
+    public static Optional<NodeStatus> findMostAdvanced(List<NodeStatus> statuses) {
+        return statuses.stream()
+                .max(Comparator.comparing(NodeStatus::servesRecalls).thenComparingLong(NodeStatus::appliedIndex));
     }
 
     /** Returns why too few nodes qualify for a quorum, if they do. */

@@ -29,9 +29,28 @@ public final class Polling {
                 .isPresent();
     }
 
+    /** Repeats {@code idempotentCall} after each retryable error, until {@code timeout} has passed. */
+    public static <T> T retryAdminCall(Duration timeout, Supplier<T> idempotentCall) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (true) {
+            try {
+                return idempotentCall.get();
+            } catch (AdminException e) {
+                if (!e.isRetryable() || System.nanoTime() - deadlineNanos >= 0) {
+                    throw e;
+                }
+                sleepInterval();
+            }
+        }
+    }
+
     static void sleepInterval() {
+        sleepFor(INTERVAL);
+    }
+
+    public static void sleepFor(Duration duration) {
         try {
-            Thread.sleep(INTERVAL);
+            Thread.sleep(duration);
         } catch (InterruptedException e) {
             throw ClusterException.fromInterrupt(e);
         }

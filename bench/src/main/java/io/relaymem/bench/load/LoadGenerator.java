@@ -16,6 +16,7 @@ import io.relaymem.bench.data.RequestFactory;
 import io.relaymem.bench.data.RequestKind;
 import io.relaymem.bench.measure.Measurements;
 import io.relaymem.bench.spi.Driver;
+import io.relaymem.bench.spi.Sharding;
 import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Workload;
 import java.lang.foreign.Arena;
@@ -30,10 +31,12 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The generator threads, with one blocking method for each step of a benchmark. */
 public final class LoadGenerator implements AutoCloseable {
     private final Dataset dataset;
+    private final @Nullable Sharding sharding;
     private final EventLoopGroup loops;
     private final List<GeneratorThread> threads = new ArrayList<>();
     private final Violations answerViolations = new Violations();
@@ -41,6 +44,7 @@ public final class LoadGenerator implements AutoCloseable {
 
     public LoadGenerator(Target target, Dataset dataset, int threadCount, long seed) {
         this.dataset = dataset;
+        sharding = target.findSharding().orElse(null);
         loops = new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("generator", true), EpollIoHandler.newFactory());
         Workload workload = dataset.workload();
@@ -75,7 +79,7 @@ public final class LoadGenerator implements AutoCloseable {
     /** Sends {@code traffic} and waits for all answers. {@code onStart} receives the {@link System#nanoTime} of time 0. */
     public Measurements sendTraffic(Traffic traffic, LongConsumer onStart) {
         List<Measurements> measurements = threads.stream()
-                .map(_ -> new Measurements(traffic.durationSeconds()))
+                .map(_ -> new Measurements(traffic.durationSeconds(), sharding))
                 .toList();
         long startNanos = System.nanoTime();
         CompletableFuture<?> done =

@@ -1,6 +1,7 @@
 package io.relaymem.bench.load;
 
 import io.relaymem.api.ErrorCode;
+import io.relaymem.bench.measure.ClusterMeasurements;
 import io.relaymem.bench.measure.Measurements;
 import java.util.concurrent.TimeUnit;
 
@@ -21,6 +22,14 @@ abstract class TimedStage extends Stage {
     final void onSuccess(Submission submission, long nowNanos) {
         measurements.recordSuccess(
                 submission.request.kind().isWrite(), submission.scheduledNanos - startNanos, nowNanos - startNanos);
+        ClusterMeasurements clusters = measurements.getClusters();
+        if (clusters != null) {
+            clusters.recordSuccess(
+                    submission.request.request().namespace(),
+                    submission.request.kind().isWrite(),
+                    submission.scheduledNanos - startNanos,
+                    nowNanos - startNanos);
+        }
         scheduleIssue(0);
     }
 
@@ -33,6 +42,10 @@ abstract class TimedStage extends Stage {
             thread.dataset().states().abortWrite(submission.request.getKey());
         }
         measurements.recordFailure(write, submission.scheduledNanos - startNanos, code.name());
+        ClusterMeasurements clusters = measurements.getClusters();
+        if (clusters != null) {
+            clusters.recordFailure(submission.request.request().namespace(), write);
+        }
         scheduleIssue(0);
     }
 }

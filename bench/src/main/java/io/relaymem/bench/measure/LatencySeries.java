@@ -2,7 +2,6 @@ package io.relaymem.bench.measure;
 
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 
@@ -15,19 +14,17 @@ public final class LatencySeries {
 
     private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long WINDOW_NANOS = SECOND_NANOS / WINDOWS_PER_SECOND;
-    private static final int TICKS_PER_SECOND = 10_000;
-    private static final long TICK_NANOS = SECOND_NANOS / TICKS_PER_SECOND;
     private static final long MAX_LATENCY_MICROS = TimeUnit.SECONDS.toMicros(100);
 
     /** A failure is recorded as this latency, so that it ranks above every success. */
-    private static final long FAILURE_MICROS = 2 * MAX_LATENCY_MICROS;
+    static final long FAILURE_MICROS = 2 * MAX_LATENCY_MICROS;
 
     private final long limitNanos;
     private final Histogram[] histograms;
     private final int[] successCounts;
     private final int[] windowRequestCounts;
     private final int[] windowLateCounts;
-    private final BitSet successTicks;
+    private final SuccessTimeline successes;
 
     LatencySeries(int durationSeconds, Duration limit) {
         limitNanos = limit.toNanos();
@@ -36,20 +33,20 @@ public final class LatencySeries {
         successCounts = new int[durationSeconds];
         windowRequestCounts = new int[durationSeconds * WINDOWS_PER_SECOND];
         windowLateCounts = new int[windowRequestCounts.length];
-        successTicks = new BitSet(durationSeconds * TICKS_PER_SECOND);
+        successes = new SuccessTimeline(durationSeconds);
     }
 
-    private static Histogram createHistogram() {
+    static Histogram createHistogram() {
         return new Histogram(FAILURE_MICROS, 2);
     }
 
     public void recordSuccess(long scheduledNanos, long finishedNanos) {
         long latencyNanos = finishedNanos - scheduledNanos;
-        recordLatency(scheduledNanos, Math.min(latencyNanos / 1_000, MAX_LATENCY_MICROS), latencyNanos > limitNanos);
+        recordLatency(scheduledNanos, toBoundedMicros(latencyNanos), latencyNanos > limitNanos);
         int second = (int) (finishedNanos / SECOND_NANOS);
         if (second < successCounts.length) {
             successCounts[second]++;
-            successTicks.set((int) (finishedNanos / TICK_NANOS));
+            successes.recordSuccess(finishedNanos);
         }
     }
 
@@ -73,7 +70,7 @@ public final class LatencySeries {
             windowRequestCounts[window] += other.windowRequestCounts[window];
             windowLateCounts[window] += other.windowLateCounts[window];
         }
-        successTicks.or(other.successTicks);
+        successes.addTimeline(other.successes);
     }
 
     /** Summarizes the interval from {@code fromSecond} to {@code toSecond}, exclusive. */
@@ -95,25 +92,16 @@ public final class LatencySeries {
                 getPercentileMs(total, 100),
                 worstSecond,
                 getPercentileMs(histograms[worstSecond], 99),
-                findLongestGapMs(fromSecond, toSecond));
+                successes.findLongestGapMs(fromSecond, toSecond));
     }
 
-    private static double getPercentileMs(Histogram histogram, double percentile) {
+    static double getPercentileMs(Histogram histogram, double percentile) {
         long micros = histogram.getValueAtPercentile(percentile);
         return micros >= FAILURE_MICROS ? Double.POSITIVE_INFINITY : micros / 1e3;
     }
 
-    /** Returns the whole length of the longest time without a success that overlaps the interval. */
-    private double findLongestGapMs(int fromSecond, int toSecond) {
-        int longestTicks = 0;
-        int gapStart = successTicks.nextClearBit(successTicks.previousSetBit(fromSecond * TICKS_PER_SECOND) + 1);
-        while (gapStart < toSecond * TICKS_PER_SECOND) {
-            int nextSuccess = successTicks.nextSetBit(gapStart);
-            int gapEnd = nextSuccess < 0 ? histograms.length * TICKS_PER_SECOND : nextSuccess;
-            longestTicks = Math.max(longestTicks, gapEnd - gapStart);
-            gapStart = successTicks.nextClearBit(gapEnd);
-        }
-        return longestTicks * 1e3 / TICKS_PER_SECOND;
+    static long toBoundedMicros(long latencyNanos) {
+        return Math.min(latencyNanos / 1_000, MAX_LATENCY_MICROS);
     }
 
     long countSuccesses(int fromSecond, int toSecond) {

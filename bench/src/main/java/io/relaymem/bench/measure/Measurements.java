@@ -2,8 +2,11 @@ package io.relaymem.bench.measure;
 
 import static io.relaymem.bench.measure.LatencySeries.WINDOWS_PER_SECOND;
 
+import io.relaymem.bench.spi.Sharding;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +20,14 @@ public final class Measurements {
     private final LatencySeries writes;
     private final Map<String, Long> failureCounts = new TreeMap<>();
 
+    private final @Nullable ClusterMeasurements clusters;
+
     public Measurements(int durationSeconds) {
+        this(durationSeconds, null);
+    }
+
+    public Measurements(int durationSeconds, @Nullable Sharding sharding) {
+        clusters = sharding == null ? null : new ClusterMeasurements(sharding, durationSeconds);
         this.durationSeconds = durationSeconds;
         recalls = new LatencySeries(durationSeconds, RECALL_P99_LIMIT);
         writes = new LatencySeries(durationSeconds, WRITE_P99_LIMIT);
@@ -33,6 +43,15 @@ public final class Measurements {
 
     public LatencySeries getWrites() {
         return writes;
+    }
+
+    /** Returns null unless the target is a fleet. */
+    public @Nullable ClusterMeasurements getClusters() {
+        return clusters;
+    }
+
+    public List<ClusterSummary> summarizeClusters() {
+        return clusters == null ? List.of() : clusters.summarizeClusters();
     }
 
     /** Returns the number of failed requests by cause. */
@@ -53,6 +72,9 @@ public final class Measurements {
     public Measurements addMeasurements(Measurements other) {
         recalls.addSeries(other.recalls);
         writes.addSeries(other.writes);
+        if (clusters != null) {
+            clusters.addMeasurements(Objects.requireNonNull(other.clusters));
+        }
         other.failureCounts.forEach((cause, count) -> failureCounts.merge(cause, count, Long::sum));
         return this;
     }

@@ -12,6 +12,7 @@ public record RunData(
         Measurements measurements,
         List<ResourceUsage> usageSamples,
         List<AppliedEvent> events,
+        List<String> backgroundResults,
         @Nullable Long epochBefore,
         @Nullable Long epochAfter) {
     /** An action, with the times at which it started and returned. */

@@ -49,6 +49,8 @@ public final class ReportBuilder {
                 IntervalReport.summarizeRun(measurements),
                 measurements.getFailureCounts(),
                 summarizeEvents(),
+                data.backgroundResults(),
+                measurements.summarizeClusters(),
                 data.epochBefore(),
                 data.epochAfter(),
                 summarizeResources(0, durationSeconds),

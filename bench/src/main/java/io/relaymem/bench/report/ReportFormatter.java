@@ -5,14 +5,17 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.bench.check.CheckResult;
 import io.relaymem.bench.load.Traffic;
+import io.relaymem.bench.measure.ClusterSummary;
 import io.relaymem.bench.measure.LatencySummary;
 import io.relaymem.bench.report.RunReport.EventReport;
 import io.relaymem.bench.report.RunReport.ResourceReport;
 import io.relaymem.bench.spi.ReplicaComparison;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Formats a report as text or JSON. Both end with the headline figure. */
@@ -42,6 +45,10 @@ public final class ReportFormatter {
         addTableRow(lines, "writes", report.total().writes());
         lines.add("");
         report.events().forEach(event -> lines.add(formatEvent(event)));
+        lines.addAll(report.backgroundResults());
+        addWorstCluster(lines, report.clusters(), "write gap", ClusterSummary::writeGapMs);
+        addWorstCluster(lines, report.clusters(), "write p99", ClusterSummary::writeP99Ms);
+        addWorstCluster(lines, report.clusters(), "recall p99", ClusterSummary::recallP99Ms);
         if (!report.failures().isEmpty()) {
             lines.add("Failures: " + report.failures());
         }
@@ -94,6 +101,20 @@ public final class ReportFormatter {
                 event.actionSeconds(),
                 recovery,
                 formatInterval(event.interval()));
+    }
+
+    private static void addWorstCluster(
+            List<String> lines, List<ClusterSummary> clusters, String label, ToDoubleFunction<ClusterSummary> millis) {
+        List<ClusterSummary> sorted =
+                clusters.stream().sorted(Comparator.comparingDouble(millis)).toList();
+        if (!sorted.isEmpty()) {
+            lines.add("Worst cluster by %s: %s, %s ms (median cluster: %s ms)"
+                    .formatted(
+                            label,
+                            sorted.getLast().name(),
+                            formatMillis(millis.applyAsDouble(sorted.getLast())),
+                            formatMillis(millis.applyAsDouble(sorted.get(sorted.size() / 2)))));
+        }
     }
 
     private static void addResources(List<String> lines, ResourceReport resources) {

@@ -1,6 +1,7 @@
 package io.relaymem.bench.report;
 
 import io.relaymem.bench.check.CheckResult;
+import io.relaymem.bench.measure.ClusterSummary;
 import io.relaymem.bench.spi.ReplicaComparison;
 import io.relaymem.bench.workload.Workload;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param correct no answer was wrong, and the replicas are equal or cannot be compared
  * @param withinLimits the run was correct and met both latency limits
  * @param failures the number of failed requests by cause
+ * @param clusters empty unless the target is a fleet
  * @param epochBefore the leader's epoch at the start of the timed part
  * @param warmup the second half of the warm-up
  */
@@ -24,6 +26,8 @@ public record RunReport(
         IntervalReport total,
         Map<String, Long> failures,
         List<EventReport> events,
+        List<String> backgroundResults,
+        List<ClusterSummary> clusters,
         @Nullable Long epochBefore,
         @Nullable Long epochAfter,
         ResourceReport resources,

@@ -117,6 +117,7 @@ public final class Benchmark implements AutoCloseable {
                     measurements,
                     samples,
                     events,
+                    target.waitForBackgroundActions(),
                     epochBefore,
                     target.findEpoch().orElse(null));
         }

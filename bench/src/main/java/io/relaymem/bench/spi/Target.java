@@ -24,6 +24,16 @@ public interface Target extends AutoCloseable {
     /** Performs {@code action}, blocking, and returns a description such as "killed node 2". */
     String applyAction(Action action);
 
+    /** Waits for the actions that {@link #applyAction} has only started, and returns a line about each result. */
+    default List<String> waitForBackgroundActions() {
+        return List.of();
+    }
+
+    /** Returns how the namespaces are divided, if the system has several clusters. */
+    default Optional<Sharding> findSharding() {
+        return Optional.empty();
+    }
+
     /** Returns the leader's epoch or term, which shows whether a run had an election. */
     default Optional<Long> findEpoch() {
         return Optional.empty();

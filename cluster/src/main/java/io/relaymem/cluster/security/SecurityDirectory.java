@@ -6,10 +6,13 @@ import io.relaymem.server.security.TokenEntry;
 import io.relaymem.server.security.TokenFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HexFormat;
 import java.util.List;
 
 /** The tokens and the certificate authority of a cluster or a fleet. Existing files are kept. */
 public record SecurityDirectory(Path root) {
+    private static final int CLUSTER_SECRET_BYTES = 32;
     private static final String OPERATOR_TOKEN_NAME = "operator";
     private static final TlsConfig NODE_FILES =
             new TlsConfig(Path.of("node.pem"), Path.of("node.key"), Path.of("ca.pem"));
@@ -17,6 +20,13 @@ public record SecurityDirectory(Path root) {
     /** Returns the directory that belongs to the cluster or fleet in {@code parent}. */
     public static SecurityDirectory resolveIn(Path parent) {
         return new SecurityDirectory(parent.resolve("security"));
+    }
+
+    /** Returns the content of a new cluster's secret file. */
+    public static String generateClusterSecret() {
+        byte[] secret = new byte[CLUSTER_SECRET_BYTES];
+        new SecureRandom().nextBytes(secret);
+        return HexFormat.of().formatHex(secret) + "\n";
     }
 
     /** Returns the file of token hashes that nodes read. */

@@ -1,6 +1,8 @@
 package io.relaymem.server.fleet;
 
 import io.relaymem.api.HashSlots;
+import io.relaymem.api.parse.Field;
+import io.relaymem.api.parse.RequestKind;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.server.config.FleetMap;
 import io.relaymem.server.config.NodeConfig;
@@ -36,8 +38,9 @@ public final class FleetRouter implements AutoCloseable {
         transport.start(viewSource, this::dispatchReply, this::reloadAddresses);
     }
 
-    public boolean ownsNamespace(byte[] namespace) {
-        return clusterIndexBySlot[HashSlots.computeSlot(namespace)] == ownIndex;
+    /** A request without a namespace is for the cluster that receives it. */
+    public boolean isForOtherCluster(RequestKind kind, byte[] namespace) {
+        return kind.requiresField(Field.NAMESPACE) && clusterIndexBySlot[HashSlots.computeSlot(namespace)] != ownIndex;
     }
 
     /** Passes the other cluster that owns {@code namespace} to {@code callback}, on {@code executor}. */

@@ -221,7 +221,7 @@ public final class HttpConnection extends ClientConnection {
         Request request =
                 JsonRequestParser.parseRequest(kind, content, config.settings().dimension());
         identity.checkAccess(request.namespace(), kind.isWrite());
-        if (fleet != null && !fleet.ownsNamespace(request.namespace())) {
+        if (fleet != null && fleet.isForOtherCluster(kind, request.namespace())) {
             sendWrongCluster(fleet, request.namespace(), createExchange(format));
             return;
         }

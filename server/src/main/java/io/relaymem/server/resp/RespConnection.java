@@ -158,7 +158,7 @@ public final class RespConnection extends ClientConnection {
     private void executeDataCommand(RequestKind kind, RespArguments arguments, RespFormat format, int wireBytes) {
         byte[] namespace = RespRequestParser.copyNamespace(arguments);
         session.identity.checkAccess(namespace, kind.isWrite());
-        if (fleet != null && !fleet.ownsNamespace(namespace)) {
+        if (fleet != null && fleet.isForOtherCluster(kind, namespace)) {
             redirectToOwner(fleet, namespace, format);
             return;
         }

@@ -1,0 +1,165 @@
+package io.relaymem.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.relaymem.api.Credentials;
+import io.relaymem.cli.support.ProgramResult;
+import io.relaymem.client.Change;
+import io.relaymem.client.ClientOptions;
+import io.relaymem.client.RelaymemClient;
+import io.relaymem.cluster.FreePorts;
+import io.relaymem.server.Node;
+import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.config.NodeConfigFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Configures a fleet whose hosts are loopback addresses, and runs its nodes in this process. */
+class FleetConfigureCommandTest {
+    private static final List<String> HOSTS =
+            IntStream.rangeClosed(1, 6).mapToObj(number -> "127.0.0." + number).toList();
+
+    private final List<Node> nodes = new ArrayList<>();
+    private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+
+    @TempDir
+    private Path directory;
+
+    @AfterEach
+    void stopNodes() {
+        nodes.forEach(Node::close);
+        assertThat(fatalErrors).isEmpty();
+    }
+
+    @Test
+    void theGeneratedFilesRunAFleetWithTokensAndTls() throws IOException {
+        int basePort = FreePorts.findBasePort();
+        runConfigure(String.join("\n", HOSTS), "out", basePort).requireOutput();
+        for (String host : HOSTS) {
+            redirectStorage(host);
+            Commands.runCommand("fleet", "init-node", "--config", getConfigFile(host))
+                    .requireOutput();
+        }
+        HOSTS.forEach(this::startNode);
+        Path fleetFile = directory.resolve("out/fleet.json");
+        Path tokenFile = directory.resolve("out/security/operator.token");
+        Path caFile = directory.resolve("out/security/ca.pem");
+
+        assertThat(Commands.runCommand(
+                                "fleet",
+                                "migrate",
+                                "--fleet",
+                                fleetFile,
+                                "--observe",
+                                0,
+                                "--token-file",
+                                tokenFile,
+                                "--ca-file",
+                                caFile)
+                        .requireOutput())
+                .contains("Clusters: 2 raft");
+        assertThat(Commands.runCommand("fleet", "status", "--fleet", fleetFile, "--ca-file", caFile)
+                        .output())
+                .contains("UNAUTHENTICATED");
+        ClientOptions options = ClientOptions.DEFAULTS.withCredentials(
+                Credentials.NONE.withTokenFile(tokenFile).withCaFile(caFile));
+        try (RelaymemClient client = RelaymemClient.connect(options, HOSTS.getFirst() + ":" + (basePort + 1))) {
+            // "foo" has slot 12,182, which belongs to the second cluster.
+            assertThat(client.write("foo", Change.remember("m1", "likes tea")).count())
+                    .isEqualTo(1);
+        }
+        nodes.removeFirst().close();
+        Commands.assertOneLineError(
+                Commands.runCommand("fleet", "init-node", "--config", getConfigFile(HOSTS.getFirst())),
+                "node 2 of cluster c1 is running");
+        Commands.assertOneLineError(Commands.runCommand("fleet", "down", "--fleet", fleetFile), "systemctl stop");
+    }
+
+    @Test
+    void readsAByteOrderMarkCrlfBlankLinesAndCommentsLikeACleanFile() throws IOException {
+        runConfigure(String.join("\n", HOSTS), "clean", 7400).requireOutput();
+        runConfigure("\uFEFF" + String.join(" # rack 1\r\n\r\n  ", HOSTS) + "\r\n", "out", 7400)
+                .requireOutput();
+
+        assertThat(directory.resolve("out/fleet.json")).hasSameTextualContentAs(directory.resolve("clean/fleet.json"));
+    }
+
+    @Test
+    void aHostGetsOnlyTheSecretsOfItsClusterAndNothingIsOverwritten() throws IOException {
+        runConfigure(String.join("\n", HOSTS), "out", 7400).requireOutput();
+        String secret = readSecret(HOSTS.getFirst());
+
+        assertThat(secret).isEqualTo(readSecret(HOSTS.get(2))).isNotEqualTo(readSecret(HOSTS.get(3)));
+        assertThat(directory.resolve("out/hosts/127.0.0.1").toFile().list())
+                .containsExactlyInAnyOrder(
+                        "node.json",
+                        "fleet.json",
+                        "secret",
+                        "tokens.json",
+                        "node.pem",
+                        "node.key",
+                        "ca.pem",
+                        "relaymem.service");
+        Commands.assertOneLineError(runConfigure(String.join("\n", HOSTS), "out", 7400), "is not empty");
+        assertThat(readSecret(HOSTS.getFirst())).isEqualTo(secret);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            a,,b:7401,c    | line 3: expected one host name or IP address without a port, got 'b:7401'
+            a,b c,d        | line 2: expected one host
+            a,../b,c       | line 2: expected one host
+            0.0.0.0,b,c    | line 1: expected one host
+            a,b,A          | line 3: a is already on line 1
+            a,b,c,d        | a positive multiple of --nodes, which is 3, got 4
+            """)
+    void namesTheBadLineAndWritesNothing(String commaSeparatedLines, String expectedMessage) throws IOException {
+        Commands.assertOneLineError(runConfigure(commaSeparatedLines.replace(',', '\n'), "out", 7400), expectedMessage);
+        assertThat(directory.resolve("out")).doesNotExist();
+    }
+
+    private ProgramResult runConfigure(String hostsText, String outputName, int basePort) throws IOException {
+        Path hostsFile = Files.writeString(directory.resolve("hosts.txt"), hostsText);
+        return Commands.runCommand(
+                "fleet",
+                "configure",
+                "--hosts",
+                hostsFile,
+                "--output",
+                directory.resolve(outputName),
+                "--nodes=3",
+                "--base-port=" + basePort);
+    }
+
+    /** The hosts share one file system here, so each needs its own data and witness directories. */
+    private void redirectStorage(String host) throws IOException {
+        Path configFile = getConfigFile(host);
+        Files.writeString(
+                configFile,
+                Files.readString(configFile).replace("/var/lib/relaymem/", "").replace("/dev/shm/", ""));
+    }
+
+    private void startNode(String host) {
+        NodeConfig config = NodeConfigFile.readConfig(getConfigFile(host));
+        nodes.add(new Node(config, fatalErrors::add));
+        nodes.getLast().start();
+    }
+
+    private String readSecret(String host) throws IOException {
+        return Files.readString(getConfigFile(host).resolveSibling("secret"));
+    }
+
+    private Path getConfigFile(String host) {
+        return directory.resolve("out/hosts", host, "node.json");
+    }
+}

@@ -1,0 +1,92 @@
+package io.relaymem.cluster.fleet;
+
+import io.relaymem.api.Credentials;
+import io.relaymem.cluster.AdminClient;
+import io.relaymem.cluster.AdminException;
+import io.relaymem.cluster.ClusterException;
+import io.relaymem.cluster.DigestReport;
+import io.relaymem.cluster.MigrationTarget;
+import io.relaymem.cluster.NodeStatus;
+import io.relaymem.cluster.ParallelTasks;
+import io.relaymem.cluster.Polling;
+import io.relaymem.consensus.request.MigrationStep;
+import io.relaymem.server.config.FleetCluster;
+import io.relaymem.server.config.FleetMap;
+import io.relaymem.server.config.FleetNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/** Operates one cluster of a fleet through its HTTP ports alone, so its nodes may run on any machine. */
+public record ClusterAdmin(FleetCluster cluster, Credentials credentials) implements MigrationTarget {
+    /** Long enough for a second attempt after a node was paused during the first. */
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(45);
+
+    /** Limits the open sockets of a command that queries a whole fleet. */
+    static final int QUERY_CONCURRENCY = 100;
+
+    public static List<ClusterAdmin> listAdmins(FleetMap map, Credentials credentials) {
+        return map.clusters().stream()
+                .map(cluster -> new ClusterAdmin(cluster, credentials))
+                .toList();
+    }
+
+    public static List<ClusterHealth> queryFleetHealth(List<ClusterAdmin> clusters) {
+        return ParallelTasks.mapAll(clusters, QUERY_CONCURRENCY, ClusterAdmin::queryHealth);
+    }
+
+    public String getName() {
+        return cluster.name();
+    }
+
+    public ClusterHealth queryHealth() {
+        Map<Integer, String> errorsByNodeId = new ConcurrentHashMap<>();
+        List<Optional<NodeStatus>> statuses = ParallelTasks.mapAll(
+                cluster.nodes(),
+                cluster.nodes().size(),
+                node -> queryNode(node, error -> errorsByNodeId.put(node.id(), error)));
+        return new ClusterHealth(
+                cluster, statuses.stream().flatMap(Optional::stream).toList(), errorsByNodeId);
+    }
+
+    @Override
+    public NodeStatus migrate(MigrationStep step) {
+        return Polling.retryAdminCall(RETRY_TIMEOUT, () -> selectNode().migrate(step));
+    }
+
+    @Override
+    public DigestReport checkDigests() {
+        return Polling.retryAdminCall(RETRY_TIMEOUT, () -> selectNode().checkDigests());
+    }
+
+    private Optional<NodeStatus> queryNode(FleetNode node, Consumer<String> errorHandler) {
+        try {
+            NodeStatus status = createClient(node).getStatus();
+            String clusterName = status.json().path("cluster").asText();
+            if (status.node() == node.id() && clusterName.equals(cluster.name())) {
+                return Optional.of(status);
+            }
+            errorHandler.accept("has the address of node " + status.node() + " of " + clusterName);
+        } catch (ClusterException e) {
+            boolean isUnreachable =
+                    e instanceof AdminException error && error.getCode().equals(AdminException.UNREACHABLE);
+            errorHandler.accept(
+                    isUnreachable ? "is unreachable at " + node.formatHttpAddress() : "failed with " + e.getMessage());
+        }
+        return Optional.empty();
+    }
+
+    private AdminClient selectNode() {
+        return queryHealth()
+                .findBestStatus()
+                .map(status -> createClient(cluster.getNode(status.node())))
+                .orElseThrow(() -> new ClusterException("no node answers"));
+    }
+
+    private AdminClient createClient(FleetNode node) {
+        return new AdminClient(node.host(), node.httpPort(), credentials);
+    }
+}

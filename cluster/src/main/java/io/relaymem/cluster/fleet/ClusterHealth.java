@@ -1,0 +1,102 @@
+package io.relaymem.cluster.fleet;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.relaymem.cluster.NodeStatus;
+import io.relaymem.server.config.FleetCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * What the nodes of one cluster of a fleet report at one time.
+ *
+ * @param statuses the statuses of the nodes that answered
+ * @param errorsByNodeId why each other node gave no status
+ */
+public record ClusterHealth(FleetCluster cluster, List<NodeStatus> statuses, Map<Integer, String> errorsByNodeId) {
+    private static final List<String> VIEW_FIELDS = List.of("phase", "owner", "epoch");
+
+    public Optional<NodeStatus> findLeader() {
+        return NodeStatus.findLeader(statuses);
+    }
+
+    /** Returns the leader's status or, without a leader, the most advanced one. */
+    public Optional<NodeStatus> findBestStatus() {
+        return findLeader().or(() -> NodeStatus.findMostAdvanced(statuses));
+    }
+
+    /** Returns how many committed entries the slowest reachable follower has not applied, as the leader sees it. */
+    public Optional<Long> findLag() {
+        return findLeader()
+                .map(leader -> leader.json()
+                        .path("peers")
+                        .valueStream()
+                        .filter(peer -> peer.path("reachable").asBoolean())
+                        .mapToLong(peer -> leader.commitIndex()
+                                - peer.path("applied_index").asLong())
+                        .reduce(0, Math::max));
+    }
+
+    /** Returns how many more nodes can fail before writes stop, or nothing if they have stopped. */
+    public Optional<Integer> findToleratedFailureCount() {
+        int majority = cluster.nodes().size() / 2 + 1;
+        return findLeader()
+                .map(_ ->
+                        Math.max(0, cluster.nodes().size() - listNodeProblems().size() - majority));
+    }
+
+    /** Returns everything that distinguishes the cluster from a fully working one. */
+    public List<String> listProblems() {
+        List<String> problems = new ArrayList<>();
+        if (findLeader().isEmpty()) {
+            problems.add("no node accepts writes");
+            statuses.stream()
+                    .flatMap(status -> status.findQuorumProblem().stream())
+                    .findFirst()
+                    .ifPresent(problems::add);
+        }
+        problems.addAll(listNodeProblems());
+        return problems;
+    }
+
+    public ObjectNode toJson() {
+        ObjectNode json = JsonNodeFactory.instance.objectNode().put("name", cluster.name());
+        JsonNode view = findBestStatus().map(NodeStatus::json).orElseGet(json::objectNode);
+        VIEW_FIELDS.forEach(field -> json.set(field, view.get(field)));
+        json.put("leader", findLeader().map(NodeStatus::node).orElse(null))
+                .put("lag", findLag().orElse(null))
+                .put("node_count", cluster.nodes().size())
+                .put(
+                        "serving_node_count",
+                        statuses.stream().filter(NodeStatus::servesRecalls).count())
+                .put("tolerated_failures", findToleratedFailureCount().orElse(null));
+        listProblems().forEach(json.putArray("problems")::add);
+        return json;
+    }
+
+    private List<String> listNodeProblems() {
+        Map<Integer, String> problemsByNodeId = new TreeMap<>(errorsByNodeId);
+        statuses.forEach(
+                status -> findNodeProblem(status).ifPresent(problem -> problemsByNodeId.put(status.node(), problem)));
+        return problemsByNodeId.entrySet().stream()
+                .map(entry -> "node " + entry.getKey() + " " + entry.getValue())
+                .toList();
+    }
+
+    private Optional<String> findNodeProblem(NodeStatus status) {
+        if (!status.getDiskStatus().equals("current")) {
+            return Optional.of("is recovering (disk " + status.getDiskStatus() + ")");
+        }
+        if (!status.servesRecalls()) {
+            return Optional.of("does not serve");
+        }
+        return findLeader()
+                .filter(leader -> !Objects.equals(status.leader(), leader.node()))
+                .map(_ -> "does not follow the leader");
+    }
+}

@@ -1,0 +1,129 @@
+package io.relaymem.cluster.fleet;
+
+import com.google.common.collect.Lists;
+import io.relaymem.cluster.ClusterException;
+import io.relaymem.cluster.ClusterNode;
+import io.relaymem.cluster.ClusterOptions;
+import io.relaymem.cluster.FleetShare;
+import io.relaymem.cluster.JsonFiles;
+import io.relaymem.cluster.security.SecurityDirectory;
+import io.relaymem.server.config.FleetCluster;
+import io.relaymem.server.config.FleetMap;
+import io.relaymem.server.config.FleetMembership;
+import io.relaymem.server.config.FleetNode;
+import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.server.config.NodeSettings;
+import io.relaymem.server.config.PrivateFiles;
+import io.relaymem.server.config.SecurityConfig;
+import io.relaymem.storage.StorageConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.file.PathUtils;
+
+/**
+ * Turns a list of hosts into the files of a fleet with one node on each host. It contacts no host.
+ *
+ * @param nodeCount how many consecutive hosts form one cluster
+ * @param basePort the port from which each node's RESP, HTTP and peer ports are numbered
+ * @param dataDirectory the data directory on each host
+ */
+public record FleetConfigurator(int nodeCount, int basePort, Path dataDirectory, NodeSettings settings, boolean tls) {
+    private static final Path FLEET_FILE = Path.of("fleet.json");
+    private static final Path SECRET_FILE = Path.of("secret");
+    private static final Path TOKENS_FILE = Path.of("tokens.json");
+    private static final String UNIT_FILE_NAME = "relaymem.service";
+
+    public FleetConfigurator {
+        if (!dataDirectory.isAbsolute()) {
+            throw new ClusterException("--data-dir must be an absolute path, got " + dataDirectory);
+        }
+    }
+
+    /** Writes the fleet file, the operator's credentials, and one directory for each host. */
+    public FleetMap writeFiles(List<String> hosts, Path outputDirectory) {
+        FleetMap map = createMap(hosts);
+        try {
+            // New cluster ids and secrets would lock a running fleet out of its own data.
+            if (Files.exists(outputDirectory) && !PathUtils.isEmptyDirectory(outputDirectory)) {
+                throw new ClusterException(outputDirectory + " is not empty; a fleet is configured only once");
+            }
+            SecurityDirectory.resolveIn(outputDirectory).createTokens();
+            JsonFiles.replaceFile(outputDirectory.resolve(FLEET_FILE), map);
+            for (FleetCluster cluster : map.clusters()) {
+                writeCluster(cluster, outputDirectory);
+            }
+        } catch (IOException e) {
+            throw ClusterException.fromIoFailure("write to " + outputDirectory, e);
+        }
+        return map;
+    }
+
+    private FleetMap createMap(List<String> hosts) {
+        // Every host uses the ports of a local cluster's first node.
+        ClusterNode ports = ClusterOptions.builder()
+                .nodeCount(nodeCount)
+                .basePort(basePort)
+                .build()
+                .createNode(1, dataDirectory);
+        if (hosts.isEmpty() || hosts.size() % nodeCount != 0) {
+            throw new ClusterException("the number of hosts must be a positive multiple of --nodes, which is %d, got %d"
+                    .formatted(nodeCount, hosts.size()));
+        }
+        List<List<String>> groups = Lists.partition(hosts, nodeCount);
+        return FleetMap.of(IntStream.range(0, groups.size())
+                .mapToObj(
+                        index -> createCluster(FleetShare.createShare(index, groups.size()), groups.get(index), ports))
+                .toList());
+    }
+
+    private static FleetCluster createCluster(FleetShare share, List<String> hosts, ClusterNode ports) {
+        List<FleetNode> nodes = IntStream.rangeClosed(1, hosts.size())
+                .mapToObj(id -> new FleetNode(
+                        id, null, hosts.get(id - 1), ports.respPort(), ports.httpPort(), ports.peerPort(), null))
+                .toList();
+        return new FleetCluster(share.clusterName(), share.slots(), nodes);
+    }
+
+    private void writeCluster(FleetCluster cluster, Path outputDirectory) throws IOException {
+        SecurityDirectory security = SecurityDirectory.resolveIn(outputDirectory);
+        UUID clusterId = UUID.randomUUID();
+        String secret = SecurityDirectory.generateClusterSecret();
+        for (FleetNode node : cluster.nodes()) {
+            Path hostDirectory = outputDirectory.resolve("hosts", node.host());
+            PrivateFiles.writeText(hostDirectory.resolve(SECRET_FILE), secret);
+            PrivateFiles.writeText(hostDirectory.resolve(TOKENS_FILE), Files.readString(security.getTokensFile()));
+            Files.copy(outputDirectory.resolve(FLEET_FILE), hostDirectory.resolve(FLEET_FILE));
+            Files.write(
+                    hostDirectory.resolve(UNIT_FILE_NAME),
+                    IOUtils.resourceToByteArray("/io/relaymem/cluster/" + UNIT_FILE_NAME));
+            SecurityConfig securityConfig = new SecurityConfig(
+                    TOKENS_FILE,
+                    tls ? security.issueCertificate(List.of(node.host()), hostDirectory) : null,
+                    List.of());
+            NodeConfigFile.writeConfig(
+                    hostDirectory.resolve("node.json"), createConfig(cluster, clusterId, node.id(), securityConfig));
+        }
+    }
+
+    private NodeConfig createConfig(FleetCluster cluster, UUID clusterId, int nodeId, SecurityConfig security) {
+        return new NodeConfig(
+                NodeConfig.VERSION,
+                cluster.name(),
+                clusterId,
+                SECRET_FILE,
+                nodeId,
+                cluster.nodes().stream().map(FleetNode::toAddress).toList(),
+                dataDirectory,
+                StorageConfig.getDefaultWitnessDirectory(clusterId.toString()),
+                settings,
+                List.of(),
+                new FleetMembership(FLEET_FILE, cluster.slots()),
+                security);
+    }
+}
