@@ -39,12 +39,20 @@ public final class MemoryEngine implements AutoCloseable {
         this.state = newestState;
     }
 
+    /**
+     * Announces a command that {@link #applyWrite} will receive unchanged, after those announced before it. This is
+     * optional and changes no result. Up to {@link CommandQueue#CAPACITY} commands then share their waits for memory.
+     */
+    public void prefetchWrite(ByteBuffer buffer, int offset, int length) {
+        getOpenState().getCommands().addCommand(buffer, offset, length);
+    }
+
     /** Applies a command from {@link WriteCodec}. */
     public ApplyResult applyWrite(long epoch, long index, long timestampMs, ByteBuffer buffer, int offset, int length) {
         EngineState current = beginEntry(index, length);
         current.setLastTimestampMs(timestampMs);
         ApplyResult result = new WriteApplier(current, epoch, index, timestampMs)
-                .applyCommand(buffer.slice(offset, length).order(LITTLE_ENDIAN));
+                .applyCommand(current.getCommands().takeCommand(buffer, offset, length));
         current.getMemories().publishIndex(index);
         return result;
     }

@@ -5,7 +5,6 @@ import static io.relaymem.engine.offheap.NativeMemory.NULL;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.RequestException;
-import io.relaymem.engine.offheap.Prefetcher;
 import io.relaymem.engine.query.CountScan;
 import io.relaymem.engine.query.GetScan;
 import io.relaymem.engine.query.ListScan;
@@ -36,7 +35,6 @@ final class RecallExecutor {
     private final GetScan getScan = new GetScan();
     private final ListScan listScan = new ListScan();
     private final SearchScan searchScan = new SearchScan();
-    private final Prefetcher prefetcher = new Prefetcher();
     private final MemoryView view = new MemoryView();
 
     static RecallExecutor getForCurrentThread() {
@@ -135,7 +133,6 @@ final class RecallExecutor {
             return;
         }
         LongArrayList records = scan.getResults();
-        MemoryRecord.prefetchTexts(records, prefetcher);
         sink.onHeader(index, scan.getNextCursor(), records.size());
         for (int rank = 0; rank < records.size(); rank++) {
             view.setRecord(records.getLong(rank), scan.getScore(rank));

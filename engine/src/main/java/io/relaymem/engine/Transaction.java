@@ -8,17 +8,17 @@ import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.Namespace;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The changes of one write. Its operations are staged in order, and nothing is stored unless all of them succeed. */
 final class Transaction {
     /** The staged state of one id. */
     private static final class StagedMemory {
+        final byte[] id;
         final long storedRecord;
 
         /** 0 if the memory is absent, as in {@code if_version}. */
@@ -28,9 +28,11 @@ final class Transaction {
         long expiresAtMs = MemoryRecord.NO_EXPIRY;
 
         /** Null if the memory is absent or unchanged. */
-        byte @Nullable [] body;
+        @Nullable
+        UnsafeBuffer body;
 
-        StagedMemory(long storedRecord) {
+        StagedMemory(byte[] id, long storedRecord) {
+            this.id = id;
             this.storedRecord = storedRecord;
             if (storedRecord != NULL) {
                 version = MemoryRecord.getVersion(storedRecord);
@@ -40,15 +42,15 @@ final class Transaction {
         }
     }
 
-    /** Records of one version enter the version index by descending id. */
-    private static final Comparator<byte[]> INSERTION_ORDER = (first, second) -> Arrays.compareUnsigned(second, first);
-
     private final EngineState state;
     private final MemoryStore memories;
     private final byte[] namespaceName;
     private final long index;
     private final long timestampMs;
-    private final Map<byte[], StagedMemory> staged = new TreeMap<>(INSERTION_ORDER);
+
+    /** By descending id, the order in which records of one version enter the version index. */
+    private final List<StagedMemory> staged = new ArrayList<>(1);
+
     private long namespace;
     private int count;
 
@@ -96,8 +98,7 @@ final class Transaction {
     }
 
     private WriteStatus stageMutation(Mutation mutation) {
-        StagedMemory memory = staged.computeIfAbsent(
-                MemoryBody.decodeId(mutation.body()), id -> new StagedMemory(memories.findRecord(namespace, id)));
+        StagedMemory memory = findOrStageMemory(MemoryBody.decodeId(mutation.body()));
         if (mutation.kind() == Mutation.Kind.UPDATE && memory.version == 0) {
             return WriteStatus.NOT_FOUND;
         }
@@ -115,10 +116,28 @@ final class Transaction {
         return WriteStatus.OK;
     }
 
+    private StagedMemory findOrStageMemory(byte[] id) {
+        int low = 0;
+        for (int high = staged.size(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            int order = Arrays.compareUnsigned(id, staged.get(middle).id);
+            if (order == 0) {
+                return staged.get(middle);
+            } else if (order < 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        StagedMemory memory = new StagedMemory(id, memories.findRecord(namespace, id));
+        staged.add(low, memory);
+        return memory;
+    }
+
     private void stageContent(StagedMemory memory, Mutation mutation) {
         if (mutation.kind() == Mutation.Kind.UPDATE) {
             memory.body =
-                    mutation.mergeInto(memory.body == null ? MemoryRecord.copyBody(memory.storedRecord) : memory.body);
+                    mutation.mergeInto(memory.body == null ? MemoryRecord.getBody(memory.storedRecord) : memory.body);
         } else {
             memory.body = mutation.body();
             memory.expiresAtMs = MemoryRecord.NO_EXPIRY;
@@ -134,7 +153,7 @@ final class Transaction {
 
     private long computeAddedBytes() {
         long addedBytes = 0;
-        for (StagedMemory memory : staged.values()) {
+        for (StagedMemory memory : staged) {
             addedBytes += memory.body == null ? 0 : MemoryBody.getLogicalBytes(memory.body);
             addedBytes -= memory.storedRecord == NULL ? 0 : MemoryRecord.getLogicalBytes(memory.storedRecord);
         }
@@ -142,7 +161,7 @@ final class Transaction {
     }
 
     private void storeChanges() {
-        for (StagedMemory memory : staged.values()) {
+        for (StagedMemory memory : staged) {
             if (memory.body != null) {
                 long record = MemoryRecord.create(
                         state.getRecordAllocator(),

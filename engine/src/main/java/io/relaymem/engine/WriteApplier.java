@@ -6,26 +6,23 @@ import io.relaymem.engine.format.Command;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.RequestIdEntry;
 import io.relaymem.engine.store.RequestIdTable;
-import java.nio.BufferUnderflowException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the command of one log entry exactly once: it checks the request id, and remembers the first result. */
 record WriteApplier(EngineState state, long epoch, long index, long timestampMs) {
     private static final long MAX_REQUEST_TIME_LEAD_MS = Duration.ofMinutes(5).toMillis();
 
-    ApplyResult applyCommand(ByteBuffer encoded) {
-        Command command;
-        try {
-            command = Command.decode(encoded, state.getDimension());
-        } catch (IllegalArgumentException | BufferUnderflowException malformed) {
+    /** {@code command} is null if the entry is malformed. */
+    ApplyResult applyCommand(@Nullable Command command) {
+        if (command == null) {
             // The entry is committed, so an exception would stop every replica, also after each restart.
             return createResult(WriteStatus.INVALID_COMMAND, 0);
         }
         RequestIdTable requestIds = state.getRequestIds();
         long entry = requestIds.findEntry(command.requestKey());
         if (entry != NULL) {
-            return RequestIdEntry.getContentHash(entry) == command.contentHash()
+            return RequestIdEntry.hasSameContent(entry, command)
                     ? readResult(entry)
                     : createResult(WriteStatus.REQUEST_ID_CONFLICT, 0);
         }

@@ -11,6 +11,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Encodes a validated write as the command that the log stores. The encoding is canonical, and includes the work that
@@ -59,7 +60,7 @@ public final class WriteCodec {
                         ifVersion,
                         MemoryBody.of(id, null, null, null, null).encode());
             case Operation.ForgetAll _ ->
-                new Mutation(Mutation.Kind.FORGET_ALL, 0, Operation.NO_TTL, Operation.ANY_VERSION, new byte[0]);
+                new Mutation(Mutation.Kind.FORGET_ALL, 0, Operation.NO_TTL, Operation.ANY_VERSION, new UnsafeBuffer());
         };
     }
 

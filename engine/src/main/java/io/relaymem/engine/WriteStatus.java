@@ -32,7 +32,7 @@ public enum WriteStatus {
     /** Returns the client's error for a failed {@code request}. {@code count} is that of its {@link ApplyResult}. */
     public RequestException toException(WriteRequest request, int count) {
         if ((this == NOT_FOUND || this == VERSION_MISMATCH) && !canOperationFail(request, count)) {
-            // The stored result belongs to other contents with the same 32-bit hash.
+            // The stored result belongs to other contents with the same hash.
             return REQUEST_ID_CONFLICT.toException(request, 0);
         }
         String requestId = "request_id " + quoteText(request.requestId());

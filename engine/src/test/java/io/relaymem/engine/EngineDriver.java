@@ -42,6 +42,9 @@ final class EngineDriver implements AutoCloseable {
 
     ApplyResult applyCommand(byte[] command) {
         ByteBuffer buffer = ByteBuffer.allocate(command.length + 5).put(3, command);
+        if (getNextIndex() % 4 != 0) {
+            engine.prefetchWrite(buffer, 3, command.length);
+        }
         return engine.applyWrite(EPOCH, getNextIndex(), nowMs, buffer, 3, command.length);
     }
 

@@ -7,8 +7,8 @@ import io.relaymem.api.Limits;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.api.filter.Filter;
-import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.query.CountScan;
+import io.relaymem.engine.format.Command;
 import io.relaymem.engine.query.ListScan;
 import io.relaymem.engine.query.NamespaceScan;
 import io.relaymem.engine.query.Scan;
@@ -18,6 +18,7 @@ import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.Pin;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,7 +123,8 @@ final class PinnedScanTest {
             long index = memories.getAppliedIndex() + 1;
             WriteRequest write = generator.nextWrite(reference.copyNamespaces());
             reference.applyWrite(1, index, 0, write);
-            new WriteApplier(state, 1, index, 0).applyCommand(Buffers.wrap(WriteCodec.encode(write)));
+            new WriteApplier(state, 1, index, 0)
+                    .applyCommand(Command.decode(new UnsafeBuffer(WriteCodec.encode(write)), state.getDimension()));
             memories.publishIndex(index);
             memories.reclaimBytes(Long.MAX_VALUE);
             memories.compactForWrite(Limits.MAX_REQUEST_BYTES);

@@ -6,15 +6,23 @@ import static io.relaymem.engine.Requests.createRemember;
 import static io.relaymem.engine.Requests.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.api.Limits;
 import io.relaymem.api.Operation;
 import io.relaymem.api.RequestIds;
 import io.relaymem.api.WriteRequest;
+import io.relaymem.engine.format.Command;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.SplittableRandom;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Exactly-once application: repeats, eviction, the hard cap and the UUIDv7 rules. */
 final class RequestIdTest {
@@ -34,6 +42,43 @@ final class RequestIdTest {
         assertThat(driver.applyWrite(createWrite("n", "r", createRemember("m", "tea", null, "b", "a", "b"))))
                 .isEqualTo(first);
         assertThat(driver.recall(createGet("n", "m")).memories).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 32})
+    void detectsConflictBetweenContentsThatShareHalfOfTheirHash(int hashShift) {
+        Map<Integer, WriteRequest> writesByHash = new HashMap<>();
+        WriteRequest write;
+        WriteRequest collidingWrite;
+        do {
+            write = createWrite("n", "r", createForget("m" + writesByHash.size()));
+            long hash = Command.decode(new UnsafeBuffer(WriteCodec.encode(write)), 2)
+                    .contentHash();
+            collidingWrite = writesByHash.put((int) (hash >>> hashShift), write);
+        } while (collidingWrite == null);
+
+        driver.applyWrite(write);
+        assertThat(driver.applyWrite(collidingWrite).status()).isEqualTo(WriteStatus.REQUEST_ID_CONFLICT.getCode());
+    }
+
+    @Test
+    void repeatReturnsCountsOfLargestBatchAndOfLargerForgetAll() {
+        try (EngineDriver large = new EngineDriver(EngineDriver.createOptions(2))) {
+            for (String requestId : List.of("a", "b")) {
+                Operation[] operations = new Operation[Limits.MAX_BATCH_OPERATIONS];
+                Arrays.setAll(operations, id -> createRemember(requestId + id, "", null));
+                large.applyWrite(createWrite("n", requestId, operations));
+                assertThat(large.applyWrite(createWrite("n", requestId, operations))
+                                .count())
+                        .isEqualTo(operations.length);
+            }
+            WriteRequest forgetAll = createWrite("n", "c", new Operation.ForgetAll());
+            large.applyWrite(forgetAll);
+
+            assertThat(large.applyWrite(forgetAll).count()).isEqualTo(2 * Limits.MAX_BATCH_OPERATIONS);
+            assertThat(List.of(createWrite("n", "c", FORGET), createWrite("n", "a", new Operation.ForgetAll())))
+                    .allMatch(write -> large.applyWrite(write).status() == WriteStatus.REQUEST_ID_CONFLICT.getCode());
+        }
     }
 
     @Test

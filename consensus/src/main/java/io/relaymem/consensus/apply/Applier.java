@@ -3,6 +3,7 @@ package io.relaymem.consensus.apply;
 import io.relaymem.consensus.handoff.DigestTable;
 import io.relaymem.consensus.handoff.MigrationRequests;
 import io.relaymem.consensus.log.Entry;
+import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class Applier {
     private static final long TIME_SLICE_NANOS = 1_000_000;
     private static final int ENTRIES_PER_CLOCK_READ = 8;
+    private static final int PREFETCHED_ENTRY_COUNT = 16;
 
     private final ReplicaState state;
     private final StateMachine stateMachine;
@@ -29,6 +31,9 @@ public final class Applier {
     private final Rejoin rejoin;
     private final DigestTable digests;
     private final MigrationRequests migrationRequests;
+
+    /** For each layer, the last index that was announced to the state machine. */
+    private final long[] prefetchedIndexes = new long[Layer.values().length];
 
     public Applier(
             ReplicaState state,
@@ -89,6 +94,7 @@ public final class Applier {
     private void applyHistoryEntry(Layer layer, @Nullable Fence fence) {
         LayerState layerState = state.getLayer(layer);
         long layerIndex = layerState.incrementAppliedIndex();
+        prefetchWrites(layer, layerIndex);
         Entry entry = layerState.getLog().getEntry(layerIndex);
         applied.advance(new Position(layer, entry.getEpoch(), layerIndex), fence, entry.getTimestampMs());
         long index = applied.getClientIndex();
@@ -111,6 +117,21 @@ public final class Applier {
                 applyControlEntry(layer, entry);
             }
         }
+    }
+
+    private void prefetchWrites(Layer layer, long firstIndex) {
+        if (firstIndex <= prefetchedIndexes[layer.ordinal()]) {
+            return;
+        }
+        LayerState layerState = state.getLayer(layer);
+        long lastIndex = Math.min(layerState.getCommitIndex(), firstIndex + PREFETCHED_ENTRY_COUNT - 1);
+        for (long index = firstIndex; index <= lastIndex; index++) {
+            Entry entry = layerState.getLog().getEntry(index);
+            if (entry.getType() == EntryType.WRITE) {
+                stateMachine.prefetchWrite(entry.buffer(), entry.getPayloadOffset(), entry.getPayloadLength());
+            }
+        }
+        prefetchedIndexes[layer.ordinal()] = lastIndex;
     }
 
     private void applyControlEntry(Layer layer, Entry entry) {

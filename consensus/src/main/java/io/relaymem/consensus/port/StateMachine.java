@@ -9,6 +9,12 @@ import java.nio.ByteBuffer;
  * must be read with absolute offsets.
  */
 public interface StateMachine {
+    /**
+     * Announces a committed write that {@link #applyWrite} will receive after those announced before it, unless a snapshot
+     * replaces the state first. Its buffer stays valid until then. This is only a hint, and changes no result.
+     */
+    void prefetchWrite(ByteBuffer buffer, int offset, int length);
+
     WriteOutcome.Applied applyWrite(
             long epoch, long index, long timestampMs, ByteBuffer buffer, int offset, int length);
 

@@ -4,6 +4,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Helpers for the little-endian heap buffers of the command and snapshot formats. */
 public final class Buffers {
@@ -15,6 +16,12 @@ public final class Buffers {
 
     public static ByteBuffer wrap(byte[] bytes) {
         return ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN);
+    }
+
+    static byte[] copyRange(UnsafeBuffer source, int offset, int length) {
+        byte[] bytes = new byte[length];
+        source.getBytes(offset, bytes);
+        return bytes;
     }
 
     /** Reads {@code length} bytes. The length is checked first, so a corrupt one cannot exhaust the heap. */

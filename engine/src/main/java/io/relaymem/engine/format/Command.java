@@ -1,59 +1,80 @@
 package io.relaymem.engine.format;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A write as the log stores it.
+ * A write as the log stores it: a header, the namespace, and the mutations.
  *
  * @param requestKey a fingerprint of the namespace and the request id
  * @param requestTimeMs the time in a UUIDv7 request id, or {@link #NO_REQUEST_TIME}
  * @param contentHash a hash of the encoded mutations, which detects a request id that is reused with other contents
  */
 public record Command(
-        byte[] namespace, byte[] requestKey, long requestTimeMs, int contentHash, List<Mutation> mutations) {
+        byte[] namespace, byte[] requestKey, long requestTimeMs, long contentHash, List<Mutation> mutations) {
     public static final int REQUEST_KEY_BYTES = 12;
     public static final long NO_REQUEST_TIME = -1;
 
-    private static final byte FORMAT_VERSION = 1;
+    private static final byte FORMAT_VERSION = 2;
+
+    /** The request-id table stores a batch's count in 10 bits. */
+    private static final int MAX_MUTATION_COUNT = 1_023;
+
+    // Offsets in the header, which starts with the format version.
+    private static final int REQUEST_KEY = 1;
+    private static final int REQUEST_TIME = REQUEST_KEY + REQUEST_KEY_BYTES;
+    private static final int CONTENT_HASH = REQUEST_TIME + Long.BYTES;
+    private static final int NAMESPACE_LENGTH = CONTENT_HASH + Long.BYTES;
+    private static final int HEADER_BYTES = NAMESPACE_LENGTH + Short.BYTES;
 
     public static byte[] encode(byte[] namespace, byte[] requestKey, long requestTimeMs, List<Mutation> mutations) {
-        int contentOffset = 1 + Short.BYTES + namespace.length + REQUEST_KEY_BYTES + Long.BYTES + Integer.BYTES;
+        int contentOffset = HEADER_BYTES + namespace.length;
         int contentLength = 0;
         for (Mutation mutation : mutations) {
             contentLength += mutation.getEncodedSize();
         }
         byte[] command = new byte[contentOffset + contentLength];
-        ByteBuffer output = Buffers.wrap(command).position(contentOffset);
+        UnsafeBuffer output = new UnsafeBuffer(command);
+        int offset = contentOffset;
         for (Mutation mutation : mutations) {
-            mutation.encode(output);
+            mutation.encode(output, offset);
+            offset += mutation.getEncodedSize();
         }
-        output.rewind().put(FORMAT_VERSION).putChar((char) namespace.length).put(namespace);
-        output.put(requestKey).putLong(requestTimeMs);
-        output.putInt(StableHash.HASHER.hashBytesToInt(command, contentOffset, contentLength));
+        output.putByte(0, FORMAT_VERSION);
+        output.putBytes(REQUEST_KEY, requestKey);
+        output.putLong(REQUEST_TIME, requestTimeMs);
+        output.putLong(CONTENT_HASH, StableHash.HASHER.hashBytesToLong(command, contentOffset, contentLength));
+        output.putChar(NAMESPACE_LENGTH, (char) namespace.length);
+        output.putBytes(HEADER_BYTES, namespace);
         return command;
     }
 
-    /**
-     * Decodes all remaining bytes of {@code input}.
-     *
-     * @throws IllegalArgumentException if the command is malformed
-     * @throws java.nio.BufferUnderflowException if it is truncated
-     */
-    public static Command decode(ByteBuffer input, int dimension) {
-        byte version = input.get();
-        if (version != FORMAT_VERSION) {
-            throw new IllegalArgumentException("command format version is " + version + ", expected " + FORMAT_VERSION);
+    /** Returns the command, whose bodies are views of {@code input}, or null if it is malformed or truncated. */
+    public static @Nullable Command decode(UnsafeBuffer input, int dimension) {
+        if (input.capacity() < HEADER_BYTES || input.getByte(0) != FORMAT_VERSION) {
+            return null;
         }
-        byte[] namespace = Buffers.readArray(input, input.getChar());
-        byte[] requestKey = Buffers.readArray(input, REQUEST_KEY_BYTES);
-        long requestTimeMs = input.getLong();
-        int contentHash = input.getInt();
+        int namespaceLength = input.getChar(NAMESPACE_LENGTH);
         List<Mutation> mutations = new ArrayList<>(1);
-        while (input.hasRemaining()) {
-            mutations.add(Mutation.decode(input, dimension));
+        for (int offset = HEADER_BYTES + namespaceLength; offset != input.capacity(); ) {
+            Mutation mutation = Mutation.decode(input, offset, dimension);
+            if (mutation == null || mutations.size() == MAX_MUTATION_COUNT) {
+                return null;
+            }
+            mutations.add(mutation);
+            offset += mutation.getEncodedSize();
         }
-        return new Command(namespace, requestKey, requestTimeMs, contentHash, mutations);
+        return new Command(
+                Buffers.copyRange(input, HEADER_BYTES, namespaceLength),
+                Buffers.copyRange(input, REQUEST_KEY, REQUEST_KEY_BYTES),
+                input.getLong(REQUEST_TIME),
+                input.getLong(CONTENT_HASH),
+                mutations);
+    }
+
+    public boolean isForgetAll() {
+        return !mutations.isEmpty() && mutations.getFirst().kind() == Mutation.Kind.FORGET_ALL;
     }
 }

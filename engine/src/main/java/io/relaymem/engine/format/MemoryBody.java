@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,40 +52,45 @@ public record MemoryBody(byte[] id, int tagCount, byte[] tags, byte[] text, byte
                 vector == null ? EMPTY : encodeVector(vector));
     }
 
-    public static MemoryBody decode(byte[] body) {
-        ByteBuffer input = Buffers.wrap(body).position(HEADER_BYTES);
+    public static MemoryBody decode(UnsafeBuffer body) {
+        ByteBuffer input =
+                Buffers.wrap(Buffers.copyRange(body, 0, body.capacity())).position(HEADER_BYTES);
         return new MemoryBody(
                 Buffers.readArray(input, input.getChar(ID_LENGTH)),
-                Byte.toUnsignedInt(body[TAG_COUNT]),
+                getTagCount(body),
                 Buffers.readArray(input, input.getChar(TAGS_LENGTH)),
                 Buffers.readArray(input, input.getInt(TEXT_LENGTH) & TEXT_LENGTH_MASK),
                 Buffers.readArray(input, input.getChar(METADATA_LENGTH)),
                 Buffers.readArray(input, input.getChar(DIMENSION) * Float.BYTES));
     }
 
-    public byte[] encode() {
-        return Buffers.allocate(HEADER_BYTES + id.length + tags.length + text.length + metadata.length + vector.length)
-                .putChar((char) id.length)
-                .putChar((char) tags.length)
-                .putChar((char) metadata.length)
-                .putChar((char) (vector.length / Float.BYTES))
-                .putInt(text.length | (tagCount << 24))
-                .put(id)
-                .put(tags)
-                .put(text)
-                .put(metadata)
-                .put(vector)
-                .array();
+    public UnsafeBuffer encode() {
+        byte[] bytes = new byte[HEADER_BYTES + id.length + tags.length + text.length + metadata.length + vector.length];
+        UnsafeBuffer body = new UnsafeBuffer(bytes);
+        body.putChar(ID_LENGTH, (char) id.length);
+        body.putChar(TAGS_LENGTH, (char) tags.length);
+        body.putChar(METADATA_LENGTH, (char) metadata.length);
+        body.putChar(DIMENSION, (char) (vector.length / Float.BYTES));
+        body.putInt(TEXT_LENGTH, text.length | (tagCount << 24));
+        int offset = HEADER_BYTES;
+        for (byte[] field : new byte[][] {id, tags, text, metadata, vector}) {
+            System.arraycopy(field, 0, bytes, offset, field.length);
+            offset += field.length;
+        }
+        return body;
     }
 
-    public static byte[] decodeId(byte[] body) {
-        return Arrays.copyOfRange(
-                body, HEADER_BYTES, HEADER_BYTES + Buffers.wrap(body).getChar(ID_LENGTH));
+    public static byte[] decodeId(UnsafeBuffer body) {
+        return Buffers.copyRange(body, HEADER_BYTES, body.getChar(ID_LENGTH));
+    }
+
+    public static boolean hasVector(UnsafeBuffer body) {
+        return body.getChar(DIMENSION) != 0;
     }
 
     /** Returns what the memory counts towards {@code max-memory}. */
-    public static int getLogicalBytes(byte[] body) {
-        return getLogicalBytes(body.length, Byte.toUnsignedInt(body[TAG_COUNT]));
+    public static int getLogicalBytes(UnsafeBuffer body) {
+        return getLogicalBytes(body.capacity(), getTagCount(body));
     }
 
     public static int getLogicalBytes(int bodyLength, int tagCount) {
@@ -92,25 +98,28 @@ public record MemoryBody(byte[] id, int tagCount, byte[] tags, byte[] text, byte
     }
 
     /** Returns whether all lengths are consistent, which makes it safe to read an off-heap copy without checks. */
-    public static boolean isWellFormed(byte[] body, int dimension) {
-        if (body.length < HEADER_BYTES) {
+    public static boolean isWellFormed(UnsafeBuffer body, int dimension) {
+        if (body.capacity() < HEADER_BYTES) {
             return false;
         }
-        ByteBuffer input = Buffers.wrap(body);
-        int position = HEADER_BYTES + input.getChar(ID_LENGTH);
-        int tagsEnd = position + input.getChar(TAGS_LENGTH);
-        int vectorStart = tagsEnd + (input.getInt(TEXT_LENGTH) & TEXT_LENGTH_MASK) + input.getChar(METADATA_LENGTH);
-        int storedDimension = input.getChar(DIMENSION);
+        int position = HEADER_BYTES + body.getChar(ID_LENGTH);
+        int tagsEnd = position + body.getChar(TAGS_LENGTH);
+        int vectorStart = tagsEnd + (body.getInt(TEXT_LENGTH) & TEXT_LENGTH_MASK) + body.getChar(METADATA_LENGTH);
+        int storedDimension = body.getChar(DIMENSION);
         if (position == HEADER_BYTES
                 || (storedDimension != 0 && storedDimension != dimension)
-                || vectorStart + storedDimension * Float.BYTES != body.length) {
+                || vectorStart + storedDimension * Float.BYTES != body.capacity()) {
             return false;
         }
         int tagCount = 0;
         for (; position + Short.BYTES <= tagsEnd; tagCount++) {
-            position += Short.BYTES + input.getChar(position);
+            position += Short.BYTES + body.getChar(position);
         }
-        return position == tagsEnd && tagCount == Byte.toUnsignedInt(body[TAG_COUNT]);
+        return position == tagsEnd && tagCount == getTagCount(body);
+    }
+
+    private static int getTagCount(UnsafeBuffer body) {
+        return Byte.toUnsignedInt(body.getByte(TAG_COUNT));
     }
 
     private static byte[] encodeTags(Set<byte[]> tags) {

@@ -1,8 +1,9 @@
 package io.relaymem.engine.format;
 
 import io.relaymem.api.Operation;
-import java.nio.ByteBuffer;
 import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One operation of a {@link Command}.
@@ -10,7 +11,7 @@ import java.util.List;
  * @param fieldMask the fields that an update replaces
  * @param body an encoded {@link MemoryBody}; for a forget it holds only the id, and for a forget-all it is empty
  */
-public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, byte[] body) {
+public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, UnsafeBuffer body) {
     public static final int TEXT = 1;
     public static final int TAGS = 2;
     public static final int VECTOR = 4;
@@ -19,6 +20,11 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, byt
     // Most operations have neither value, so each is encoded only if its flag is set.
     private static final int HAS_TTL = 16;
     private static final int HAS_CONDITION = 32;
+    /** The kind, the flags and the body's length. The optional values and the body follow. */
+    private static final int HEADER_BYTES = 6;
+
+    private static final int FLAGS = 1;
+    private static final int BODY_LENGTH = 2;
     private static final List<Kind> KINDS = List.of(Kind.values());
 
     /** The ordinals are part of the command format. */
@@ -29,21 +35,27 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, byt
         FORGET_ALL
     }
 
-    static Mutation decode(ByteBuffer input, int dimension) {
-        int ordinal = Byte.toUnsignedInt(input.get());
-        if (ordinal >= KINDS.size()) {
-            throw new IllegalArgumentException("unknown operation kind " + ordinal);
+    /** Returns the mutation at {@code offset}, or null if it is malformed or truncated. */
+    static @Nullable Mutation decode(UnsafeBuffer input, int offset, int dimension) {
+        if (offset > input.capacity() - HEADER_BYTES) {
+            return null;
         }
-        Kind kind = KINDS.get(ordinal);
-        int flags = input.get();
-        long ttlMs = (flags & HAS_TTL) == 0 ? Operation.NO_TTL : input.getLong();
-        long ifVersion = (flags & HAS_CONDITION) == 0 ? Operation.ANY_VERSION : input.getLong();
-        byte[] body = Buffers.readArray(input, input.getInt());
-        if (kind != Kind.FORGET_ALL && !MemoryBody.isWellFormed(body, dimension)) {
-            throw new IllegalArgumentException(
-                    "malformed memory of " + body.length + " bytes for dimension " + dimension);
+        int ordinal = Byte.toUnsignedInt(input.getByte(offset));
+        int flags = input.getByte(offset + FLAGS);
+        int bodyLength = input.getInt(offset + BODY_LENGTH);
+        int bodyOffset = offset + HEADER_BYTES + Integer.bitCount(flags & (HAS_TTL | HAS_CONDITION)) * Long.BYTES;
+        if (ordinal >= KINDS.size() || bodyLength < 0 || bodyLength > input.capacity() - bodyOffset) {
+            return null;
         }
-        return new Mutation(kind, flags & (TEXT | TAGS | VECTOR | METADATA), ttlMs, ifVersion, body);
+        Mutation mutation = new Mutation(
+                KINDS.get(ordinal),
+                flags & (TEXT | TAGS | VECTOR | METADATA),
+                (flags & HAS_TTL) == 0 ? Operation.NO_TTL : input.getLong(offset + HEADER_BYTES),
+                (flags & HAS_CONDITION) == 0 ? Operation.ANY_VERSION : input.getLong(bodyOffset - Long.BYTES),
+                new UnsafeBuffer(input, bodyOffset, bodyLength));
+        boolean isWellFormed = flags == mutation.getFlags()
+                && (mutation.kind == Kind.FORGET_ALL || MemoryBody.isWellFormed(mutation.body, dimension));
+        return isWellFormed ? mutation : null;
     }
 
     public boolean hasTtl() {
@@ -55,7 +67,7 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, byt
     }
 
     /** Returns {@code storedBody} with the fields of this update replaced. */
-    public byte[] mergeInto(byte[] storedBody) {
+    public UnsafeBuffer mergeInto(UnsafeBuffer storedBody) {
         MemoryBody stored = MemoryBody.decode(storedBody);
         MemoryBody given = MemoryBody.decode(body);
         MemoryBody tagSource = (fieldMask & TAGS) == 0 ? stored : given;
@@ -70,18 +82,24 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, byt
     }
 
     int getEncodedSize() {
-        return 2 + (hasTtl() ? Long.BYTES : 0) + (hasCondition() ? Long.BYTES : 0) + Integer.BYTES + body.length;
+        return HEADER_BYTES + (hasTtl() ? Long.BYTES : 0) + (hasCondition() ? Long.BYTES : 0) + body.capacity();
     }
 
-    void encode(ByteBuffer output) {
-        output.put((byte) kind.ordinal());
-        output.put((byte) (fieldMask | (hasTtl() ? HAS_TTL : 0) | (hasCondition() ? HAS_CONDITION : 0)));
+    void encode(UnsafeBuffer output, int offset) {
+        int bodyOffset = offset + getEncodedSize() - body.capacity();
+        output.putByte(offset, (byte) kind.ordinal());
+        output.putByte(offset + FLAGS, (byte) getFlags());
+        output.putInt(offset + BODY_LENGTH, body.capacity());
         if (hasTtl()) {
-            output.putLong(ttlMs);
+            output.putLong(offset + HEADER_BYTES, ttlMs);
         }
         if (hasCondition()) {
-            output.putLong(ifVersion);
+            output.putLong(bodyOffset - Long.BYTES, ifVersion);
         }
-        output.putInt(body.length).put(body);
+        output.putBytes(bodyOffset, body, 0, body.capacity());
+    }
+
+    private int getFlags() {
+        return fieldMask | (hasTtl() ? HAS_TTL : 0) | (hasCondition() ? HAS_CONDITION : 0);
     }
 }

@@ -23,6 +23,9 @@ public final class Allocator implements AutoCloseable {
     /** Every address fits in this many bits, so that tables can pack other data beside it. */
     static final int ADDRESS_BITS = 48;
 
+    /** This many bytes after any block are readable, so that a block can be prefetched before its size is known. */
+    static final int READABLE_TAIL_BYTES = 640;
+
     private static final int HEADER_BYTES = 4;
     private static final int FOOTER_DISTANCE = 8;
     private static final int MIN_BLOCK_BYTES = 24;
@@ -32,7 +35,7 @@ public final class Allocator implements AutoCloseable {
     private static final int NEXT_LINK = 0;
     private static final int PREVIOUS_LINK = 8;
     private static final int CHUNK_PREFIX_BYTES = 8;
-    private static final int CHUNK_OVERHEAD_BYTES = 16;
+    private static final int CHUNK_OVERHEAD_BYTES = 16 + READABLE_TAIL_BYTES;
     private static final int MIN_CHUNK_BYTES = 4 << 10;
     private static final int COMPACTION_TARGET_BYTES = 1 << 20;
     private static final int MAX_CHUNK_BYTES = 32 << 20;
@@ -58,8 +61,8 @@ public final class Allocator implements AutoCloseable {
 
     /** Returns the address of at least {@code byteCount} uninitialized bytes. */
     public long allocate(int byteCount) {
-        int size = Math.max(MIN_BLOCK_BYTES, (byteCount + HEADER_BYTES + 7) & SIZE_MASK);
-        int sizeClass = nonEmptyClasses.nextSetBit(getSizeClass(size - 1) + 1);
+        int size = toBlockSize(byteCount);
+        int sizeClass = findNonEmptyClass(size);
         long block = sizeClass < 0 ? addChunk(size) : freeLists[sizeClass];
         int available = getBlockSize(block);
         unlinkBlock(block, available);
@@ -72,6 +75,15 @@ public final class Allocator implements AutoCloseable {
         putHeader(block, size);
         allocatedBytes += size;
         return block;
+    }
+
+    /** Queues the block that {@link #allocate} would return now. */
+    public void prefetchAllocation(int byteCount, Prefetcher prefetcher) {
+        int size = toBlockSize(byteCount);
+        int sizeClass = findNonEmptyClass(size);
+        if (sizeClass >= 0) {
+            prefetcher.addRange(freeLists[sizeClass] - HEADER_BYTES, size + MIN_BLOCK_BYTES);
+        }
     }
 
     public long allocateZeroed(int byteCount) {
@@ -129,7 +141,8 @@ public final class Allocator implements AutoCloseable {
     /** Returns whether over a tenth of the memory is free, but no large block is. */
     public boolean isFragmented() {
         int targetBytes = (int) Math.min(COMPACTION_TARGET_BYTES, reservedBytes / 64);
-        return reservedBytes - allocatedBytes > reservedBytes / 10
+        long freeBytes = reservedBytes - allocatedBytes - (long) chunks.size() * CHUNK_OVERHEAD_BYTES;
+return freeBytes > reservedBytes / 10
                 && nonEmptyClasses.length() <= getSizeClass(targetBytes);
     }
 
@@ -246,6 +259,15 @@ public final class Allocator implements AutoCloseable {
         if (next != NULL) {
             putLong(next + PREVIOUS_LINK, previous);
         }
+    }
+
+    /** Returns the least class with a free block in which {@code size} bytes are sure to fit, or -1. */
+    private int findNonEmptyClass(int size) {
+        return nonEmptyClasses.nextSetBit(getSizeClass(size - 1) + 1);
+    }
+
+    private static int toBlockSize(int byteCount) {
+        return Math.max(MIN_BLOCK_BYTES, (byteCount + HEADER_BYTES + 7) & SIZE_MASK);
     }
 
     private static int getSizeClass(int size) {

@@ -33,10 +33,10 @@ public final class HashIndex {
 
     private static final int MIN_SEGMENT_SLOTS = 4;
     private static final int MAX_SEGMENT_SLOTS = 1024;
+    private static final int PREFETCHED_PROBE_COUNT = 6;
     private static final int ITEM_SHIFT = Long.SIZE - Allocator.ADDRESS_BITS;
     private static final long SLOT_HASH_MASK = (1L << (ITEM_SHIFT + 3)) - 1;
 
-    private final Prefetcher prefetcher = new Prefetcher();
     private final Allocator allocator;
     private final Hasher64 hasher;
     private final int keyOffset;
@@ -71,6 +71,35 @@ public final class HashIndex {
                     || (((slot ^ hash) & SLOT_HASH_MASK) == 0
                             && equalsBytes(item + keyOffset, keyLength.applyAsInt(item), key))) {
                 return item;
+            }
+        }
+    }
+
+    /** Queues the first read of an operation on {@code hash}. */
+    public static void prefetchDirectory(long table, long hash, Prefetcher prefetcher) {
+        prefetcher.addLine(getDirectoryEntry(table, hash));
+    }
+
+    /** Queues the slots at which {@code hash} is probed, and their segment's item count. */
+    public static void prefetchSlots(long table, long hash, Prefetcher prefetcher) {
+        long segment = getSegment(table, hash);
+        if (segment != NULL) {
+            prefetcher.addLine(getAddress(segment));
+            prefetcher.addLine(getSlotAddress(segment, hash));
+            prefetcher.addLine(getSlotAddress(segment, hash + PREFETCHED_PROBE_COUNT));
+        }
+    }
+
+    /** Returns the item that probably has {@code hash}, or null, without reading any item. */
+    public static long findProbableItem(long table, long hash) {
+        long segment = getSegment(table, hash);
+        if (segment == NULL) {
+            return NULL;
+        }
+        for (long position = hash; ; position++) {
+            long slot = getLong(getSlotAddress(segment, position));
+            if (slot == 0 || ((slot ^ hash) & SLOT_HASH_MASK) == 0) {
+                return getItem(slot);
             }
         }
     }
@@ -158,7 +187,9 @@ public final class HashIndex {
             doubleDirectory(table);
         }
         // Rehashing reads every item, and the items are scattered.
-        visitSlots(segment, slot -> prefetcher.prefetchLine(getItem(slot) + keyOffset));
+        Prefetcher prefetcher = new Prefetcher();
+        visitSlots(segment, slot -> prefetcher.addLine(getItem(slot) + keyOffset));
+        prefetcher.loadLines();
         long splitBit = Long.MIN_VALUE >>> localDepth;
         long low = allocateSegment(MAX_SEGMENT_SLOTS, localDepth + 1);
         long high = allocateSegment(MAX_SEGMENT_SLOTS, localDepth + 1);

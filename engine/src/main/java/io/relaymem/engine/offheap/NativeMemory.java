@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import java.lang.foreign.MemorySegment;
 import java.util.Objects;
 import org.agrona.UnsafeApi;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Access to native memory by absolute address, on a little-endian CPU. Callers guarantee that an address is allocated.
@@ -65,6 +66,16 @@ public final class NativeMemory {
         UnsafeApi.putInt(address, value);
     }
 
+    /** Reads a 48-bit value. The two bytes after it must be readable. */
+    public static long getUnsigned48(long address) {
+        return getLong(address) & (-1L >>> Short.SIZE);
+    }
+
+    public static void putUnsigned48(long address, long value) {
+        putInt(address, (int) value);
+        putShort(address + Integer.BYTES, (int) (value >>> Integer.SIZE));
+    }
+
     public static long getLong(long address) {
         return UnsafeApi.getLong(address);
     }
@@ -85,6 +96,10 @@ public final class NativeMemory {
     public static void copyFromArray(byte[] source, int offset, long target, int length) {
         Objects.checkFromIndexSize(offset, length, source.length);
         UnsafeApi.copyMemory(source, BYTE_ARRAY_OFFSET + offset, null, target, length);
+    }
+
+    public static void copyFromBuffer(UnsafeBuffer source, long target) {
+        UnsafeApi.copyMemory(source.byteArray(), source.addressOffset(), null, target, source.capacity());
     }
 
     public static void copyToArray(long source, byte[] target, int offset, int length) {

@@ -42,6 +42,11 @@ public final class PagedArray {
         return page + (long) (index & ((1 << pageShift) - 1)) * elementBytes;
     }
 
+    /** Queues the directory entry that {@link #getElementAddress} reads. */
+    public void prefetchDirectory(long array, int index, Prefetcher prefetcher) {
+        prefetcher.addLine(getLong(array + DIRECTORY) + (long) (index >>> pageShift) * Long.BYTES);
+    }
+
     /** Appends an uninitialized element and returns its address. */
     public long addLast(long array) {
         int size = getSize(array);

@@ -3,34 +3,59 @@ package io.relaymem.engine.offheap;
 import static io.relaymem.engine.offheap.NativeMemory.getUnsignedByte;
 
 /**
- * Loads cache lines ahead of their use, in short loops, so that their misses overlap instead of adding up. Java has no
- * prefetch instruction, so these are ordinary loads. Each thread needs its own instance.
+ * Loads cache lines ahead of their use, so that their misses overlap instead of adding up. Java has no prefetch
+ * instruction, and ordinary loads overlap only within the CPU's window of a few hundred instructions. Addresses are
+ * therefore queued first, and then loaded in one short loop. Each thread needs its own instance.
  *
- * <p>The byte after a range is loaded too. It is readable, because a header follows every block of the allocator.
+ * <p>Queued memory must stay allocated until {@link #loadLines}. It may extend {@link Allocator#READABLE_TAIL_BYTES}
+ * beyond a block.
  */
 public final class Prefetcher {
-    private static final int CACHE_LINE_BYTES = 64;
+    public static final int LINE_BYTES = 64;
+
+    private static final int CAPACITY = 1024;
+
+    /** The hardware prefetches the rest of a longer range while it is read. */
+    private static final int MAX_RANGE_BYTES = 16 * LINE_BYTES;
+
+    private final long[] addresses = new long[CAPACITY];
+    private int size;
 
     /** Receives the loaded bytes, which keeps the JIT compiler from removing the loads. */
     @SuppressWarnings("UnusedVariable")
     private int checksum;
 
-    public void prefetchLine(long address) {
-        checksum += getUnsignedByte(address);
+    /** Queues a line, unless the queue is full. */
+    public void addLine(long address) {
+        if (size < addresses.length) {
+            addresses[size++] = address;
+        }
     }
 
-    /** Loads up to five lines at the start of a range. It has no loop, whose exit would often be mispredicted. */
-    public void prefetchPrefix(long address, int length) {
-        checksum += getUnsignedByte(address)
-                + getUnsignedByte(address + Math.min(length, CACHE_LINE_BYTES))
-                + getUnsignedByte(address + Math.min(length, 2 * CACHE_LINE_BYTES))
-                + getUnsignedByte(address + Math.min(length, 3 * CACHE_LINE_BYTES))
-                + getUnsignedByte(address + Math.min(length, 4 * CACHE_LINE_BYTES));
+    /** Queues a non-empty range, or the start and the last line of a long one. */
+    public void addRange(long address, int length) {
+        // The loop's length does not depend on the alignment, so its exit is predictable for a fixed length.
+        long end = address + Math.min(length, MAX_RANGE_BYTES);
+        for (long line = address; line < end; line += LINE_BYTES) {
+            addLine(line);
+        }
+        addLine(address + length - 1);
     }
 
-    public void prefetchRange(long address, int length) {
-        int sum = getUnsignedByte(address + length);
-        for (int offset = 0; offset < length; offset += CACHE_LINE_BYTES) {
+    /** Loads the queued lines and empties the queue. */
+    public void loadLines() {
+        int sum = 0;
+        for (int i = 0; i < size; i++) {
+            sum += getUnsignedByte(addresses[i]);
+        }
+        checksum += sum;
+        size = 0;
+    }
+
+    /** Loads a long range at once. */
+    public void loadRange(long address, int length) {
+        int sum = 0;
+        for (int offset = 0; offset < length; offset += LINE_BYTES) {
             sum += getUnsignedByte(address + offset);
         }
         checksum += sum;

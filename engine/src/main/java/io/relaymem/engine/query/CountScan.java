@@ -94,7 +94,7 @@ public final class CountScan implements Scan {
     }
 
     private void countMatches(LongArrayList records) {
-        MemoryRecord.prefetchHeaders(records, prefetcher);
+        MemoryRecord.prefetchReplyFields(records, prefetcher);
         for (int i = 0; i < records.size(); i++) {
             long record = records.getLong(i);
             if (Tags.containsAll(record, tags) && (filter == null || filter.matchesRecord(record))) {

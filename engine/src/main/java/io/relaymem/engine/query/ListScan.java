@@ -128,7 +128,7 @@ public final class ListScan implements Scan {
     }
 
     private void addMatches(LongArrayList records) {
-        MemoryRecord.prefetchHeaders(records, prefetcher);
+        MemoryRecord.prefetchReplyFields(records, prefetcher);
         for (int i = 0; i < records.size(); i++) {
             long record = records.getLong(i);
             if (Tags.containsAll(record, tags)

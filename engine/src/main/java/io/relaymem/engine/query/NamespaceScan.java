@@ -90,8 +90,9 @@ public final class NamespaceScan implements AutoCloseable {
         segment.clear();
         segmentCursor = HashIndex.visitSegment(table.getTable(shardIndex), segmentCursor, segment::add);
         for (int i = 0; i < segment.size(); i++) {
-            prefetcher.prefetchLine(Namespace.getNameAddress(segment.getLong(i)));
+            prefetcher.addLine(Namespace.getNameAddress(segment.getLong(i)));
         }
+        prefetcher.loadLines();
         for (int i = 0; i < segment.size(); i++) {
             byte[] name = Namespace.copyName(segment.getLong(i));
             if (page.acceptsName(name) && !changedNames.contains(ByteBuffer.wrap(name))) {

@@ -149,8 +149,7 @@ public final class SearchScan implements Scan {
     }
 
     private void scoreRecords(LongArrayList batch) {
-        MemoryRecord.prefetchHeaders(batch, prefetcher);
-        MemoryRecord.prefetchVectors(batch, prefetcher);
+        MemoryRecord.prefetchRecords(batch, prefetcher);
         for (int i = 0; i < batch.size(); i++) {
             long record = batch.getLong(i);
             if (MemoryRecord.getVersion(record) <= maxVersion

@@ -16,6 +16,7 @@ public final class EngineState implements AutoCloseable {
     /** The request-id table grows for minutes under steady load, so its page faults must stay short. */
     private final Allocator requestIdAllocator = new Allocator(/* allowsHugePages= */ false);
 
+    private final CommandQueue commands = new CommandQueue(this);
     private final int dimension;
     private final MemoryStore memories;
     private final RequestIdTable requestIds;
@@ -43,6 +44,10 @@ public final class EngineState implements AutoCloseable {
 
     public int getDimension() {
         return dimension;
+    }
+
+    public CommandQueue getCommands() {
+        return commands;
     }
 
     public MemoryStore getMemories() {

@@ -1,30 +1,33 @@
 package io.relaymem.engine.store;
 
 import static io.relaymem.engine.offheap.NativeMemory.compareBytes;
-import static io.relaymem.engine.offheap.NativeMemory.copyFromArray;
+import static io.relaymem.engine.offheap.NativeMemory.copyFromBuffer;
 import static io.relaymem.engine.offheap.NativeMemory.getInt;
 import static io.relaymem.engine.offheap.NativeMemory.getLong;
+import static io.relaymem.engine.offheap.NativeMemory.getUnsigned48;
 import static io.relaymem.engine.offheap.NativeMemory.getUnsignedByte;
 import static io.relaymem.engine.offheap.NativeMemory.getUnsignedShort;
+import static io.relaymem.engine.offheap.NativeMemory.putByte;
 import static io.relaymem.engine.offheap.NativeMemory.putInt;
 import static io.relaymem.engine.offheap.NativeMemory.putLong;
 import static io.relaymem.engine.offheap.NativeMemory.putShort;
+import static io.relaymem.engine.offheap.NativeMemory.putUnsigned48;
 import static io.relaymem.engine.offheap.NativeMemory.readBytes;
 
-import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.format.MemoryBody;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.Prefetcher;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The off-heap layout of one memory. A record is its address. Its image, which is what digests cover and snapshots
  * store, never changes; a write replaces the whole record.
  *
  * <pre>
- * namespace (8) | vector slot (4) | reference count (2) | image | position in the expiry heap (4, if it expires)
- * image: has expiry (2) | version (8) | created (8) | updated (8) | body | expiry time (8, if it expires)
+ * namespace (6) | reference count (2) | vector slot (4) | image | position in the expiry heap (4, if it expires)
+ * image: has expiry (1) | version (6) | created (6) | updated (6) | body | expiry time (8, if it expires)
  * </pre>
  */
 public final class MemoryRecord {
@@ -32,63 +35,75 @@ public final class MemoryRecord {
     public static final long NO_EXPIRY = Long.MAX_VALUE;
 
     private static final int NAMESPACE = 0;
+    private static final int REFERENCE_COUNT = 6;
     private static final int VECTOR_SLOT = 8;
-    private static final int REFERENCE_COUNT = 12;
-    private static final int IMAGE = 14;
-    private static final int HAS_EXPIRY = 14;
-    private static final int VERSION = 16;
-    private static final int CREATED_AT = 24;
-    private static final int UPDATED_AT = 32;
-    private static final int BODY = 40;
+    private static final int IMAGE = 12;
+    private static final int HAS_EXPIRY = 12;
+    private static final int VERSION = 13;
+    private static final int CREATED_AT = 19;
+    private static final int UPDATED_AT = 25;
+    private static final int BODY = 31;
 
     static final int ID = BODY + MemoryBody.HEADER_BYTES;
+
+    /** The prefix of a typical record that a reply needs. Prefetching it does not wait for the lengths. */
+    private static final int TYPICAL_REPLY_BYTES = 5 * Prefetcher.LINE_BYTES;
+
+    private static final int TYPICAL_RECORD_BYTES = 9 * Prefetcher.LINE_BYTES;
 
     private MemoryRecord() {}
 
     /** Allocates a record with one reference. */
     public static long create(
-            Allocator allocator, byte[] body, long version, long createdAtMs, long updatedAtMs, long expiresAtMs) {
+            Allocator allocator,
+            UnsafeBuffer body,
+            long version,
+            long createdAtMs,
+            long updatedAtMs,
+            long expiresAtMs) {
         boolean expires = expiresAtMs != NO_EXPIRY;
-        long record = allocator.allocate(BODY + body.length + (expires ? Long.BYTES + Integer.BYTES : 0));
+        long record = allocator.allocate(BODY + body.capacity() + (expires ? Long.BYTES + Integer.BYTES : 0));
         putShort(record + REFERENCE_COUNT, 1);
-        putShort(record + HAS_EXPIRY, expires ? 1 : 0);
-        putLong(record + VERSION, version);
-        putLong(record + CREATED_AT, createdAtMs);
-        putLong(record + UPDATED_AT, updatedAtMs);
-        copyFromArray(body, 0, record + BODY, body.length);
+        putByte(record + HAS_EXPIRY, expires ? 1 : 0);
+        putUnsigned48(record + VERSION, version);
+        putUnsigned48(record + CREATED_AT, createdAtMs);
+        putUnsigned48(record + UPDATED_AT, updatedAtMs);
+        copyFromBuffer(body, record + BODY);
         if (expires) {
-            putLong(record + BODY + body.length, expiresAtMs);
+            putLong(record + BODY + body.capacity(), expiresAtMs);
         }
         return record;
     }
 
     /** Allocates a record from the remaining bytes of {@code image}, after validating them. */
     public static long createFromImage(Allocator allocator, ByteBuffer image, int dimension) {
-        boolean expires = image.getChar() != 0;
-        long version = image.getLong();
-        long createdAtMs = image.getLong();
-        long updatedAtMs = image.getLong();
-        byte[] body = Buffers.readArray(image, image.remaining() - (expires ? Long.BYTES : 0));
-        if (!MemoryBody.isWellFormed(body, dimension)) {
-            throw new IllegalArgumentException("the memory with version " + version + " is malformed");
+        UnsafeBuffer bytes = new UnsafeBuffer(image, image.position(), image.remaining());
+        boolean expires = bytes.capacity() > 0 && bytes.getByte(HAS_EXPIRY - IMAGE) != 0;
+        int bodyLength = bytes.capacity() - (BODY - IMAGE) - (expires ? Long.BYTES : 0);
+        if (bodyLength < 0 || !MemoryBody.isWellFormed(new UnsafeBuffer(bytes, BODY - IMAGE, bodyLength), dimension)) {
+            throw new IllegalArgumentException(
+                    "malformed memory of " + bytes.capacity() + " bytes for dimension " + dimension);
         }
-        return create(allocator, body, version, createdAtMs, updatedAtMs, expires ? image.getLong() : NO_EXPIRY);
+        long record = allocator.allocate(IMAGE + bytes.capacity() + (expires ? Integer.BYTES : 0));
+        putShort(record + REFERENCE_COUNT, 1);
+        copyFromBuffer(bytes, record + IMAGE);
+        return record;
     }
 
     public static long getVersion(long record) {
-        return getLong(record + VERSION);
+        return getUnsigned48(record + VERSION);
     }
 
     public static long getCreatedAtMs(long record) {
-        return getLong(record + CREATED_AT);
+        return getUnsigned48(record + CREATED_AT);
     }
 
     public static long getUpdatedAtMs(long record) {
-        return getLong(record + UPDATED_AT);
+        return getUnsigned48(record + UPDATED_AT);
     }
 
     public static boolean hasExpiry(long record) {
-        return getUnsignedShort(record + HAS_EXPIRY) != 0;
+        return getUnsignedByte(record + HAS_EXPIRY) != 0;
     }
 
     public static long getExpiresAtMs(long record) {
@@ -145,8 +160,9 @@ public final class MemoryRecord {
         return getVectorLength(record) != 0;
     }
 
-    public static byte[] copyBody(long record) {
-        return readBytes(record + BODY, getBodyLength(record));
+    /** Returns a view of the body, which is valid until the record is moved or freed. */
+    public static UnsafeBuffer getBody(long record) {
+        return new UnsafeBuffer(record + BODY, getBodyLength(record));
     }
 
     public static int getLogicalBytes(long record) {
@@ -171,36 +187,37 @@ public final class MemoryRecord {
         return order != 0 ? order : compareIds(second, first);
     }
 
-    /** Loads the records' headers, which hold the lengths that the other prefetch methods need. */
-    public static void prefetchHeaders(LongArrayList records, Prefetcher prefetcher) {
-        for (int i = 0; i < records.size(); i++) {
-            prefetcher.prefetchLine(records.getLong(i) + VERSION);
-            prefetcher.prefetchLine(records.getLong(i) + ID);
-        }
+    /** Loads the records' headers, ids and tags, and the start of their texts. */
+    public static void prefetchReplyFields(LongArrayList records, Prefetcher prefetcher) {
+        prefetchPrefixes(records, TYPICAL_REPLY_BYTES, prefetcher);
     }
 
-    public static void prefetchVectors(LongArrayList records, Prefetcher prefetcher) {
-        for (int i = 0; i < records.size(); i++) {
-            long record = records.getLong(i);
-            prefetcher.prefetchPrefix(getVectorAddress(record), getVectorLength(record));
-        }
+    /** Loads whole records, or the start of large ones. */
+    public static void prefetchRecords(LongArrayList records, Prefetcher prefetcher) {
+        prefetchPrefixes(records, TYPICAL_RECORD_BYTES, prefetcher);
     }
 
-    /** Loads the ids, the tags and the start of the texts. */
-    public static void prefetchTexts(LongArrayList records, Prefetcher prefetcher) {
-        for (int i = 0; i < records.size(); i++) {
-            long record = records.getLong(i);
-            prefetcher.prefetchPrefix(record + ID, (int) (getVectorAddress(record) - record - ID));
-        }
+    static void prefetchCreation(Allocator allocator, int bodyLength, Prefetcher prefetcher) {
+        allocator.prefetchAllocation(BODY + bodyLength, prefetcher);
+    }
+
+    /** Queues a record that is about to be removed, and the allocator's header before it. */
+    static void prefetchRemoval(long record, Prefetcher prefetcher) {
+        prefetcher.addRange(record - Long.BYTES, TYPICAL_RECORD_BYTES);
+    }
+
+    /** Queues the end of a record, and the allocator's header after it. */
+    static void prefetchEnd(long record, Prefetcher prefetcher) {
+        prefetcher.addRange(Math.max(record, getBodyEnd(record) - 96), 2 * Prefetcher.LINE_BYTES);
     }
 
     /** Returns the namespace whose indexes refer to the record, or null if only pins do. */
     static long getNamespace(long record) {
-        return getLong(record + NAMESPACE);
+        return getUnsigned48(record + NAMESPACE);
     }
 
     static void setNamespace(long record, long namespace) {
-        putLong(record + NAMESPACE, namespace);
+        putUnsigned48(record + NAMESPACE, namespace);
     }
 
     static int getVectorSlot(long record) {
@@ -227,6 +244,13 @@ public final class MemoryRecord {
         if (referenceCount == 0) {
             allocator.free(record);
         }
+    }
+
+    private static void prefetchPrefixes(LongArrayList records, int length, Prefetcher prefetcher) {
+        for (int i = 0; i < records.size(); i++) {
+            prefetcher.addRange(records.getLong(i), length);
+        }
+        prefetcher.loadLines();
     }
 
     private static long getBodyEnd(long record) {

@@ -192,6 +192,10 @@ public final class MemoryStore {
         }
     }
 
+    long hashId(byte[] id) {
+        return indexes.ids().hashKey(id);
+    }
+
     long getDigest() {
         return digest;
     }

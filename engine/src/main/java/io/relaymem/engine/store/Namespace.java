@@ -16,6 +16,7 @@ import io.relaymem.engine.format.StableHash;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.HashIndex;
 import io.relaymem.engine.offheap.PagedArray;
+import io.relaymem.engine.offheap.Prefetcher;
 
 /** The off-heap layout of a namespace: its totals, the headers of its indexes, and its name. It is its address. */
 public final class Namespace {
@@ -64,6 +65,11 @@ public final class Namespace {
     /** Returns the sum of the memories' tag counts. */
     public static long getTagCount(long namespace) {
         return getLong(namespace + TAG_COUNT);
+    }
+
+    /** Queues the fields and the start of the name. */
+    static void prefetchFields(long namespace, Prefetcher prefetcher) {
+        prefetcher.addRange(namespace, NAME + Long.BYTES);
     }
 
     static int getNameLength(long namespace) {

@@ -37,7 +37,7 @@ public final class NamespaceTable {
 
     /** Returns the namespace, or null. Any thread but the writer must hold the shard's read lock. */
     public long findNamespace(byte[] name, long nameHash) {
-        return names.findItem(getTable(getShardIndex(nameHash)), name, nameHash);
+        return names.findItem(getTableByHash(nameHash), name, nameHash);
     }
 
     public NamespaceChanges getChanges() {
@@ -54,6 +54,10 @@ public final class NamespaceTable {
 
     public long getTable(int shardIndex) {
         return tables + (long) shardIndex * HashIndex.HEADER_BYTES;
+    }
+
+    long getTableByHash(long nameHash) {
+        return getTable(getShardIndex(nameHash));
     }
 
     long addNamespace(byte[] name, int captureId) {

@@ -5,18 +5,15 @@ import static io.relaymem.engine.offheap.NativeMemory.NULL;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.HashIndex;
-import io.relaymem.engine.offheap.Prefetcher;
 
 /** Keeps a namespace's totals and its four indexes (id, version, vector and expiry) consistent with each other. */
-record RecordIndexes(
-        HashIndex ids, VersionIndex versions, VectorIndex vectors, ExpiryIndex expiries, Prefetcher prefetcher) {
+record RecordIndexes(HashIndex ids, VersionIndex versions, VectorIndex vectors, ExpiryIndex expiries) {
     static RecordIndexes create(Allocator allocator, Hasher64 tableHasher, int dimension) {
         return new RecordIndexes(
                 new HashIndex(allocator, tableHasher, MemoryRecord.ID, MemoryRecord::getIdLength),
                 new VersionIndex(allocator),
                 new VectorIndex(allocator, dimension),
-                new ExpiryIndex(allocator),
-                new Prefetcher());
+                new ExpiryIndex(allocator));
     }
 
     void addRecord(long namespace, long record) {
@@ -41,9 +38,6 @@ record RecordIndexes(
     }
 
     void removeRecord(long namespace, long record) {
-        prefetcher.prefetchRange(MemoryRecord.getImageAddress(record), MemoryRecord.getImageLength(record));
-        vectors.prefetchRemoval(namespace, record, prefetcher);
-        VersionIndex.prefetchVersion(namespace, MemoryRecord.getVersion(record), prefetcher);
         Namespace.updateTotals(namespace, record, -1);
         MemoryRecord.setNamespace(record, NULL);
         ids.removeItem(Namespace.getIdTable(namespace), record);

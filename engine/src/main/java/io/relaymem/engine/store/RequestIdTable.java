@@ -66,7 +66,7 @@ public final class RequestIdTable {
     public void addEntry(Command command, long timestampMs, int status, long epoch, long index, int count) {
         long entry = entries.appendEntry(RequestIdEntry.BYTES);
         RequestIdEntry.setRequest(entry, command, timestampMs);
-        RequestIdEntry.setResult(entry, status, epoch, index, count);
+        RequestIdEntry.setResult(entry, command, status, epoch, index, count);
         indexEntry(entry);
     }
 
@@ -103,6 +103,14 @@ public final class RequestIdTable {
             copyFromArray(input.array(), input.arrayOffset() + position, entry, RequestIdEntry.BYTES);
             indexEntry(entry);
         }
+    }
+
+    long getTable() {
+        return table;
+    }
+
+    long hashKey(byte[] requestKey) {
+        return keys.hashKey(requestKey);
     }
 
     long getDigest() {

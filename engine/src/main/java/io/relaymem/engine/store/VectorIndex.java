@@ -70,9 +70,9 @@ public final class VectorIndex {
 
     /** Loads the quantized vectors of a range of slots that starts a block. */
     public void prefetchBlocks(long namespace, int startSlot, int slotCount, Prefetcher prefetcher) {
-        prefetcher.prefetchRange(getAxis(namespace), dimension * Float.BYTES);
+        prefetcher.loadRange(getAxis(namespace), dimension * Float.BYTES);
         for (int slot = startSlot; slot < startSlot + slotCount; slot += LANE_COUNT) {
-            prefetcher.prefetchRange(getBlock(namespace, slot), recordsOffset);
+            prefetcher.loadRange(getBlock(namespace, slot), recordsOffset);
         }
     }
 
@@ -88,12 +88,23 @@ public final class VectorIndex {
         }
     }
 
-    /** Loads the two blocks that {@link #removeRecord} changes. */
-    void prefetchRemoval(long namespace, long record, Prefetcher prefetcher) {
+    void prefetchDirectories(long namespace, boolean includesAxis, Prefetcher prefetcher) {
+        if (getSlotCount(namespace) > 0) {
+            blocks.prefetchDirectory(Namespace.getVectorIndex(namespace), 0, prefetcher);
+            prefetcher.addRange(getAxis(namespace), includesAxis ? dimension * Float.BYTES : 1);
+        }
+    }
+
+    void prefetchInsertion(long namespace, Prefetcher prefetcher) {
+        if (getSlotCount(namespace) > 0) {
+            prefetcher.addRange(getBlock(namespace, getSlotCount(namespace) - 1), recordsOffset + RECORDS_BYTES);
+        }
+    }
+
+    void prefetchRemoval(long namespace, long record, boolean isReplaced, Prefetcher prefetcher) {
         if (containsRecord(namespace, record)) {
-            prefetcher.prefetchRange(
-                    getBlock(namespace, MemoryRecord.getVectorSlot(record)), recordsOffset + RECORDS_BYTES);
-            prefetcher.prefetchRange(getBlock(namespace, getSlotCount(namespace) - 1), recordsOffset + RECORDS_BYTES);
+            prefetcher.addRange(getBlock(namespace, MemoryRecord.getVectorSlot(record)), recordsOffset + RECORDS_BYTES);
+            prefetchInsertion(namespace, prefetcher);
         }
     }
 

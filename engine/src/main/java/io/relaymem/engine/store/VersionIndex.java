@@ -127,9 +127,21 @@ public final class VersionIndex {
         for (int pageIndex = Math.max(0, lastPageIndex - pageCount + 1); pageIndex <= lastPageIndex; pageIndex++) {
             prefetchPage(getPage(namespace, pageIndex), prefetcher);
         }
+        prefetcher.loadLines();
     }
 
-    /** Loads the last page that can hold {@code version}, which is that of a record in the index. */
+    /** Queues the page descriptors of a namespace that is not empty. */
+    static void prefetchDirectory(long namespace, Prefetcher prefetcher) {
+        prefetcher.addRange(getPage(namespace, 0), getPageCount(namespace) * DESCRIPTOR_BYTES);
+    }
+
+    /** Queues the entry that the next record of a namespace that is not empty will get, unless it starts a page. */
+    static void prefetchAppend(long namespace, Prefetcher prefetcher) {
+        long page = getPage(namespace, getPageCount(namespace) - 1);
+        prefetcher.addRange(getEntry(page, getEntryCount(page)), ENTRY_BYTES);
+    }
+
+    /** Queues the last page that can hold {@code version}, which is that of a record in the index. */
     static void prefetchVersion(long namespace, long version, Prefetcher prefetcher) {
         prefetchPage(getPage(namespace, findLastPage(namespace, version)), prefetcher);
     }
@@ -262,7 +274,7 @@ public final class VersionIndex {
     }
 
     private static void prefetchPage(long page, Prefetcher prefetcher) {
-        prefetcher.prefetchRange(getEntry(page, 0), getEntryCount(page) * ENTRY_BYTES);
+        prefetcher.addRange(getEntry(page, 0), getEntryCount(page) * ENTRY_BYTES);
     }
 
     private static long toPosition(int pageIndex, int entryIndex) {

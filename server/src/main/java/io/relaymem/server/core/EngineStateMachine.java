@@ -9,6 +9,11 @@ import java.nio.ByteBuffer;
 /** Adapts the engine to the replica's port; neither module depends on the other. */
 record EngineStateMachine(MemoryEngine engine) implements StateMachine {
     @Override
+    public void prefetchWrite(ByteBuffer buffer, int offset, int length) {
+        engine.prefetchWrite(buffer, offset, length);
+    }
+
+    @Override
     public WriteOutcome.Applied applyWrite(
             long epoch, long index, long timestampMs, ByteBuffer buffer, int offset, int length) {
         ApplyResult result = engine.applyWrite(epoch, index, timestampMs, buffer, offset, length);

@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 /** Passes every entry to the engine and reports it to the cluster. */
 record ObservedStateMachine(SimulatedNode node, StateMachine engine) implements StateMachine {
     @Override
+    public void prefetchWrite(ByteBuffer buffer, int offset, int length) {
+        engine.prefetchWrite(buffer, offset, length - WriteAttempt.TRAILER_BYTES);
+    }
+
+    @Override
     public WriteOutcome.Applied applyWrite(
             long epoch, long index, long timestampMs, ByteBuffer buffer, int offset, int length) {
         int commandLength = length - WriteAttempt.TRAILER_BYTES;
