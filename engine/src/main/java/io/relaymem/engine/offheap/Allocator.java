@@ -142,8 +142,7 @@ public final class Allocator implements AutoCloseable {
     public boolean isFragmented() {
         int targetBytes = (int) Math.min(COMPACTION_TARGET_BYTES, reservedBytes / 64);
         long freeBytes = reservedBytes - allocatedBytes - (long) chunks.size() * CHUNK_OVERHEAD_BYTES;
-return freeBytes > reservedBytes / 10
-                && nonEmptyClasses.length() <= getSizeClass(targetBytes);
+        return freeBytes > reservedBytes / 10 && nonEmptyClasses.length() <= getSizeClass(targetBytes);
     }
 
     /** Visits the next allocated block, cycling through all chunks. Returns it if a gap precedes it, otherwise null. */

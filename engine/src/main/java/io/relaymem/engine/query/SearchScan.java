@@ -10,10 +10,9 @@ import io.relaymem.engine.store.Tags;
 import io.relaymem.engine.store.VectorIndex;
 import io.relaymem.engine.store.VersionIndex;
 import io.relaymem.engine.vector.QueryVector;
+import io.relaymem.engine.vector.QueryWeights;
 import io.relaymem.engine.vector.UpperBounds;
-import io.relaymem.engine.vector.VectorBlock;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -24,16 +23,15 @@ import org.jspecify.annotations.Nullable;
  * the k-th best exact score. Steps run from the highest slot down. One thread reuses an instance.
  */
 public final class SearchScan implements Scan {
-    private static final int MAX_SLOTS_PER_STEP = 2048;
+    private static final int MAX_SLOTS_PER_STEP = CandidateSelector.MAX_SLOT_COUNT;
     private static final int MAX_COMPONENTS_PER_STEP = MAX_SLOTS_PER_STEP * 64;
-    private static final int RESCORE_BATCH_SIZE = 32;
+    private static final int RESCORE_BATCH_SIZE = 24;
 
     private final TopRecords topRecords = new TopRecords();
     private final Prefetcher prefetcher = new Prefetcher();
     private final LongArrayList records = new LongArrayList();
-    private final float[] bounds = new float[MAX_SLOTS_PER_STEP];
-    private final float[] groupMaxima = new float[MAX_SLOTS_PER_STEP];
-    private final int[] candidates = new int[MAX_SLOTS_PER_STEP];
+    private final LongArrayList candidates = new LongArrayList();
+    private final CandidateSelector selector = new CandidateSelector();
     private QueryVector query = new QueryVector(0);
     private @Nullable VectorIndex vectors;
     private List<byte[]> tags = List.of();
@@ -116,24 +114,20 @@ public final class SearchScan implements Scan {
 
     private void scanSlots(long namespace, int startSlot, int slotCount) {
         VectorIndex vectorIndex = Objects.requireNonNull(vectors);
-        int length = roundUpToBlock(slotCount);
-        vectorIndex.prefetchBlocks(namespace, startSlot, slotCount, prefetcher);
+        vectorIndex.prefetchDirectories(namespace, /* includesAxis= */ true, prefetcher);
+        prefetcher.loadLines();
         // The axis can change between steps, if the writer removed all vectors.
-        query.setAxis(VectorIndex.getAxis(namespace));
-        for (int offset = 0; offset < length; offset += LANE_COUNT) {
-            VectorBlock.computeUpperBounds(
-                    vectorIndex.getBlock(namespace, startSlot + offset), query, signature, bounds, offset);
-        }
-        Arrays.fill(bounds, slotCount, length, VectorBlock.EXCLUDED);
-        // Each round raises the cutoff. The second round is normally the last; the growth bounds the number of rounds.
+        QueryWeights weights = query.computeWeights(VectorIndex.getAxis(namespace));
+        var range = new CandidateSelector.SlotRange(vectorIndex, namespace, startSlot, slotCount, weights);
+        selector.computeBounds(range, signature);
+        // Each round raises the cutoff. The first round is normally the last; the growth bounds the number of rounds.
         for (int targetCount = topRecords.getCapacity(); ; targetCount *= 4) {
-            float threshold = UpperBounds.findThreshold(bounds, length, getCutoff(), targetCount, groupMaxima);
-            int candidateCount = UpperBounds.extractAtLeast(bounds, length, threshold, candidates);
-            for (int first = 0; first < candidateCount; first += RESCORE_BATCH_SIZE) {
+            candidates.clear();
+            float threshold = selector.selectRecords(range, getCutoff(), targetCount, candidates);
+            for (int first = 0; first < candidates.size(); first += RESCORE_BATCH_SIZE) {
                 records.clear();
-                for (int i = first; i < Math.min(candidateCount, first + RESCORE_BATCH_SIZE); i++) {
-                    records.add(vectorIndex.getRecord(namespace, startSlot + candidates[i]));
-                }
+                records.addElements(
+                        0, candidates.elements(), first, Math.min(candidates.size() - first, RESCORE_BATCH_SIZE));
                 scoreRecords(records);
             }
             if (threshold <= getCutoff()) {

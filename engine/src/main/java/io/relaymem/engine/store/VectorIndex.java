@@ -4,59 +4,77 @@ import static io.relaymem.engine.offheap.NativeMemory.clearBytes;
 import static io.relaymem.engine.offheap.NativeMemory.copyBytes;
 import static io.relaymem.engine.offheap.NativeMemory.getInt;
 import static io.relaymem.engine.offheap.NativeMemory.getLong;
+import static io.relaymem.engine.offheap.NativeMemory.getUnsignedShort;
 import static io.relaymem.engine.offheap.NativeMemory.putInt;
 import static io.relaymem.engine.offheap.NativeMemory.putLong;
+import static io.relaymem.engine.offheap.NativeMemory.putShort;
 import static io.relaymem.engine.vector.VectorBlock.LANE_COUNT;
 
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.PagedArray;
 import io.relaymem.engine.offheap.Prefetcher;
+import io.relaymem.engine.vector.FineCodes;
 import io.relaymem.engine.vector.VectorBlock;
 import io.relaymem.engine.vector.VectorQuantizer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
- * Operations on a namespace's dense array of quantized vectors. Each element is a {@link VectorBlock} followed by its
- * records' addresses. A removal moves the last vector into the vacated slot, so vectors only move to lower slots, and a
- * scan that runs downwards between writes misses none.
+ * Operations on a namespace's quantized vectors. Each 16 slots have one element in each of two arrays: the {@link
+ * VectorBlock}, which every search reads, and the details, which are 16 tag signatures and 16 entries of {@link FineCodes}.
+ *
+ * <p>A removal leaves its slot vacant for the next insertion or, if 16 are vacant already, moves the last vector there.
+ * Vectors therefore only move to lower slots, and a scan that runs downwards between writes misses none.
  */
 public final class VectorIndex {
-    static final int HEADER_BYTES = PagedArray.HEADER_BYTES + 2 * Integer.BYTES + Long.BYTES;
+    // The header starts with the array of blocks.
+    private static final int DETAILS = PagedArray.HEADER_BYTES;
+    private static final int SLOT_COUNT = DETAILS + PagedArray.HEADER_BYTES;
+    private static final int VACANCY_COUNT = SLOT_COUNT + Integer.BYTES;
+    private static final int ENABLED = VACANCY_COUNT + Short.BYTES;
 
-    /** Smaller namespaces have no index: a search reads most of their records anyway, and a block is over 1 KB. */
+    /** While there are slots, the address of the stack of vacant slots, which the axis follows. */
+    private static final int VACANCIES = ENABLED + Short.BYTES;
+
+    static final int HEADER_BYTES = VACANCIES + Long.BYTES;
+
+    /** Smaller namespaces have no index: a search reads most of their records anyway, and 16 slots take over 1 KB. */
     private static final int MIN_MEMORY_COUNT = 32;
 
-    private static final int RECORDS_BYTES = LANE_COUNT * Long.BYTES;
-    private static final int SLOT_COUNT = PagedArray.HEADER_BYTES;
-    private static final int ENABLED = SLOT_COUNT + Integer.BYTES;
-    private static final int AXIS = ENABLED + Integer.BYTES;
+    private static final int MAX_VACANCY_COUNT = 16;
+    private static final int VACANCIES_BYTES = MAX_VACANCY_COUNT * Integer.BYTES;
+    private static final int SIGNATURES_BYTES = LANE_COUNT * Integer.BYTES;
 
     private final Allocator allocator;
     private final VectorQuantizer quantizer;
     private final int dimension;
-    private final int recordsOffset;
+    private final int blockBytes;
+    private final int fineEntryBytes;
     private final PagedArray blocks;
+    private final PagedArray details;
 
     VectorIndex(Allocator allocator, int dimension) {
         this.allocator = allocator;
         this.quantizer = new VectorQuantizer(dimension);
         this.dimension = dimension;
-        this.recordsOffset = VectorBlock.getByteCount(dimension);
-        this.blocks = new PagedArray(allocator, recordsOffset + RECORDS_BYTES);
+        this.blockBytes = VectorBlock.getByteCount(dimension);
+        this.fineEntryBytes = FineCodes.getByteCount(dimension);
+        this.blocks = new PagedArray(allocator, blockBytes);
+        this.details = new PagedArray(allocator, SIGNATURES_BYTES + LANE_COUNT * fineEntryBytes);
     }
 
     /** Returns whether the index holds the namespace's vectors. Once enabled, it stays enabled. */
     public static boolean isEnabled(long namespace) {
-        return getInt(Namespace.getVectorIndex(namespace) + ENABLED) != 0;
+        return getUnsignedShort(Namespace.getVectorIndex(namespace) + ENABLED) != 0;
     }
 
+    /** Returns the number of slots, including the vacant ones. It is 0 if the index holds no vector. */
     public static int getSlotCount(long namespace) {
         return getInt(Namespace.getVectorIndex(namespace) + SLOT_COUNT);
     }
 
     /** Returns the vector along which all are projected: a copy of the first that entered the non-empty index. */
     public static long getAxis(long namespace) {
-        return getLong(Namespace.getVectorIndex(namespace) + AXIS);
+        return getVacancyField(namespace, 0) + VACANCIES_BYTES;
     }
 
     /** Returns the block that contains {@code slot}. */
@@ -64,47 +82,74 @@ public final class VectorIndex {
         return blocks.getElementAddress(Namespace.getVectorIndex(namespace), slot / LANE_COUNT);
     }
 
-    public long getRecord(long namespace, int slot) {
-        return getLong(getRecordField(namespace, slot));
+    public int getBlockBytes() {
+        return blockBytes;
     }
 
-    /** Loads the quantized vectors of a range of slots that starts a block. */
-    public void prefetchBlocks(long namespace, int startSlot, int slotCount, Prefetcher prefetcher) {
-        prefetcher.loadRange(getAxis(namespace), dimension * Float.BYTES);
-        for (int slot = startSlot; slot < startSlot + slotCount; slot += LANE_COUNT) {
-            prefetcher.loadRange(getBlock(namespace, slot), recordsOffset);
+    public long getFineEntry(long namespace, int slot) {
+        return getDetails(namespace, slot) + SIGNATURES_BYTES + (long) (slot % LANE_COUNT) * fineEntryBytes;
+    }
+
+    /** Excludes the bounds of the slots whose signature lacks a bit of {@code signature}. The slots start a block. */
+    public void excludeMismatches(long namespace, int startSlot, int slotCount, int signature, float[] bounds) {
+        for (int first = 0; first < slotCount; first += LANE_COUNT) {
+            long signatures = getDetails(namespace, startSlot + first);
+            for (int lane = 0; lane < LANE_COUNT; lane++) {
+                if ((getInt(signatures + (long) lane * Integer.BYTES) & signature) != signature) {
+                    bounds[first + lane] = VectorBlock.EXCLUDED;
+                }
+            }
+        }
+    }
+
+    public void prefetchFineEntry(long entry, Prefetcher prefetcher) {
+        prefetcher.addLine(entry);
+        prefetcher.addLine(entry + fineEntryBytes - 1);
+    }
+
+    /** Queues the signatures of the block that starts at {@code slot}. */
+    public void prefetchSignatures(long namespace, int slot, Prefetcher prefetcher) {
+        prefetcher.addRange(getDetails(namespace, slot), SIGNATURES_BYTES);
+    }
+
+    /** Queues what the namespace's header refers to. */
+    public void prefetchDirectories(long namespace, boolean includesAxis, Prefetcher prefetcher) {
+        if (getSlotCount(namespace) > 0) {
+            int lastIndex = (getSlotCount(namespace) - 1) / LANE_COUNT;
+            blocks.prefetchDirectory(Namespace.getVectorIndex(namespace), lastIndex, prefetcher);
+            details.prefetchDirectory(Namespace.getVectorIndex(namespace) + DETAILS, lastIndex, prefetcher);
+            prefetcher.addRange(
+                    getVacancyField(namespace, 0), VACANCIES_BYTES + (includesAxis ? dimension * Float.BYTES : 0));
+        }
+    }
+
+    /** Queues the slot that the next vector will get, unless it starts a new block. */
+    void prefetchInsertion(long namespace, Prefetcher prefetcher) {
+        if (getVacancyCount(namespace) > 0 || getSlotCount(namespace) % LANE_COUNT != 0) {
+            prefetchSlot(namespace, getNextSlot(namespace), prefetcher);
+        }
+    }
+
+    void prefetchRemoval(long namespace, long record, boolean isReplaced, Prefetcher prefetcher) {
+        if (!containsRecord(namespace, record)) {
+            return;
+        }
+        if (isReplaced) {
+            prefetchSlot(namespace, MemoryRecord.getVectorSlot(record), prefetcher);
+        } else {
+            prefetcher.addLine(getColumn(namespace, MemoryRecord.getVectorSlot(record)));
         }
     }
 
     /** Indexes a record that the namespace's version index and totals already include. */
     void addRecord(long namespace, long record, int signature) {
         if (isEnabled(namespace)) {
-            appendVector(namespace, record, signature);
+            insertVector(namespace, record, signature);
         } else if (Namespace.getMemoryCount(namespace) >= MIN_MEMORY_COUNT) {
-            putInt(Namespace.getVectorIndex(namespace) + ENABLED, 1);
+            putShort(Namespace.getVectorIndex(namespace) + ENABLED, 1);
             LongArrayList records = new LongArrayList(MIN_MEMORY_COUNT);
             VersionIndex.collectAll(namespace, records);
-            records.forEach((long existing) -> appendVector(namespace, existing, Tags.computeSignature(existing)));
-        }
-    }
-
-    void prefetchDirectories(long namespace, boolean includesAxis, Prefetcher prefetcher) {
-        if (getSlotCount(namespace) > 0) {
-            blocks.prefetchDirectory(Namespace.getVectorIndex(namespace), 0, prefetcher);
-            prefetcher.addRange(getAxis(namespace), includesAxis ? dimension * Float.BYTES : 1);
-        }
-    }
-
-    void prefetchInsertion(long namespace, Prefetcher prefetcher) {
-        if (getSlotCount(namespace) > 0) {
-            prefetcher.addRange(getBlock(namespace, getSlotCount(namespace) - 1), recordsOffset + RECORDS_BYTES);
-        }
-    }
-
-    void prefetchRemoval(long namespace, long record, boolean isReplaced, Prefetcher prefetcher) {
-        if (containsRecord(namespace, record)) {
-            prefetcher.addRange(getBlock(namespace, MemoryRecord.getVectorSlot(record)), recordsOffset + RECORDS_BYTES);
-            prefetchInsertion(namespace, prefetcher);
+            records.forEach((long existing) -> insertVector(namespace, existing, Tags.computeSignature(existing)));
         }
     }
 
@@ -112,24 +157,23 @@ public final class VectorIndex {
         if (!containsRecord(namespace, record)) {
             return;
         }
-        long header = Namespace.getVectorIndex(namespace);
         int slot = MemoryRecord.getVectorSlot(record);
-        int last = getSlotCount(namespace) - 1;
-        VectorBlock.copyLane(
-                getBlock(namespace, last), last % LANE_COUNT, getBlock(namespace, slot), slot % LANE_COUNT, dimension);
-        assignSlot(namespace, slot, getRecord(namespace, last));
-        putInt(header + SLOT_COUNT, last);
-        if (last % LANE_COUNT == 0) {
-            blocks.removeLast(header);
-        }
-        if (last == 0) {
-            allocator.free(getAxis(namespace));
+        int vacancyCount = getVacancyCount(namespace);
+        VectorBlock.excludeColumn(getColumn(namespace, slot));
+        if (vacancyCount + 1 == getSlotCount(namespace)) {
+            freeSlots(namespace);
+        } else if (vacancyCount < MAX_VACANCY_COUNT) {
+            putInt(getVacancyField(namespace, vacancyCount), slot);
+            setVacancyCount(namespace, vacancyCount + 1);
+        } else {
+            moveLastSlot(namespace, slot);
+            removeLastSlot(namespace);
         }
     }
 
     void relocateRecord(long namespace, long record) {
         if (containsRecord(namespace, record)) {
-            assignSlot(namespace, MemoryRecord.getVectorSlot(record), record);
+            FineCodes.putRecord(getFineEntry(namespace, MemoryRecord.getVectorSlot(record)), record);
         }
     }
 
@@ -137,32 +181,106 @@ public final class VectorIndex {
         return isEnabled(namespace) && MemoryRecord.hasVector(record);
     }
 
-    private void appendVector(long namespace, long record, int signature) {
+    private void insertVector(long namespace, long record, int signature) {
         if (!MemoryRecord.hasVector(record)) {
             return;
         }
-        long header = Namespace.getVectorIndex(namespace);
-        int slot = getSlotCount(namespace);
         long vector = MemoryRecord.getVectorAddress(record);
-        if (slot == 0) {
-            putLong(header + AXIS, allocator.allocate(MemoryRecord.getVectorLength(record)));
-            copyBytes(vector, getAxis(namespace), MemoryRecord.getVectorLength(record));
+        if (getSlotCount(namespace) == 0) {
+            int axisBytes = MemoryRecord.getVectorLength(record);
+            putLong(Namespace.getVectorIndex(namespace) + VACANCIES, allocator.allocate(VACANCIES_BYTES + axisBytes));
+            copyBytes(vector, getAxis(namespace), axisBytes);
         }
-        if (slot % LANE_COUNT == 0) {
-            // Unused lanes are computed too, and arbitrary bits could be subnormal numbers, which are slow.
-            clearBytes(blocks.addLast(header), recordsOffset);
-        }
-        putInt(header + SLOT_COUNT, slot + 1);
-        quantizer.encodeLane(getBlock(namespace, slot), slot % LANE_COUNT, vector, getAxis(namespace), signature);
-        assignSlot(namespace, slot, record);
-    }
-
-    private void assignSlot(long namespace, int slot, long record) {
-        putLong(getRecordField(namespace, slot), record);
+        int slot = allocateSlot(namespace);
+        long fineEntry = getFineEntry(namespace, slot);
+        quantizer.encodeVector(vector, getAxis(namespace), getColumn(namespace, slot), fineEntry);
+        putInt(getSignatureField(namespace, slot), signature);
+        FineCodes.putRecord(fineEntry, record);
         MemoryRecord.setVectorSlot(record, slot);
     }
 
-    private long getRecordField(long namespace, int slot) {
-        return getBlock(namespace, slot) + recordsOffset + (long) (slot % LANE_COUNT) * Long.BYTES;
+    private int allocateSlot(long namespace) {
+        long header = Namespace.getVectorIndex(namespace);
+        int slot = getNextSlot(namespace);
+        if (getVacancyCount(namespace) > 0) {
+            setVacancyCount(namespace, getVacancyCount(namespace) - 1);
+            return slot;
+        }
+        if (slot % LANE_COUNT == 0) {
+            // Unused lanes are computed too, and arbitrary bits could be subnormal numbers, which are slow.
+            clearBytes(blocks.addLast(header), blockBytes);
+            details.addLast(header + DETAILS);
+        }
+        putInt(header + SLOT_COUNT, slot + 1);
+        return slot;
+    }
+
+    /** Gives {@code slot} the last slot's vector or, if that is vacant, its entry in the full stack of vacancies. */
+    private void moveLastSlot(long namespace, int slot) {
+        int last = getSlotCount(namespace) - 1;
+        for (int i = 0; i < MAX_VACANCY_COUNT; i++) {
+            if (getInt(getVacancyField(namespace, i)) == last) {
+                putInt(getVacancyField(namespace, i), slot);
+                return;
+            }
+        }
+        long fineEntry = getFineEntry(namespace, slot);
+        VectorBlock.copyColumn(getColumn(namespace, last), getColumn(namespace, slot), dimension);
+        copyBytes(getFineEntry(namespace, last), fineEntry, fineEntryBytes);
+        putInt(getSignatureField(namespace, slot), getInt(getSignatureField(namespace, last)));
+        MemoryRecord.setVectorSlot(FineCodes.getRecord(fineEntry), slot);
+    }
+
+    private void removeLastSlot(long namespace) {
+        long header = Namespace.getVectorIndex(namespace);
+        int last = getSlotCount(namespace) - 1;
+        putInt(header + SLOT_COUNT, last);
+        if (last % LANE_COUNT == 0) {
+            blocks.removeLast(header);
+            details.removeLast(header + DETAILS);
+        }
+    }
+
+    private void freeSlots(long namespace) {
+        while (getSlotCount(namespace) > 0) {
+            removeLastSlot(namespace);
+        }
+        setVacancyCount(namespace, 0);
+        allocator.free(getVacancyField(namespace, 0));
+    }
+
+    private void prefetchSlot(long namespace, int slot, Prefetcher prefetcher) {
+        prefetcher.addRange(getBlock(namespace, slot), blockBytes);
+        prefetcher.addLine(getSignatureField(namespace, slot));
+        prefetchFineEntry(getFineEntry(namespace, slot), prefetcher);
+    }
+
+    private long getColumn(long namespace, int slot) {
+        return VectorBlock.getColumn(getBlock(namespace, slot), slot % LANE_COUNT);
+    }
+
+    private long getDetails(long namespace, int slot) {
+        return details.getElementAddress(Namespace.getVectorIndex(namespace) + DETAILS, slot / LANE_COUNT);
+    }
+
+    private long getSignatureField(long namespace, int slot) {
+        return getDetails(namespace, slot) + (long) (slot % LANE_COUNT) * Integer.BYTES;
+    }
+
+    private static int getNextSlot(long namespace) {
+        int vacancyCount = getVacancyCount(namespace);
+        return vacancyCount > 0 ? getInt(getVacancyField(namespace, vacancyCount - 1)) : getSlotCount(namespace);
+    }
+
+    private static long getVacancyField(long namespace, int index) {
+        return getLong(Namespace.getVectorIndex(namespace) + VACANCIES) + (long) index * Integer.BYTES;
+    }
+
+    private static int getVacancyCount(long namespace) {
+        return getUnsignedShort(Namespace.getVectorIndex(namespace) + VACANCY_COUNT);
+    }
+
+    private static void setVacancyCount(long namespace, int count) {
+        putShort(Namespace.getVectorIndex(namespace) + VACANCY_COUNT, count);
     }
 }

@@ -14,7 +14,7 @@ final class Projection {
 
     Projection(int dimension) {
         axis = new float[dimension];
-        residual = new double[dimension];
+        residual = new double[VectorBlock.getGroupCount(dimension) * VectorBlock.GROUP_SIZE];
     }
 
     /** Projects {@code vector} on the float32 vector at {@code axisAddress}. Neither needs to be normalized. */
@@ -44,6 +44,7 @@ final class Projection {
         return coefficient;
     }
 
+    /** Returns the residual, padded with zeros to whole groups. */
     double[] getResidual() {
         return residual;
     }

@@ -9,17 +9,13 @@ public final class QueryVector {
 
     private final double[] components;
     private final float[] stored;
-    private final float[] residual;
-    private final Projection projection;
+    private final QueryWeights weights;
     private float[] original = {};
-    private float coefficient;
-    private float residualNorm;
 
     public QueryVector(int dimension) {
         components = new double[dimension];
         stored = new float[dimension];
-        residual = new float[VectorBlock.getPaddedDimension(dimension)];
-        projection = new Projection(dimension);
+        weights = new QueryWeights(dimension);
     }
 
     public int getDimension() {
@@ -39,15 +35,10 @@ public final class QueryVector {
         }
     }
 
-    /** Prepares the query for blocks that were encoded relative to the float32 vector at {@code axisAddress}. */
-    public void setAxis(long axisAddress) {
-        projection.projectVector(original, axisAddress);
-        coefficient = (float) projection.getCoefficient();
-        residualNorm = Math.nextUp((float) projection.getResidualNorm());
-        double[] exactResidual = projection.getResidual();
-        for (int i = 0; i < exactResidual.length; i++) {
-            residual[i] = (float) exactResidual[i];
-        }
+    /** Returns the reused weights for codes that are relative to the float32 vector at {@code axisAddress}. */
+    public QueryWeights computeWeights(long axisAddress) {
+        weights.setVector(original, axisAddress);
+        return weights;
     }
 
     /**
@@ -77,18 +68,5 @@ public final class QueryVector {
             evenSquares += last * last;
         }
         return (int) Math.rint((evenProduct + oddProduct) / Math.sqrt(evenSquares + oddSquares) * SCORE_SCALE);
-    }
-
-    /** Returns the residual of the {@link Projection}, padded with zeros to whole words. */
-    float[] getResidual() {
-        return residual;
-    }
-
-    float getResidualNorm() {
-        return residualNorm;
-    }
-
-    float getCoefficient() {
-        return coefficient;
     }
 }

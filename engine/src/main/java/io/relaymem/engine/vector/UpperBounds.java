@@ -1,85 +1,91 @@
 package io.relaymem.engine.vector;
 
-import static io.relaymem.engine.vector.VectorBlock.FLOATS;
-
+import java.util.Arrays;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.VectorOperators;
 
-/** Selects candidates by the upper bounds of their scores. Each {@code length} is a multiple of the block size. */
+/** A reusable list of upper bounds of scores, from which candidates are selected by SIMD comparisons. */
 public final class UpperBounds {
-    /** A threshold that every lane reaches unless it is excluded. */
+    /** A threshold that every bound reaches unless it is {@link VectorBlock#EXCLUDED}. */
     public static final float MIN_THRESHOLD = -1.5f;
 
     private static final float MAX_THRESHOLD = 1.5f;
-    private static final int GROUPS_PER_CANDIDATE = 8;
     private static final int MAX_BISECTION_STEPS = 20;
 
-    private UpperBounds() {}
+    /** The bounds, followed by excluded ones up to a multiple of 64. */
+    private final float[] values;
+
+    private int size;
+
+    /** {@code capacity} is a multiple of 64. */
+    public UpperBounds(int capacity) {
+        values = new float[capacity];
+    }
+
+    public float[] getValues() {
+        return values;
+    }
+
+    public int getSize() {
+        return size;
+    }
+
+    /** Declares that the first {@code count} elements of {@link #getValues} are filled. */
+    public void setSize(int count) {
+        size = count;
+        Arrays.fill(values, count, Math.ceilDiv(count, Long.SIZE) * Long.SIZE, VectorBlock.EXCLUDED);
+    }
 
     /**
-     * Returns a threshold that slightly more than {@code count} bounds reach, or {@code minThreshold} if few enough
-     * reach that. Bisection with SIMD counting has none of the mispredicted branches of a selection heap.
+     * Returns a threshold that at least {@code minCount} and normally at most {@code maxCount} bounds reach, or {@code
+     * minThreshold} if few enough reach that. Bisection has none of the mispredicted branches of a selection heap.
      */
-    public static float findThreshold(float[] bounds, int length, float minThreshold, int count, float[] maxima) {
-        // Few of the best bounds share a group, so the groups' maxima give nearly the same threshold.
-        int groupCount = Math.min(
-                length, Math.ceilDiv(count * GROUPS_PER_CANDIDATE, VectorBlock.LANE_COUNT) * VectorBlock.LANE_COUNT);
-        for (int group = 0; group < groupCount; group += FLOATS.length()) {
-            computeMaxima(bounds, length, group, groupCount, maxima);
-        }
-        return bisectThreshold(maxima, groupCount, minThreshold, count);
-    }
-
-    private static void computeMaxima(float[] bounds, int length, int firstGroup, int groupCount, float[] maxima) {
-        FloatVector.fromArray(FLOATS, bounds, firstGroup).intoArray(maxima, firstGroup);
-        // The maximum passes through the array: without type speculation, a vector carried between iterations is boxed.
-        for (int offset = firstGroup + groupCount; offset < length; offset += groupCount) {
-            FloatVector.fromArray(FLOATS, bounds, offset)
-                    .max(FloatVector.fromArray(FLOATS, maxima, firstGroup))
-                    .intoArray(maxima, firstGroup);
-        }
-    }
-
-    private static float bisectThreshold(float[] bounds, int length, float minThreshold, int count) {
+    public float findThreshold(float minThreshold, int minCount, int maxCount) {
         float low = minThreshold;
         float high = MAX_THRESHOLD;
-        int countAtLow = countAtLeast(bounds, length, low);
-        for (int step = 0; step < MAX_BISECTION_STEPS && countAtLow > count + count / 4 + 1; step++) {
-            float middle = (low + high) / 2;
-            int countAtMiddle = countAtLeast(bounds, length, middle);
-            if (countAtMiddle >= count) {
-                low = middle;
-                countAtLow = countAtMiddle;
+        float probe = low;
+        for (int step = 0; step < MAX_BISECTION_STEPS; step++) {
+            int count = countAtLeast(probe);
+            if (count > maxCount) {
+                low = probe;
+            } else if (count >= minCount || step == 0) {
+                return probe;
             } else {
-                high = middle;
+                high = probe;
             }
+            probe = (low + high) / 2;
         }
         return low;
     }
 
-    /** Writes the indexes of the bounds that reach {@code threshold}, excludes those bounds, and returns their count. */
-    public static int extractAtLeast(float[] bounds, int length, float threshold, int[] indexes) {
+    /** Writes the indexes of the bounds that reach {@code threshold}, and returns their count. */
+    public int collectAtLeast(float threshold, int[] indexes) {
         int count = 0;
-        for (int offset = 0; offset < length; offset += FLOATS.length()) {
-            long lanes = FloatVector.fromArray(FLOATS, bounds, offset)
-                    .compare(VectorOperators.GE, threshold)
-                    .toLong();
-            for (; lanes != 0; lanes &= lanes - 1) {
-                int index = offset + Long.numberOfTrailingZeros(lanes);
-                bounds[index] = VectorBlock.EXCLUDED;
-                indexes[count++] = index;
+        for (int offset = 0; offset < size; offset += Long.SIZE) {
+            for (long mask = compareValues(offset, threshold); mask != 0; mask &= mask - 1) {
+                indexes[count++] = offset + Long.numberOfTrailingZeros(mask);
             }
         }
         return count;
     }
 
-    private static int countAtLeast(float[] bounds, int length, float threshold) {
+    private int countAtLeast(float threshold) {
         int count = 0;
-        for (int offset = 0; offset < length; offset += FLOATS.length()) {
-            count += FloatVector.fromArray(FLOATS, bounds, offset)
-                    .compare(VectorOperators.GE, threshold)
-                    .trueCount();
+        for (int offset = 0; offset < size; offset += Long.SIZE) {
+            count += Long.bitCount(compareValues(offset, threshold));
         }
         return count;
+    }
+
+    /** Returns one bit for each of 64 values, which is set if the value reaches {@code threshold}. */
+    private long compareValues(int offset, float threshold) {
+        long mask = 0;
+        for (int i = 0; i < Long.SIZE; i += VectorBlock.FLOATS.length()) {
+            long lanes = FloatVector.fromArray(VectorBlock.FLOATS, values, offset + i)
+                    .compare(VectorOperators.GE, threshold)
+                    .toLong();
+            mask |= lanes << i;
+        }
+        return mask;
     }
 }

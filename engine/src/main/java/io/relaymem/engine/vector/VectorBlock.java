@@ -6,27 +6,24 @@ import static io.relaymem.engine.offheap.NativeMemory.putInt;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static jdk.incubator.vector.VectorOperators.I2F;
 import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.LSHR;
 
-import java.util.Arrays;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * The layout of 16 quantized unit vectors, and the first pass of a search, which computes an upper bound of each score.
+ * The coarse codes of 16 unit vectors, and the first pass of a search, which computes an upper bound of each score.
  *
  * <p>A block consists of rows of one 32-bit word per vector, so each SIMD lane accumulates its own vector and no
- * horizontal reduction is needed. Row 0 holds the tag signatures, row 1 the scale and the error bound as two bfloat16
- * values, row 2 the coefficient of the {@link Projection}, and each further row four 8-bit components of its residual.
- * Component {@code j} of a word decodes as {@code (word << (24 - 8 * j)) * scale}. The lower bytes are not masked out;
- * the {@link VectorQuantizer} compensates for them.
+ * horizontal reduction is needed. Row 0 holds the scale and the error bound as two bfloat16 values, row 1 the coefficient
+ * of the {@link Projection}, and each further row eight 4-bit codes of its residual, the first in the lowest bits.
  *
  * <p>With the query split into coefficient b and residual p, and the vector into a and r, the score is {@code a * b +
- * p.r}. For the decoded residual d, the Cauchy-Schwarz inequality gives {@code p.r <= p.d + |p| * |r - d|}. The stored
- * error bound is {@code |r - d|} plus the rounding error of {@code p.d / |p|}. If vectors are near-duplicates of the
- * axis, both factors are small, so the bound still separates them.
+ * p.r}. For the decoded residual d and the rounded query residual q, the Cauchy-Schwarz inequality gives {@code p.r <=
+ * q.d + |p| * |r - d| + |p - q| * |d|}. The stored error bound times {@link QueryWeights#getErrorFactor} exceeds the last
+ * two terms. If vectors are near-duplicates of the axis, both factors are small, so the bound still separates them.
  */
 public final class VectorBlock {
     public static final int LANE_COUNT = 16;
@@ -38,15 +35,24 @@ public final class VectorBlock {
             ? FloatVector.SPECIES_512
             : FloatVector.SPECIES_PREFERRED;
 
-    static final long ROW_BYTES = (long) LANE_COUNT * Integer.BYTES;
-    static final long SIGNATURE_ROW = 0;
-    static final long FACTOR_ROW = ROW_BYTES;
-    static final long COEFFICIENT_ROW = 2 * ROW_BYTES;
-    static final long COMPONENT_ROWS = 3 * ROW_BYTES;
-    static final int COMPONENTS_PER_WORD = 4;
+    static final int CODE_BITS = 4;
+
+    /** A code is its value plus this offset. */
+    static final int CODE_OFFSET = 8;
+
+    /** Components are padded with zeros to whole groups, whose codes fill 64 bits. */
+    static final int GROUP_SIZE = Long.SIZE / CODE_BITS;
+
     static final int BFLOAT16_MASK = 0xFFFF0000;
 
     private static final VectorSpecies<Integer> INTS = FLOATS.withLanes(int.class);
+    private static final VectorSpecies<Short> SHORTS = FLOATS.withLanes(short.class);
+
+    private static final long ROW_BYTES = (long) LANE_COUNT * Integer.BYTES;
+    private static final long FACTOR_ROW = 0;
+    private static final long COEFFICIENT_ROW = ROW_BYTES;
+    private static final long CODE_ROWS = 2 * ROW_BYTES;
+    private static final long GROUP_BYTES = 2 * ROW_BYTES;
 
     /** Covers five roundings by at most 6e-8 (both coefficients and three additions), and that of the score by 5e-8. */
     private static final float ROUNDING_MARGIN = 5e-7f;
@@ -54,68 +60,108 @@ public final class VectorBlock {
     private VectorBlock() {}
 
     public static int getByteCount(int dimension) {
-        return (int) (COMPONENT_ROWS + Math.ceilDiv(dimension, COMPONENTS_PER_WORD) * ROW_BYTES);
+        return (int) (CODE_ROWS + getGroupCount(dimension) * GROUP_BYTES);
     }
 
-    static int getPaddedDimension(int dimension) {
-        return Math.ceilDiv(dimension, COMPONENTS_PER_WORD) * COMPONENTS_PER_WORD;
+    /** Returns the address of a lane's word in the first row. */
+    public static long getColumn(long block, int lane) {
+        return block + (long) lane * Integer.BYTES;
     }
 
-    public static void copyLane(long sourceBlock, int sourceLane, long targetBlock, int targetLane, int dimension) {
-        long source = sourceBlock + (long) sourceLane * Integer.BYTES;
-        long target = targetBlock + (long) targetLane * Integer.BYTES;
-        int rowCount = (int) (getByteCount(dimension) / ROW_BYTES);
-        for (int row = 0; row < rowCount; row++) {
-            putInt(target + row * ROW_BYTES, getInt(source + row * ROW_BYTES));
+    public static void copyColumn(long source, long target, int dimension) {
+        for (long offset = 0; offset < getByteCount(dimension); offset += ROW_BYTES) {
+            putInt(target + offset, getInt(source + offset));
         }
+    }
+
+    /** Makes the lane's bound {@link #EXCLUDED} for every query. */
+    public static void excludeColumn(long column) {
+        putFactors(column, 0, EXCLUDED);
+    }
+
+    /** Writes an upper bound of each lane's cosine similarity to {@code bounds} at {@code offset}. */
+    public static void computeUpperBounds(long block, QueryWeights query, float[] bounds, int offset) {
+        for (int lane = 0; lane < LANE_COUNT; lane += INTS.length()) {
+            computeLaneBounds(getColumn(block, lane), query, bounds, offset + lane);
+        }
+    }
+
+    static int getGroupCount(int dimension) {
+        return Math.ceilDiv(dimension, GROUP_SIZE);
+    }
+
+    /** Returns the value of one unit of a fine code. A unit of a coarse code is 16 times as much. */
+    static float getScale(long column) {
+        return Float.intBitsToFloat(getInt(column + FACTOR_ROW) & BFLOAT16_MASK);
+    }
+
+    static float getErrorBound(long column) {
+        return Float.intBitsToFloat(getInt(column + FACTOR_ROW) << Short.SIZE);
+    }
+
+    /** Both values are exact in bfloat16. */
+    static void putFactors(long column, float scale, float errorBound) {
+        putInt(
+                column + FACTOR_ROW,
+                Float.floatToRawIntBits(scale) | (Float.floatToRawIntBits(errorBound) >>> Short.SIZE));
+    }
+
+    static void putCoefficient(long column, float coefficient) {
+        putInt(column + COEFFICIENT_ROW, Float.floatToRawIntBits(coefficient));
+    }
+
+    static void putCodes(long column, int group, long codes) {
+        long row = column + CODE_ROWS + group * GROUP_BYTES;
+        putInt(row, (int) codes);
+        putInt(row + ROW_BYTES, (int) (codes >>> Integer.SIZE));
     }
 
     /**
-     * Writes an upper bound of each lane's cosine similarity to {@code bounds} at {@code offset}, or {@link #EXCLUDED}
-     * if the lane's signature lacks a bit of {@code tagSignature}.
+     * Multiplies in 16-bit lanes, two for each vector, as {@link QueryWeights} describes. No helper method takes or returns
+     * a vector, and no vector that a loop carries is the receiver of a call: either would allocate an object.
      */
-    public static void computeUpperBounds(long block, QueryVector query, int tagSignature, float[] bounds, int offset) {
-
-        for (int lane = 0; lane < LANE_COUNT; lane += INTS.length()) {
-            computeLaneBounds(block + (long) lane * Integer.BYTES, query, tagSignature, bounds, offset + lane);
+    private static void computeLaneBounds(long column, QueryWeights query, float[] bounds, int offset) {
+        QueryWeights.Group[] groups = query.getGroups();
+        // The halves of a word are unsigned sums with an offset of 2^15 each.
+        IntVector wordSums = IntVector.broadcast(INTS, -groups.length << Short.SIZE);
+        IntVector highSums = IntVector.zero(INTS);
+        long row = column + CODE_ROWS;
+        for (QueryWeights.Group group : groups) {
+            ShortVector first = ShortVector.fromMemorySegment(SHORTS, ADDRESS_SPACE, row, LITTLE_ENDIAN);
+            ShortVector second = ShortVector.fromMemorySegment(SHORTS, ADDRESS_SPACE, row + ROW_BYTES, LITTLE_ENDIAN);
+            int[] weights = group.coarseWeights;
+            IntVector sums = IntVector.broadcast(INTS, weights[8])
+                    .reinterpretAsShorts()
+                    .add(first.mul(IntVector.broadcast(INTS, weights[0]).reinterpretAsShorts()))
+                    .add(first.lanewise(LSHR, 4)
+                            .mul(IntVector.broadcast(INTS, weights[1]).reinterpretAsShorts()))
+                    .add(first.lanewise(LSHR, 8)
+                            .mul(IntVector.broadcast(INTS, weights[2]).reinterpretAsShorts()))
+                    .add(first.lanewise(LSHR, 12)
+                            .mul(IntVector.broadcast(INTS, weights[3]).reinterpretAsShorts()))
+                    .add(second.mul(IntVector.broadcast(INTS, weights[4]).reinterpretAsShorts()))
+                    .add(second.lanewise(LSHR, 4)
+                            .mul(IntVector.broadcast(INTS, weights[5]).reinterpretAsShorts()))
+                    .add(second.lanewise(LSHR, 8)
+                            .mul(IntVector.broadcast(INTS, weights[6]).reinterpretAsShorts()))
+                    .add(second.lanewise(LSHR, 12)
+                            .mul(IntVector.broadcast(INTS, weights[7]).reinterpretAsShorts()))
+                    .reinterpretAsInts();
+            wordSums = sums.add(wordSums);
+            highSums = sums.lanewise(LSHR, Short.SIZE).add(highSums);
+            row += GROUP_BYTES;
         }
-    }
-
-    // No helper method takes or returns a vector: unless it were inlined, each call would allocate one.
-    private static void computeLaneBounds(
-            long column, QueryVector query, int tagSignature, float[] bounds, int offset) {
-        VectorMask<Integer> mismatches = IntVector.fromMemorySegment(
-                        INTS, ADDRESS_SPACE, column + SIGNATURE_ROW, LITTLE_ENDIAN)
-                .and(tagSignature)
-                .compare(VectorOperators.NE, tagSignature);
-        if (mismatches.allTrue()) {
-            Arrays.fill(bounds, offset, offset + INTS.length(), EXCLUDED);
-            return;
-        }
-        float[] residual = query.getResidual();
-        FloatVector sum0 = FloatVector.zero(FLOATS);
-        FloatVector sum1 = sum0;
-        FloatVector sum2 = sum0;
-        FloatVector sum3 = sum0;
-        for (int i = 0; i < residual.length; i += COMPONENTS_PER_WORD) {
-            long row = column + COMPONENT_ROWS + i * (ROW_BYTES / COMPONENTS_PER_WORD);
-            IntVector words = IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, row, LITTLE_ENDIAN);
-            sum0 = ((FloatVector) words.lanewise(LSHL, 24).convert(I2F, 0))
-                    .fma(FloatVector.broadcast(FLOATS, residual[i]), sum0);
-            sum1 = ((FloatVector) words.lanewise(LSHL, 16).convert(I2F, 0))
-                    .fma(FloatVector.broadcast(FLOATS, residual[i + 1]), sum1);
-            sum2 = ((FloatVector) words.lanewise(LSHL, 8).convert(I2F, 0))
-                    .fma(FloatVector.broadcast(FLOATS, residual[i + 2]), sum2);
-            sum3 = ((FloatVector) words.convert(I2F, 0)).fma(FloatVector.broadcast(FLOATS, residual[i + 3]), sum3);
-        }
+        IntVector products =
+                IntVector.broadcast(INTS, 1 - (1 << Short.SIZE)).mul(highSums).add(wordSums);
         IntVector factors = IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, column + FACTOR_ROW, LITTLE_ENDIAN);
-        FloatVector scales = factors.and(BFLOAT16_MASK).reinterpretAsFloats();
-        FloatVector errors = factors.lanewise(LSHL, Short.SIZE).reinterpretAsFloats();
+        FloatVector scales = factors.and(BFLOAT16_MASK).reinterpretAsFloats().mul(query.getUnit() * (1 << CODE_BITS));
+        FloatVector errors =
+                factors.lanewise(LSHL, Short.SIZE).reinterpretAsFloats().mul(query.getErrorFactor());
         FloatVector residualBounds =
-                sum0.add(sum1).add(sum2.add(sum3)).fma(scales, errors.fma(query.getResidualNorm(), ROUNDING_MARGIN));
+                scales.mul(products.convert(I2F, 0)).add(errors).add(ROUNDING_MARGIN);
         FloatVector.fromMemorySegment(FLOATS, ADDRESS_SPACE, column + COEFFICIENT_ROW, LITTLE_ENDIAN)
-                .fma(FloatVector.broadcast(FLOATS, query.getCoefficient()), residualBounds)
-                .blend(EXCLUDED, mismatches.cast(FLOATS))
+                .mul(query.getCoefficient())
+                .add(residualBounds)
                 .intoArray(bounds, offset);
     }
 }

@@ -1,21 +1,36 @@
 package io.relaymem.engine.vector;
 
 import static io.relaymem.engine.offheap.NativeMemory.copyFloats;
-import static io.relaymem.engine.offheap.NativeMemory.putInt;
-import static io.relaymem.engine.vector.VectorBlock.COMPONENTS_PER_WORD;
+import static io.relaymem.engine.vector.VectorBlock.CODE_BITS;
+import static io.relaymem.engine.vector.VectorBlock.CODE_OFFSET;
+import static io.relaymem.engine.vector.VectorBlock.GROUP_SIZE;
 
-/** Encodes vectors into the lanes of a {@link VectorBlock}. One thread reuses an instance. */
+/**
+ * Encodes each component of a vector's residual as {@code (16 * coarse + fine) * scale}, into a {@link VectorBlock} and its
+ * {@link FineCodes}. It uses no Vector API, so that a JVM that has just started applies writes quickly. One thread reuses
+ * an instance.
+ */
 public final class VectorQuantizer {
-    private static final int CODE_SHIFT = Integer.SIZE - Byte.SIZE;
+    /** The largest magnitude, in units of the scale, that rounds to a coarse value of 7. */
+    private static final double MAX_VALUE = 119;
 
-    /** The value of a word whose top byte is the largest code. */
-    private static final double MAX_WORD_VALUE = Byte.MAX_VALUE << CODE_SHIFT;
+    // Components are converted to fixed point: the coarse code, the fine code, and a fraction.
+    private static final int FINE_SHIFT = 16;
+    private static final int COARSE_SHIFT = FINE_SHIFT + CODE_BITS;
+    private static final int CODE_MASK = (1 << CODE_BITS) - 1;
+
+    // The bits below each code, and all bits, of a component that is exactly 0.
+    private static final int FINE_BIAS = 1 << (FINE_SHIFT - 1);
+    private static final int COARSE_BIAS = (CODE_OFFSET << FINE_SHIFT) + FINE_BIAS;
+    private static final int ZERO = (CODE_OFFSET << COARSE_SHIFT) + COARSE_BIAS;
 
     /** Keeps the scale a normal float32 if the residual is zero or nearly so. */
     private static final double MIN_MAGNITUDE = 0x1p-30;
 
     private final float[] vector;
     private final Projection projection;
+    private long coarseSquaredError;
+    private long fineSquaredError;
 
     public VectorQuantizer(int dimension) {
         vector = new float[dimension];
@@ -23,19 +38,52 @@ public final class VectorQuantizer {
     }
 
     /** Quantizes the float32 vector at {@code vectorAddress}, relative to the one at {@code axisAddress}. */
-    public void encodeLane(long block, int lane, long vectorAddress, long axisAddress, int tagSignature) {
+    public void encodeVector(long vectorAddress, long axisAddress, long column, long fineEntry) {
         copyFloats(vectorAddress, vector);
         projection.projectVector(vector, axisAddress);
-        int scaleBits = roundUpToBfloat16(findMaxMagnitude(projection.getResidual()) / MAX_WORD_VALUE);
-        double scale = Float.intBitsToFloat(scaleBits);
-        long column = block + (long) lane * Integer.BYTES;
-        double error = scale * encodeComponents(column, projection.getResidual(), 1 / scale);
-        // The first pass rounds at most dimension + 8 times, each by 2^-24 of |p| * |d| at most. Twice that also covers
-        // the second-order terms.
-        double roundingError = (vector.length + 8) * 0x1p-23 * (projection.getResidualNorm() + error);
-        putInt(column + VectorBlock.SIGNATURE_ROW, tagSignature);
-        putInt(column + VectorBlock.FACTOR_ROW, scaleBits | (roundUpToBfloat16(error + roundingError) >>> Short.SIZE));
-        putInt(column + VectorBlock.COEFFICIENT_ROW, Float.floatToRawIntBits((float) projection.getCoefficient()));
+        float scale = roundUpToBfloat16(findMaxMagnitude(projection.getResidual()) / MAX_VALUE);
+        coarseSquaredError = 0;
+        fineSquaredError = 0;
+        for (int group = 0; group < VectorBlock.getGroupCount(vector.length); group++) {
+            encodeGroup(group, (double) (1 << FINE_SHIFT) / scale, column, fineEntry);
+        }
+        float coarseBound = roundUpToBfloat16(computeErrorBound(coarseSquaredError, scale));
+        VectorBlock.putFactors(column, scale, coarseBound);
+        VectorBlock.putCoefficient(column, (float) projection.getCoefficient());
+        // No component's fine error exceeds its coarse error.
+        FineCodes.putErrorReduction(fineEntry, (float) (coarseBound - computeErrorBound(fineSquaredError, scale)));
+    }
+
+    /** Rounds a value below 2^31 in magnitude by one addition, which leaves the integer in the low bits of the sum. */
+    static int roundToInt(double value) {
+        return (int) Double.doubleToRawLongBits(value + 0x1.8p52);
+    }
+
+    private void encodeGroup(int group, double multiplier, long column, long fineEntry) {
+        double[] residual = projection.getResidual();
+        long coarseCodes = 0;
+        long fineCodes = 0;
+        long coarseSquares = 0;
+        long fineSquares = 0;
+        for (int i = GROUP_SIZE - 1; i >= 0; i--) {
+            long bits = roundToInt(residual[group * GROUP_SIZE + i] * multiplier) + (long) ZERO;
+            coarseCodes = (coarseCodes << CODE_BITS) | (bits >>> COARSE_SHIFT);
+            fineCodes = (fineCodes << CODE_BITS) | ((bits >>> FINE_SHIFT) & CODE_MASK);
+            long coarseError = (bits & ((1 << COARSE_SHIFT) - 1)) - COARSE_BIAS;
+            long fineError = (bits & ((1 << FINE_SHIFT) - 1)) - FINE_BIAS;
+            coarseSquares += coarseError * coarseError;
+            fineSquares += fineError * fineError;
+        }
+        coarseSquaredError += coarseSquares;
+        fineSquaredError += fineSquares;
+        VectorBlock.putCodes(column, group, coarseCodes);
+        FineCodes.putCodes(fineEntry, group, fineCodes);
+    }
+
+    private double computeErrorBound(long squaredError, double scale) {
+        // The conversion to fixed point changed each component by less than 1.
+        double error = (Math.sqrt((double) squaredError) + Math.sqrt(vector.length)) * scale / (1 << FINE_SHIFT);
+        return error + QueryWeights.ROUNDING_ALLOWANCE * (projection.getResidualNorm() + error);
     }
 
     private static double findMaxMagnitude(double[] values) {
@@ -47,29 +95,9 @@ public final class VectorQuantizer {
         return Double.longBitsToDouble(maxBits);
     }
 
-    /** Stores the components times {@code multiplier}, and returns the norm of the error in the same unit. */
-    private static double encodeComponents(long column, double[] components, double multiplier) {
-        long squaredError = 0;
-        long address = column + VectorBlock.COMPONENT_ROWS;
-        for (int first = 0; first < components.length; first += COMPONENTS_PER_WORD) {
-            int word = 0;
-            for (int j = 0; j < COMPONENTS_PER_WORD; j++) {
-                word >>>= Byte.SIZE;
-                if (first + j < components.length) {
-                    int target = (int) (components[first + j] * multiplier);
-                    word |= (target - word + (1 << (CODE_SHIFT - 1))) & (-1 << CODE_SHIFT);
-                    long error = (long) target - word;
-                    squaredError += error * error;
-                }
-            }
-            putInt(address, word);
-            address += VectorBlock.ROW_BYTES;
-        }
-        return Math.sqrt((double) squaredError);
-    }
-
-    /** Returns the float32 bits of a bfloat16 that is greater than the positive {@code value}. */
-    private static int roundUpToBfloat16(double value) {
-        return (Float.floatToRawIntBits((float) value) + (1 << Short.SIZE)) & VectorBlock.BFLOAT16_MASK;
+    /** Returns a bfloat16 value that is greater than the positive {@code value}. */
+    private static float roundUpToBfloat16(double value) {
+        return Float.intBitsToFloat(
+                (Float.floatToRawIntBits((float) value) + (1 << Short.SIZE)) & VectorBlock.BFLOAT16_MASK);
     }
 }

@@ -13,8 +13,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The first pass may drop a candidate only if its upper bound really is one. */
+/** Either pass may drop a candidate only if its upper bound really is one. */
 final class ErrorBoundTest {
+    /** The upper bound of each pass minus the exact score. */
+    private record Slack(double coarse, double fine) {}
+
     private final SplittableRandom random = new SplittableRandom(1);
 
     @AutoClose
@@ -31,25 +34,48 @@ final class ErrorBoundTest {
             float[] query = random.nextBoolean()
                     ? nextAdversarialVector(dimension)
                     : perturbVector(vector, Math.scalb(1.0, -random.nextInt(30)));
-            assertThat(computeSlack(axis, vector, query)).as("trial %d", trial).isBetween(0.0, 1.0);
+            Slack slack = computeSlack(axis, vector, query);
+            assertThat(slack.coarse).as("trial %d", trial).isBetween(0.0, 2.0);
+            assertThat(slack.fine).as("trial %d", trial).isBetween(0.0, 1.0);
         }
     }
 
-    /** The Cauchy-Schwarz inequality is an equality here, so a bound that is 5% too small fails. */
-    @Test
-    void boundIsTightForQueryAlongQuantizationError() {
+    /** The Cauchy-Schwarz inequality is an equality here, for the fine or the coarse codes. Only the rounding allowance remains. */
+    @ParameterizedTest
+    @ValueSource(floats = {0.49f, 7.49f})
+    void boundIsTightForQueryAlongQuantizationError(float error) {
         float[] axis = new float[64];
         float[] vector = new float[64];
         float[] query = new float[64];
         axis[0] = 1;
-        vector[3] = 127;
+        // The scale rounds up to 1 over the norm, or slightly more.
+        vector[3] = 119;
+        // Its coarse code stands for 112.
+        query[3] = error < 1 ? 0 : 7 / error;
         for (int i = 7; i < 64; i += 4) {
-            vector[i] = 0.49f;
+            vector[i] = error;
             query[i] = 1;
         }
-        double exactScore = 0.49 * Math.sqrt(15) / 127;
+        Slack slack = computeSlack(axis, vector, query);
 
-        assertThat(computeSlack(axis, vector, query)).isBetween(0.0, 0.02 * exactScore);
+        assertThat(error < 1 ? slack.fine : slack.coarse).isBetween(0.0, 0.0025 + 0.0005 * error);
+    }
+
+    /** The codes are exact and all weights round down, so only the error factor of the weights covers the score. */
+    @Test
+    void boundCoversRoundingOfQueryWeights() {
+        float[] axis = new float[1024];
+        float[] vector = new float[1024];
+        float[] query = new float[1024];
+        axis[0] = 1;
+        query[1] = 1020;
+        Arrays.fill(vector, 16, 1024, 112);
+        Arrays.fill(query, 16, 1024, 0.49f);
+        vector[2] = 118.5f;
+
+        Slack slack = computeSlack(axis, vector, query);
+
+        assertThat(List.of(slack.coarse, slack.fine)).allMatch(value -> value >= 0 && value < 0.05);
     }
 
     @Test
@@ -58,24 +84,28 @@ final class ErrorBoundTest {
         Arrays.fill(center, 1);
 
         // The scores of such vectors spread over about 1e-4.
-        assertThat(computeSlack(perturbVector(center, 0.01), perturbVector(center, 0.01), perturbVector(center, 0.01)))
+        assertThat(computeSlack(perturbVector(center, 0.01), perturbVector(center, 0.01), perturbVector(center, 0.01))
+                        .fine)
                 .isBetween(0.0, 5e-6);
     }
 
-    /** Returns the upper bound minus the exact score. */
-    private double computeSlack(float[] axis, float[] vector, float[] queryComponents) {
+    private Slack computeSlack(float[] axis, float[] vector, float[] queryComponents) {
         long axisAddress = storeVector(axis);
         long vectorAddress = storeVector(vector);
         long block = allocator.allocateZeroed(VectorBlock.getByteCount(vector.length));
         int lane = random.nextInt(LANE_COUNT);
-        new VectorQuantizer(vector.length).encodeLane(block, lane, vectorAddress, axisAddress, 0);
+        long column = VectorBlock.getColumn(block, lane);
+        long entry = allocator.allocate(FineCodes.getByteCount(vector.length));
+        new VectorQuantizer(vector.length).encodeVector(vectorAddress, axisAddress, column, entry);
         QueryVector query = new QueryVector(vector.length);
         query.setVector(queryComponents);
-        query.setAxis(axisAddress);
+        QueryWeights weights = query.computeWeights(axisAddress);
         float[] bounds = new float[LANE_COUNT];
-        VectorBlock.computeUpperBounds(block, query, 0, bounds, 0);
-        double slack = bounds[lane] - query.computeScore(vectorAddress) / QueryVector.SCORE_SCALE;
-        List.of(axisAddress, vectorAddress, block).forEach(allocator::free);
+        VectorBlock.computeUpperBounds(block, weights, bounds, 0);
+        double score = query.computeScore(vectorAddress) / QueryVector.SCORE_SCALE;
+        Slack slack =
+                new Slack(bounds[lane] - score, FineCodes.refineBound(entry, column, weights, bounds[lane]) - score);
+        List.of(axisAddress, vectorAddress, block, entry).forEach(allocator::free);
         return slack;
     }
 

@@ -44,8 +44,13 @@ final class EngineMixBenchmark {
         EngineMixBenchmark benchmark = new EngineMixBenchmark();
         benchmark.loadEngines();
         benchmark.runPhase();
-        benchmark.runPhase();
-        benchmark.samples.forEach((name, nanos) -> System.out.printf("%s %.2f us  ", name, nanos.getAverage() / 1e3));
+        benchmark.measurePhase();
+    }
+
+    private void measurePhase() {
+        samples.clear();
+        runPhase();
+        samples.forEach((name, nanos) -> System.out.printf("%s %.2f us  ", name, nanos.getAverage() / 1e3));
         System.out.println();
     }
 
@@ -60,7 +65,6 @@ final class EngineMixBenchmark {
     }
 
     private void runPhase() {
-        samples.clear();
         for (long deadline = System.nanoTime() + PHASE_DURATION.toNanos(); System.nanoTime() < deadline; ) {
             runRound();
         }

@@ -1,0 +1,77 @@
+package io.relaymem.engine.vector;
+
+import static io.relaymem.engine.offheap.NativeMemory.getLong;
+import static io.relaymem.engine.offheap.NativeMemory.getUnsigned48;
+import static io.relaymem.engine.offheap.NativeMemory.getUnsignedShort;
+import static io.relaymem.engine.offheap.NativeMemory.putLong;
+import static io.relaymem.engine.offheap.NativeMemory.putShort;
+import static io.relaymem.engine.offheap.NativeMemory.putUnsigned48;
+import static io.relaymem.engine.vector.VectorBlock.CODE_BITS;
+
+/**
+ * The layout of one vector's entry for the second pass of a search, which tightens the bound of a {@link VectorBlock}
+ * about twelvefold. The entry is contiguous, because few vectors reach this pass: the record's address, the amount by which
+ * the error bound shrinks as a bfloat16, and four more bits of each component.
+ */
+public final class FineCodes {
+    private static final int RECORD = 0;
+    private static final int ERROR_REDUCTION = 6;
+    private static final int CODES = 8;
+    private static final long CODE_MASK = 0x000F_000F_000F_000FL;
+
+    private FineCodes() {}
+
+    public static int getByteCount(int dimension) {
+        return CODES + VectorBlock.getGroupCount(dimension) * Long.BYTES;
+    }
+
+    public static long getRecord(long entry) {
+        return getUnsigned48(entry + RECORD);
+    }
+
+    public static void putRecord(long entry, long record) {
+        putUnsigned48(entry + RECORD, record);
+    }
+
+    /** Returns a tighter upper bound of the score than {@code coarseBound}, which is that of {@code column}. */
+    public static float refineBound(long entry, long column, QueryWeights query, float coarseBound) {
+        float product = computeProduct(entry + CODES, query) * VectorBlock.getScale(column) * query.getUnit();
+        return coarseBound + (product - getErrorReduction(entry) * query.getErrorFactor());
+    }
+
+    /** Returns by how much {@link #refineBound} exceeds the best estimate of the score. */
+    public static float computeMargin(long entry, long column, QueryWeights query) {
+        return (VectorBlock.getErrorBound(column) - getErrorReduction(entry)) * query.getErrorFactor();
+    }
+
+    /** Stores the non-negative {@code reduction}, rounded down. */
+    static void putErrorReduction(long entry, float reduction) {
+        putShort(entry + ERROR_REDUCTION, Float.floatToRawIntBits(reduction) >>> Short.SIZE);
+    }
+
+    static void putCodes(long entry, int group, long codes) {
+        putLong(entry + CODES + (long) group * Long.BYTES, codes);
+    }
+
+    private static float getErrorReduction(long entry) {
+        return Float.intBitsToFloat(getUnsignedShort(entry + ERROR_REDUCTION) << Short.SIZE);
+    }
+
+    /** Each multiplication of four ascending codes by four descending weights sums their products in its top 16 bits. */
+    private static int computeProduct(long codesAddress, QueryWeights query) {
+        int product = 0;
+        long address = codesAddress;
+        for (QueryWeights.Group group : query.getGroups()) {
+            long codes = getLong(address);
+            long[] weights = group.fineWeights;
+            long sum = weights[4]
+                    + (codes & CODE_MASK) * weights[0]
+                    + ((codes >>> CODE_BITS) & CODE_MASK) * weights[1]
+                    + ((codes >>> (2 * CODE_BITS)) & CODE_MASK) * weights[2]
+                    + ((codes >>> (3 * CODE_BITS)) & CODE_MASK) * weights[3];
+            product += (int) (sum >> (Long.SIZE - Short.SIZE));
+            address += Long.BYTES;
+        }
+        return product;
+    }
+}
