@@ -20,21 +20,25 @@ class ScriptedCluster:
     """
 
     def __init__(self):
+        self.token = None
         self.replies = []
         self.node_indexes = []
         self.commands = []
-        self.nodes = [ScriptedNode(self, index) for index in range(3)]
+        # The client tries nodes in the order of their addresses.
+        self.nodes = sorted((ScriptedNode(self) for _ in range(3)), key=lambda node: node.server_address)
 
     def encode_redirect(self, node_index):
         return encode_error(f"MOVED 1 {self.nodes[node_index].address}")
 
-    def create_reply(self, node_index, command):
+    def create_reply(self, receiver, command):
+        if command[0] == b"AUTH" and command[1] != self.token:
+            return encode_error("ERR UNAUTHENTICATED the token is not valid")
         if command[0] == b"CLUSTER":
             rows = (b"*2\r\n$9\r\n127.0.0.1\r\n:%d\r\n" % node.server_address[1] for node in self.nodes)
             return b"*1\r\n*5\r\n:0\r\n:16383\r\n" + b"".join(rows)
         if not command[0].startswith(b"MEM."):
             return b"+OK\r\n"
-        self.node_indexes.append(node_index)
+        self.node_indexes.append(self.nodes.index(receiver))
         self.commands.append(command)
         return self.replies.pop(0) if len(self.replies) > 1 else self.replies[0]
 
@@ -46,10 +50,9 @@ class ScriptedCluster:
 class ScriptedNode(socketserver.ThreadingTCPServer):
     daemon_threads = True
 
-    def __init__(self, cluster, index):
+    def __init__(self, cluster):
         super().__init__(("127.0.0.1", 0), CommandHandler)
         self.cluster = cluster
-        self.index = index
         self.address = f"127.0.0.1:{self.server_address[1]}"
         threading.Thread(target=self.serve_forever, kwargs={"poll_interval": 0.005}, daemon=True).start()
 
@@ -62,7 +65,7 @@ class CommandHandler(socketserver.StreamRequestHandler):
     def handle(self):
         while header := self.rfile.readline():
             command = [self.read_argument() for _ in range(int(header[1:]))]
-            reply = self.server.cluster.create_reply(self.server.index, command)
+            reply = self.server.cluster.create_reply(self.server, command)
             if reply is DISCONNECT:
                 return
             self.wfile.write(reply)

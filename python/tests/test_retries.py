@@ -45,7 +45,7 @@ def test_write_follows_a_redirect_and_keeps_the_new_leader(cluster, client):
 
 
 def test_write_follows_a_redirect_to_an_unknown_address(cluster, client):
-    cluster.nodes.append(ScriptedNode(cluster, 3))
+    cluster.nodes.append(ScriptedNode(cluster))
     cluster.replies = [cluster.encode_redirect(3), ACKNOWLEDGEMENT]
 
     client.forget("u1", "m1")
@@ -152,6 +152,16 @@ def test_budget_limits_retries_to_a_tenth_of_the_requests(cluster, client, monke
             client.get("u1", "m1")
 
     assert len(cluster.commands) == 100 + 3 + 9
+
+
+def test_token_file_is_read_as_saved_and_a_refused_token_is_final(cluster, tmp_path):
+    cluster.token = b"valid"
+    token_file = tmp_path / "token"
+    token_file.write_bytes(b"\xef\xbb\xbfvalid\r\n")
+
+    Client(cluster.nodes[0].address, token_file=token_file).close()
+    with pytest.raises(RequestError, match=r"^UNAUTHENTICATED"):
+        Client(cluster.nodes[0].address, token="invalid")
 
 
 def test_discovery_tries_each_address(cluster):

@@ -1,0 +1,36 @@
+# Stock Redis clients
+
+**Problem.** The server's handshake and topology replies were written from the clients' source code. Only redis-cli had
+been run against them.
+
+All five clients connected, followed the handoff and survived a killed leader with no change to the server. What differs
+is how long they take. The table shows the slowest command of single runs on 8 vCPUs under unrelated load (load average
+8 to 16), with a 2.5 s timeout. It shows behaviour, not speed. The cluster's own failover takes about 0.1 s.
+
+| Client | Killed leader (TLS) | Paused leader, after another node was killed (plain; TLS) | Errors reach the application |
+|---|---|---|---|
+| redis-cli | 0.2 s | 2.6 s; 2.6 s, under `timeout` | yes |
+| redis-py | 0.1 s | 2.5 s; 2.6 s | no |
+| ioredis | 0.2 s | 2.6 s; 2.7 s | no |
+| Jedis | 0.7 s | 7.6 s; 25 s | once, in the 25 s run |
+| Lettuce | 2.6 s | 5.1 s; 5.2 s | yes |
+| Our Python client | under 0.1 s | 0.3 s; 0.4 s | no |
+
+Jedis's 25 s was not traced. The likely cause is that it also asks the paused node for the topology. The pause is not in
+the suite, because waiting for Jedis would more than double that test's duration.
+
+## Lettuce
+
+It keeps commands queued on the dead leader's connection until they time out.
+
+| Option | Result |
+|---|---|
+| Periodic refresh, 2.5 s timeout | Chosen. One timeout per command in flight. |
+| `DisconnectedBehavior.REJECT_COMMANDS` | 0.8 s after a kill, but commands were also rejected in a healthy cluster, at the start and at the handoff, when Lettuce opened a connection. |
+| The server flags unreachable nodes as `fail`, so that Lettuce can drop them | Not built. Topology replies read only the cluster view, which holds no reachability. |
+
+## ioredis
+
+It has no key for a custom command, so it picks a random master. That is right in one cluster and costs a redirect for
+most commands in a fleet. Overriding `Command.getKeys` fixes it. The fleet test counts the nodes' redirects, because a
+client that does not route still returns correct answers.
