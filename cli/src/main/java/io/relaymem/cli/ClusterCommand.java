@@ -4,6 +4,7 @@ import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.ClusterStatus;
 import io.relaymem.cluster.LocalCluster;
+import io.relaymem.cluster.RollingRestart;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,6 +31,25 @@ final class ClusterCommand {
         output.printReport(
                 cluster.getClusterStatus().toJson(),
                 "All nodes are stopped. Their data is in " + cluster.getDirectory());
+    }
+
+    @Command(name = "restart", description = "Restarts the nodes one at a time, while the cluster serves.")
+    void restartCluster(@Mixin DirectoryOption directory, @Mixin ReportOutput output) {
+        LocalCluster cluster = directory.openCluster();
+        RollingRestart.restartAllNodes(cluster, output::printProgress);
+        ClusterStatus status = cluster.getClusterStatus();
+        output.printReport(status.toJson(), TextReports.formatCluster(status));
+    }
+
+    @Command(name = "stop-node", description = "Stops one node, which first passes on its leadership and drains.")
+    void stopNode(
+            @Mixin DirectoryOption directory,
+            @Option(names = "--node", paramLabel = "ID", required = true, description = "The node's id, from 1.")
+                    int nodeId,
+            @Mixin ReportOutput output) {
+        LocalCluster cluster = directory.openCluster();
+        cluster.stopNode(nodeId);
+        output.printReport(cluster.getNode(nodeId).toJson(), "Node " + nodeId + " is stopped.");
     }
 
     @Command(

@@ -25,6 +25,7 @@ import picocli.CommandLine.Model.OptionSpec;
             ClusterCommand.class,
             FleetCommand.class,
             MigrateCommand.class,
+            LeaderCommand.class,
             RecoverCommand.class,
             TokenCommand.class,
             CertificateCommand.class,

@@ -1,5 +1,6 @@
 package io.relaymem.cli;
 
+import io.relaymem.cluster.AdminClient;
 import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.DigestReport;
 import io.relaymem.cluster.LocalCluster;
@@ -32,6 +33,12 @@ final class MigrateCommand {
                 converter = EndpointConverter.class,
                 description = "The HTTP address of any node.")
         private @Nullable HttpEndpoint endpoint;
+
+        AdminClient openAnyNode(CredentialOptions credentials) {
+            return endpoint != null
+                    ? endpoint.createAdmin(credentials)
+                    : LocalCluster.open(Objects.requireNonNull(directory)).selectAdmin();
+        }
 
         MigrationTarget openTarget(CredentialOptions credentials) {
             return endpoint != null

@@ -14,16 +14,19 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code relaymem recover}. */
-@Command(name = "recover", description = "Resolves a cluster in which too few disks qualify for a quorum.")
+@Command(
+        name = "recover",
+        description = "Replaces a dead machine, or restores a quorum after too many disks were lost.",
+        subcommands = ReplaceNodeCommand.class)
 final class RecoverCommand {
     /** A node of a cluster on this machine. */
     @SuppressWarnings("NullAway.Init")
     static final class LocalNodeOptions {
         @Option(names = "--dir", paramLabel = "DIRECTORY", required = true, description = "A cluster on this machine.")
-        private Path directory;
+        Path directory;
 
         @Option(names = "--node", paramLabel = "ID", required = true, description = "The node's id, from 1.")
-        private int nodeId;
+        int nodeId;
     }
 
     /** Either {@code --dir} with {@code --node}, or {@code --endpoint}. */

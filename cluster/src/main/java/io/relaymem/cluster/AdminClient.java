@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /** A blocking client for the HTTP port of one node. It never retries a POST request. */
 public final class AdminClient implements MigrationTarget {
@@ -73,6 +74,12 @@ public final class AdminClient implements MigrationTarget {
     /** Makes the node count in quorums with the data that it has, which can lose acknowledged writes. */
     public NodeStatus declareCurrent() {
         return NodeStatus.fromJson(post("/v1/recovery/declare-current", "{\"accept_data_loss\":true}")
+                .requireSuccess());
+    }
+
+    /** Moves the write authority to {@code targetId}, or to any other node if that is null. */
+    public NodeStatus transferLeadership(@Nullable Integer targetId) {
+        return NodeStatus.fromJson(post("/v1/leader/transfer", targetId == null ? "{}" : "{\"to\":" + targetId + "}")
                 .requireSuccess());
     }
 

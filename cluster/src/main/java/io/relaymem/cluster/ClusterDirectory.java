@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 
@@ -155,9 +156,9 @@ record ClusterDirectory(Path root) {
     }
 
     /** The caller holds the lock. */
-    void writePid(int nodeId, long pid) {
+    void updateNode(int nodeId, UnaryOperator<ClusterNode> update) {
         writeNodes(readNodes().stream()
-                .map(node -> node.id() == nodeId ? node.withPid(pid) : node)
+                .map(node -> node.id() == nodeId ? update.apply(node) : node)
                 .toList());
     }
 

@@ -29,6 +29,10 @@ public record ClusterNode(int id, long pid, String host, int respPort, int httpP
         return new ClusterNode(id, pid, host, respPort, httpPort, peerPort, newDataDir);
     }
 
+    ClusterNode withHost(String newHost) {
+        return new ClusterNode(id, pid, newHost, respPort, httpPort, peerPort, dataDir);
+    }
+
     ClusterNode withPid(long newPid) {
         return new ClusterNode(id, newPid, host, respPort, httpPort, peerPort, dataDir);
     }

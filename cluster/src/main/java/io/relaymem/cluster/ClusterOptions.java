@@ -1,10 +1,12 @@
 package io.relaymem.cluster;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.relaymem.consensus.view.Owner;
 import io.relaymem.consensus.view.Phase;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +59,10 @@ public record ClusterOptions(
         require(
                 hosts.size() == 1 || hosts.size() == nodeCount,
                 "hosts must have 1 or " + nodeCount + " addresses, got " + hosts.size());
-        require(phase != Phase.SEALING, "phase must be legacy, shadow, raft or finalized, got sealing");
+        require(
+                phase.getOwner() != Owner.NONE,
+                "phase must be legacy, shadow, raft or finalized, got "
+                        + phase.name().toLowerCase(Locale.ROOT));
         hosts.forEach(ClusterOptions::validateHost);
         tokens |= !hosts.stream().map(InetAddress::ofLiteral).allMatch(InetAddress::isLoopbackAddress);
     }
@@ -88,7 +93,7 @@ public record ClusterOptions(
         return basePort + PROXY_PORT_OFFSET + (sourceId - 1) * nodeCount + targetId;
     }
 
-    private static void validateHost(String host) {
+    static void validateHost(String host) {
         try {
             require(
                     !InetAddress.ofLiteral(host).isAnyLocalAddress(),

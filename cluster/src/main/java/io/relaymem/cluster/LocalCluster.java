@@ -87,7 +87,7 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
         return options.listNodeIds();
     }
 
-    /** Reads {@code cluster.json}; the addresses never change, but the process ids do. */
+    /** Reads {@code cluster.json}, which changes when a node starts or is replaced. */
     public List<ClusterNode> getNodes() {
         return directory.readNodes();
     }
@@ -191,7 +191,12 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
 
     /** Stops all nodes and keeps their files. */
     public void stop() {
-        supervisor.stopAllNodes();
+        supervisor.stopNodes(getNodeIds());
+    }
+
+    /** Sends SIGTERM to the node if it is running, and waits until it has passed on its leadership, drained and exited. */
+    public void stopNode(int nodeId) {
+        supervisor.stopNodes(List.of(getNode(nodeId).id()));
     }
 
     /** Stops all nodes, and deletes their files and witnesses. Repeated calls have no effect. */
@@ -262,7 +267,8 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
         return Polling.retryAdminCall(RETRY_TIMEOUT, () -> idempotentCall.apply(selectAdmin()));
     }
 
-    private AdminClient selectAdmin() {
+    /** Returns the client of a node that answers, and preferably serves. */
+    public AdminClient selectAdmin() {
         ClusterStatus status = getClusterStatus();
         boolean isAnyRunning =
                 status.members().stream().anyMatch(member -> member.processState() == ProcessState.RUNNING);

@@ -59,9 +59,12 @@ final class NodeSupervisor {
         killProcesses(findProcesses(nodes));
     }
 
-    void stopAllNodes() {
+    /** Sends SIGTERM, and SIGKILL after a timeout. */
+    void stopNodes(Collection<Integer> nodeIds) {
         directory.runLocked(() -> {
-            List<NodeProcess> processes = findProcesses(directory.readNodes());
+            List<NodeProcess> processes = findProcesses(directory.readNodes().stream()
+                    .filter(node -> nodeIds.contains(node.id()))
+                    .toList());
             processes.forEach(NodeProcess::terminate);
             if (!Polling.pollUntil(
                     GRACEFUL_STOP_TIMEOUT, () -> processes.stream().allMatch(NodeProcess::hasExited))) {
@@ -108,7 +111,7 @@ final class NodeSupervisor {
                     .redirectOutput(directory.getConsoleFile(node.id()).toFile())
                     .redirectErrorStream(true)
                     .start();
-            directory.writePid(node.id(), process.pid());
+            directory.updateNode(node.id(), entry -> entry.withPid(process.pid()));
             // A command line is empty during exec, and the next holder of the lock must recognize the process.
             Polling.waitUntil(
                     "the JVM of node " + node.id(),

@@ -30,7 +30,8 @@ public final class StatusJson {
                 .put("commit_index", report.progress().commitIndex())
                 .put("applied_index", report.progress().appliedIndex());
         putFenceAndLayers(status, report.view());
-        status.put("snapshot_index", report.progress().snapshotIndex())
+        status.put("cluster_id", report.config().clusterId().toString())
+                .put("snapshot_index", report.progress().snapshotIndex())
                 .put("log_bytes", report.progress().logBytes());
         putRecovery(status.putObject("recovery"), report);
         putAddresses(status.putArray("nodes"), report.config().nodes());

@@ -20,7 +20,7 @@ final class OneLeaderPerEpoch extends Invariant {
             return;
         }
         ProcessId process =
-                new ProcessId(node.getId(), node.getState().getContext().incarnation());
+                new ProcessId(node.getNodeId(), node.getState().getContext().incarnation());
         for (Layer layer : Layer.values()) {
             Epoch epoch = new Epoch(layer, node.getState().getEpoch(layer));
             if (node.isLeader(layer)

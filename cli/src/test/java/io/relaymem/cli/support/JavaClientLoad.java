@@ -1,0 +1,64 @@
+package io.relaymem.cli.support;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.relaymem.client.Change;
+import io.relaymem.client.ClientOptions;
+import io.relaymem.client.Memory;
+import io.relaymem.client.RelaymemClient;
+import io.relaymem.cluster.ClusterNode;
+import io.relaymem.cluster.LocalCluster;
+import io.relaymem.cluster.Polling;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+
+/** Threads that each write through one Java client and read their write back. Any error of the client is a failure. */
+public final class JavaClientLoad implements AutoCloseable {
+    private static final int THREAD_COUNT = 8;
+    private static final int PROGRESS_WRITE_COUNT = 50;
+
+    private final RelaymemClient client;
+    private final AtomicLong writeCount = new AtomicLong();
+    private final List<CompletableFuture<Long>> threads;
+    private volatile boolean closed;
+
+    public JavaClientLoad(LocalCluster cluster) {
+        ClusterNode node = cluster.getNode(1);
+        client = RelaymemClient.connect(
+                ClientOptions.DEFAULTS.withCredentials(cluster.getCredentials()), node.host() + ":" + node.respPort());
+        threads = IntStream.range(0, THREAD_COUNT)
+                .mapToObj(index -> Concurrency.callAsynchronously(() -> sendRequests("java-client-" + index)))
+                .toList();
+    }
+
+    /** Waits for further writes, and throws the first error that the client has returned so far. */
+    public void waitForWrites() {
+        long expectedCount = writeCount.get() + PROGRESS_WRITE_COUNT;
+        Polling.waitUntil("writes of the Java client", ClusterFixture.TIMEOUT, () -> {
+            threads.stream().filter(CompletableFuture::isDone).forEach(CompletableFuture::join);
+            return writeCount.get() >= expectedCount;
+        });
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        try (client) {
+            threads.forEach(CompletableFuture::join);
+        }
+    }
+
+    /** Each write requires the version of the previous one, so a lost or repeated write is an error too. */
+    private long sendRequests(String namespace) {
+        long version = 0;
+        while (!closed) {
+            version = client.write(namespace, Change.remember("m", "text").ifVersion(version))
+                    .index();
+            assertThat(client.get(namespace, "m").map(Memory::version)).contains(version);
+            writeCount.incrementAndGet();
+        }
+        return version;
+    }
+}
