@@ -50,6 +50,11 @@ public final class BenchCommand implements Callable<Integer> {
     @Mixin
     private CredentialOptions credentials = new CredentialOptions();
 
+    @Option(
+            names = "--keep-data",
+            description = "Leave the generated namespaces in a fleet, where deleting millions takes minutes.")
+    private boolean keepData;
+
     @Spec
     private @Nullable CommandSpec spec;
 
@@ -82,7 +87,7 @@ public final class BenchCommand implements Callable<Integer> {
         if (protocol == ClientProtocol.HTTP) {
             throw new ParameterException(commandLine, "--protocol http cannot be used with a fleet");
         }
-        return new FleetTarget(fleetDirectory, commandLine.getErr()::println);
+        return new FleetTarget(fleetDirectory, keepData, commandLine.getErr()::println);
     }
 
     /** Parses {@code --endpoint}. */

@@ -26,6 +26,8 @@ final class NodeCommandLine {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString()));
         command.addAll(readDefaultJvmOptions());
         command.add("-Dlogback.configurationFile=io/relaymem/cluster/node-logback.xml");
+        command.addAll(
+                NodeFootprint.listJvmOptions(options, Runtime.getRuntime().availableProcessors()));
         command.addAll(options.jvmOptions());
         splitValues(readVariable(JVM_OPTIONS_VARIABLE), "\\s+").forEach(command::add);
         command.addAll(List.of("-cp", buildClassPath(options), MAIN_CLASS, "--config", configFile.toString()));

@@ -19,12 +19,14 @@ import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.core.NodeCore;
 import io.relaymem.server.loop.IoLoop;
+import io.relaymem.server.loop.WakeupGrid;
 import io.relaymem.server.peer.PeerListener;
 import io.relaymem.server.peer.PeerTransport;
 import io.relaymem.server.request.ReplicaGateway;
 import io.relaymem.server.status.EventCounters;
 import io.relaymem.server.status.NodeReport;
 import io.relaymem.server.status.StatusSource;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -58,6 +60,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     private final IoLoop loop;
     private final PeerTransport transport;
     private final CoreEnvironment environment;
+    private final IdleDetector idleDetector = new IdleDetector();
     private volatile @Nullable NodeCore core;
 
     /** Has the addresses of {@link #appliedGenerations}. */
@@ -113,6 +116,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     @Override
     public void onMessage(Envelope envelope) {
         if (isLoaded()) {
+            idleDetector.recordMessage(envelope.sender());
             getReplica().receive(envelope);
         }
     }
@@ -159,11 +163,13 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
 
     @Override
     public void submitWrite(WriteSubmission write) {
+        idleDetector.recordRequest();
         getReplica().submitWrite(write);
     }
 
     @Override
     public void submitRead(ReadSubmission read) {
+        idleDetector.recordRequest();
         getReplica().submitRead(read);
     }
 
@@ -199,7 +205,10 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
         if (!replica.getGenerations().equals(appliedGenerations)) {
             updateAddresses(replica.getGenerations());
         }
-        return replica.poll();
+        long waitNanos = replica.poll();
+        return idleDetector.canPostponeTimers(config.nodeId(), replica.getView(), waitNanos, System.nanoTime())
+                ? WakeupGrid.computeDelayNanos(Instant.now(), IdleDetector.WAKEUP_INTERVAL_NANOS)
+                : waitNanos;
     }
 
     private void updateAddresses(Generations generations) {

@@ -40,6 +40,7 @@ public final class FleetTarget implements Target {
     private final LocalFleet fleet;
     private final List<Member> members;
     private final EndpointTarget endpoint;
+    private final boolean keepData;
     private final Consumer<String> progress;
     private final Set<Member> faultedMembers = new LinkedHashSet<>();
     private @Nullable CompletableFuture<String> migrationResult;
@@ -57,7 +58,8 @@ public final class FleetTarget implements Target {
         }
     }
 
-    public FleetTarget(Path directory, Consumer<String> progress) {
+    public FleetTarget(Path directory, boolean keepData, Consumer<String> progress) {
+        this.keepData = keepData;
         this.progress = progress;
         fleet = LocalFleet.open(directory);
         members = fleet.getClusters().stream()
@@ -136,8 +138,10 @@ public final class FleetTarget implements Target {
 
     @Override
     public void deleteNamespaces(List<String> namespaces) {
-        undoFaults();
-        endpoint.deleteNamespaces(namespaces);
+        if (!keepData) {
+            undoFaults();
+            endpoint.deleteNamespaces(namespaces);
+        }
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.relaymem.server.loop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.time.Instant;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -66,8 +67,14 @@ public final class IoLoop implements Executor {
         eventLoop.schedule(() -> runGuarded(task), delayMs, TimeUnit.MILLISECONDS);
     }
 
+    /** Runs {@code task} at each multiple of {@code intervalMs} on the {@link WakeupGrid}. */
     public void scheduleRepeatedly(Runnable task, long intervalMs) {
-        eventLoop.scheduleWithFixedDelay(() -> runGuarded(task), intervalMs, intervalMs, TimeUnit.MILLISECONDS);
+        long delayNanos = WakeupGrid.computeDelayNanos(Instant.now(), TimeUnit.MILLISECONDS.toNanos(intervalMs));
+        Runnable repetition = () -> {
+            task.run();
+            scheduleRepeatedly(task, intervalMs);
+        };
+        eventLoop.schedule(() -> runGuarded(repetition), delayNanos, TimeUnit.NANOSECONDS);
     }
 
     /** Closes the loop's channels and waits until it has terminated. */
