@@ -80,6 +80,7 @@ final class FleetConfigureCommand implements Runnable {
                 ioThreadCount,
                 /* snapshotMinBytes= */ null,
                 /* snapshotIntervalMs= */ null,
+                /* compactionIntervalMs= */ null,
                 /* maxConnections= */ null);
         List<String> hosts = HostsFile.readHosts(hostsFile);
         FleetMap map = new FleetConfigurator(nodeCount, basePort, dataDirectory, settings, !withoutTls)

@@ -79,6 +79,7 @@ final class ClusterFormatter {
                     options.ioThreadCount(),
                     /* snapshotMinBytes= */ hasTrigger ? options.snapshotTriggerBytes() : null,
                     /* snapshotIntervalMs= */ hasTrigger ? 0L : null,
+                    /* compactionIntervalMs= */ null,
                     /* maxConnections= */ null);
         } catch (ConfigException e) {
             throw new ClusterException("invalid option: " + e.getMessage(), e);

@@ -30,6 +30,7 @@ import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.request.ReplacementRequest;
+import io.relaymem.consensus.request.StorageCommands;
 import io.relaymem.consensus.request.WriteSubmission;
 import io.relaymem.consensus.snapshot.Snapshots;
 import io.relaymem.consensus.state.PeerTable;
@@ -181,6 +182,10 @@ public final class Replica {
     /** Compares all nodes' state digests at one index. */
     public void checkDigests(Consumer<MigrationOutcome> callback) {
         migrationRequests.submit(null, callback);
+    }
+
+    public StorageCommands getStorageCommands() {
+        return snapshots;
     }
 
     /** Trusts this node's disk on the operator's word. Acknowledged writes that no reachable node holds are lost. */

@@ -120,7 +120,13 @@ public final class MemoryEngine implements AutoCloseable {
     /** Captures the state at the applied index without copying it. One snapshot can be open at a time. */
     public EngineSnapshot beginSnapshot() {
         getOpenState();
-        return new EngineSnapshot(snapshots.beginSnapshot());
+        return new EngineSnapshot(snapshots.beginSnapshot(/* full= */ false));
+    }
+
+    /** Like {@link #beginSnapshot}, but no part of the snapshot holds a memory that was removed or replaced. */
+    public EngineSnapshot beginFullSnapshot() {
+        getOpenState();
+        return new EngineSnapshot(snapshots.beginSnapshot(/* full= */ true));
     }
 
     /** Frees the state. Until the restore finishes, recalls fail with {@code RECOVERING} and nothing may be applied. */

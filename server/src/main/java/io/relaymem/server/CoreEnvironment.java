@@ -2,6 +2,7 @@ package io.relaymem.server;
 
 import io.relaymem.consensus.config.LogLimits;
 import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.consensus.config.SnapshotLimits;
 import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.consensus.port.Clock;
 import io.relaymem.consensus.port.ReplicaListener;
@@ -24,7 +25,6 @@ import io.relaymem.storage.StorageListener;
 import io.relaymem.storage.file.LocalDisk;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -116,8 +116,8 @@ final class CoreEnvironment implements Clock, ReplicaListener, StorageListener {
 
     private static NodeCoreConfig createCoreConfig(NodeConfig config) {
         NodeSettings settings = config.settings();
-        LogLimits limits = LogLimits.DEFAULT.withSnapshotTrigger(
-                settings.snapshotMinBytes(), TimeUnit.MILLISECONDS.toNanos(settings.snapshotIntervalMs()));
+        LogLimits limits = LogLimits.DEFAULT.withSnapshots(SnapshotLimits.DEFAULT.withSchedule(
+                settings.snapshotMinBytes(), settings.snapshotIntervalMs(), settings.compactionIntervalMs()));
         return new NodeCoreConfig(
                 new ReplicaConfig(
                         config.nodeId(), config.nodes().size(), Timeouts.createDefault(settings.leaseMs()), limits),

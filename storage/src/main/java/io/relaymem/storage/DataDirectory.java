@@ -63,8 +63,12 @@ public record DataDirectory(Disk disk, StorageConfig config) {
 
     /** Opens for reading a file whose absence is damage. */
     public DiskFile openRequiredFile(String name) throws IOException {
+        return openRequiredFile(name, OpenMode.READ);
+    }
+
+    public DiskFile openRequiredFile(String name, OpenMode readMode) throws IOException {
         try {
-            return openFile(name, OpenMode.READ);
+            return openFile(name, readMode);
         } catch (NoSuchFileException missing) {
             throw new CorruptionException(name + " is missing");
         }

@@ -1,11 +1,14 @@
 package io.relaymem.storage;
 
+import io.relaymem.consensus.port.CompactionStore;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.port.SnapshotStore;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.storage.file.Disk;
 import io.relaymem.storage.file.DiskFile;
+import io.relaymem.storage.file.LocalDisk;
 import io.relaymem.storage.file.OpenMode;
+import io.relaymem.storage.snapshot.BackupFile;
 import io.relaymem.storage.snapshot.FileSnapshotStore;
 import io.relaymem.storage.snapshot.SnapshotContent;
 import io.relaymem.storage.wal.GroupCommitWal;
@@ -16,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +35,8 @@ public final class NodeStorage implements AutoCloseable {
     private final Quarantine quarantine;
     private final FileSnapshotStore snapshots;
     private final GroupCommitWal wal;
-    private volatile RecoveryDiagnosis diagnosis;
+    private final CompactionStore compaction;
+    private final RecoveryDiagnosis diagnosis;
     private volatile boolean deleteQuarantineWhenCurrent;
 
     private NodeStorage(
@@ -50,7 +55,7 @@ public final class NodeStorage implements AutoCloseable {
         resources.push(snapshots);
         Recovery.Result result = new Recovery(context, witness, snapshots, target).recoverState(quarantine);
         // Before the first write, because the parts of an interrupted snapshot may have filled the disk.
-        snapshots.deleteUnreferencedParts();
+        snapshots.deleteUnreferencedPartsAtStart();
 
         HardState hardState = target.lowerStatus(result.status());
         WalWriter writer = new WalWriter(directory, witness, writerId);
@@ -59,10 +64,12 @@ public final class NodeStorage implements AutoCloseable {
         String detail = getLowestStatus(hardState) == result.status()
                 ? result.detail()
                 : result.detail() + ", but the node had not rejoined its cluster when it last stopped";
-        diagnosis = new RecoveryDiagnosis(result.status(), detail, quarantine.findNewestDirectory());
+        diagnosis = new RecoveryDiagnosis(result.status(), detail, quarantine.getNewestDirectory());
         deleteQuarantineWhenCurrent =
                 diagnosis.quarantineDirectory() != null && getLowestStatus(hardState) != DiskStatus.CURRENT;
         wal = new GroupCommitWal(context, writer, this::onHardStateDurable);
+        compaction = new FileCompactionStore(context, wal.createEraser(), snapshots, quarantine);
+        requireDirectIo(directory);
     }
 
     /**
@@ -71,6 +78,19 @@ public final class NodeStorage implements AutoCloseable {
      * @throws StorageException if the node has data or a witness already, or on an I/O error
      */
     public static void format(Disk disk, StorageConfig config) {
+        formatDirectory(disk, config, null);
+    }
+
+    /** Like {@link #format}, with the state of {@code backup}. Every node of the new cluster needs the same backup. */
+    public static void restoreBackup(Disk disk, StorageConfig config, BackupFile backup) {
+        if (backup.readHeader().clusterId().toString().equals(config.clusterId())) {
+            throw new StorageException("cannot restore %s under its own cluster id %s; configure a new cluster"
+                    .formatted(backup.path(), config.clusterId()));
+        }
+        formatDirectory(disk, config, backup);
+    }
+
+    private static void formatDirectory(Disk disk, StorageConfig config, @Nullable BackupFile backup) {
         DataDirectory directory = new DataDirectory(disk, config);
         Deque<Closeable> resources = new ArrayDeque<>();
         try {
@@ -83,6 +103,9 @@ public final class NodeStorage implements AutoCloseable {
                 throw new StorageException(
                         "cannot format %s: the witness %s shows that this node exists; start it, and it recovers from its peers"
                                 .formatted(config.dataDirectory(), config.getWitnessFile()));
+            }
+            if (backup != null) {
+                installBackup(directory, backup);
             }
             try (WalWriter writer = new WalWriter(directory, witness, FORMAT_WRITER_ID)) {
                 writer.startWriting(null, HardState.INITIAL);
@@ -125,8 +148,12 @@ public final class NodeStorage implements AutoCloseable {
         return snapshots;
     }
 
+    public CompactionStore getCompaction() {
+        return compaction;
+    }
+
     public RecoveryDiagnosis getDiagnosis() {
-        return diagnosis;
+        return new RecoveryDiagnosis(diagnosis.detectedStatus(), diagnosis.detail(), quarantine.getNewestDirectory());
     }
 
     /** Keeps the quarantined files although the node becomes current: after an override, no peer has replaced them. */
@@ -145,10 +172,36 @@ public final class NodeStorage implements AutoCloseable {
         if (deleteQuarantineWhenCurrent && getLowestStatus(hardState) == DiskStatus.CURRENT) {
             deleteQuarantineWhenCurrent = false;
             context.submitHousekeepingTask(() -> {
-                quarantine.deleteAll();
-                diagnosis = new RecoveryDiagnosis(
-                        diagnosis.detectedStatus(), diagnosis.detail(), quarantine.findNewestDirectory());
+                try {
+                    quarantine.deleteAll();
+                } catch (IOException error) {
+                    LOG.warn("Cannot delete the quarantined files: {}", error.toString());
+                }
             });
+        }
+    }
+
+    /** A failure leaves no data files, so that the restore can be repeated. */
+    private static void installBackup(DataDirectory directory, BackupFile backup) throws IOException {
+        try {
+            backup.installSnapshot(directory);
+        } catch (StorageException error) {
+            for (String name : directory.listDataFiles()) {
+                directory.deleteFile(name);
+            }
+            throw error;
+        }
+    }
+
+    /** Fails at start instead of at the first snapshot. */
+    private static void requireDirectIo(DataDirectory directory) {
+        try {
+            directory.openFile(DataDirectory.WAL_MANIFEST, OpenMode.DIRECT_READ).close();
+        } catch (IOException | UnsupportedOperationException error) {
+            throw new StorageException(
+                    "%s does not support direct I/O; use another file system, or the JVM option -D%s=false"
+                            .formatted(directory.config().dataDirectory(), LocalDisk.DIRECT_IO_PROPERTY),
+                    error);
         }
     }
 

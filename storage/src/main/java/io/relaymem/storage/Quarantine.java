@@ -8,15 +8,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps damaged files until the node has recovered from its peers. It holds at most two sets: the first, which has the
  * data from before the damage, and the latest.
  */
 final class Quarantine {
-    private static final Logger LOG = LoggerFactory.getLogger(Quarantine.class);
 
     /** Written last, so it also marks a set as complete. An interrupted move continues into the same directory. */
     private static final String REASON_FILE = "reason.txt";
@@ -25,12 +22,14 @@ final class Quarantine {
     private final Disk disk;
     private final Path first;
     private final Path latest;
+    private volatile @Nullable Path newestDirectory;
 
-    Quarantine(DataDirectory directory) {
+    Quarantine(DataDirectory directory) throws IOException {
         this.directory = directory;
         this.disk = directory.disk();
         this.first = directory.resolve("quarantine-1");
         this.latest = directory.resolve("quarantine-2");
+        this.newestDirectory = findNewestDirectory();
     }
 
     /** Moves all WAL and snapshot files out of the data directory. */
@@ -50,24 +49,26 @@ final class Quarantine {
             file.sync();
         }
         disk.syncDirectory(target);
+        newestDirectory = target;
     }
 
-    /** Returns the directory of the newest set, or null if there is none. */
+    /** Returns the directory of the newest set, or null if there is none. Any thread may call this. */
     @Nullable
-    Path findNewestDirectory() throws IOException {
+    Path getNewestDirectory() {
+        return newestDirectory;
+    }
+
+    void deleteAll() throws IOException {
+        deleteDirectory(latest);
+        deleteDirectory(first);
+        newestDirectory = null;
+    }
+
+    private @Nullable Path findNewestDirectory() throws IOException {
         if (isComplete(latest)) {
             return latest;
         }
         return isComplete(first) ? first : null;
-    }
-
-    void deleteAll() {
-        try {
-            deleteDirectory(latest);
-            deleteDirectory(first);
-        } catch (IOException error) {
-            LOG.warn("Cannot delete the quarantined files: {}", error.toString());
-        }
     }
 
     private boolean isComplete(Path set) throws IOException {

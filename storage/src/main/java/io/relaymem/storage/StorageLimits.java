@@ -8,7 +8,8 @@ import io.relaymem.storage.file.LocalDisk;
  * @param sectorBytes the unit that the device writes atomically; WAL batches start at its multiples, so it must not
  *     change for an existing data directory
  * @param pageBytes the alignment of WAL and snapshot writes
- * @param blockBytes the unit of bulk I/O and of snapshot checksums
+ * @param blockBytes the unit of bulk I/O on WAL segments
+ * @param partBlockBytes the unit of I/O and of checksums in snapshot parts
  * @param batchBytes the most that one WAL fsync covers; one larger record is written alone
  * @param maxPendingBytes the unwritten WAL buffers above which the node stops
  * @param minSegmentBytes the size of the first WAL segment; each later one doubles, up to {@code maxSegmentBytes}
@@ -18,20 +19,22 @@ public record StorageLimits(
         int sectorBytes,
         int pageBytes,
         int blockBytes,
+        int partBlockBytes,
         int batchBytes,
         long maxPendingBytes,
         int minSegmentBytes,
         int maxSegmentBytes,
         int maxRecycledSegmentCount) {
-    public static final StorageLimits DEFAULT =
-            new StorageLimits(512, LocalDisk.PAGE_BYTES, 256 << 10, 1 << 20, 128 << 20, 256 << 10, 16 << 20, 40);
+    public static final StorageLimits DEFAULT = new StorageLimits(
+            512, LocalDisk.PAGE_BYTES, 256 << 10, 1 << 20, 1 << 20, 128 << 20, 256 << 10, 16 << 20, 40);
 
     /** Limits under which a few records reach every code path, for simulation. */
-    public static final StorageLimits TINY = new StorageLimits(64, 128, 512, 512, 64 << 20, 512, 2048, 2);
+    public static final StorageLimits TINY = new StorageLimits(64, 128, 512, 512, 512, 64 << 20, 512, 2048, 2);
 
     public StorageLimits {
         requireMultiple("pageBytes", pageBytes, sectorBytes);
         requireMultiple("blockBytes", blockBytes, pageBytes);
+        requireMultiple("partBlockBytes", partBlockBytes, pageBytes);
         requireMultiple("minSegmentBytes", minSegmentBytes, blockBytes);
         requireMultiple("maxSegmentBytes", maxSegmentBytes, minSegmentBytes);
     }

@@ -169,11 +169,15 @@ public final class StorageBenchmark {
         private void createSnapshot(Position position) {
             snapshotRunning = true;
             long snapshotStartNanos = System.nanoTime();
-            storage.getSnapshots().createSnapshot(new SnapshotMetadata(position, 0, false, null, false), created -> {
-                snapshotRunning = false;
-                snapshotMillis.recordValue((System.nanoTime() - snapshotStartNanos) / 1_000_000);
-                storage.getWal().releasePrefix(storage.getWal().createMark(), position.index(), 0);
-            });
+            storage.getSnapshots()
+                    .createSnapshot(
+                            new SnapshotMetadata(position, 0, false, null, false),
+                            /* full= */ true,
+                            created -> {
+                                snapshotRunning = false;
+                                snapshotMillis.recordValue((System.nanoTime() - snapshotStartNanos) / 1_000_000);
+                                storage.getWal().releasePrefix(storage.getWal().createMark(), position.index(), 0);
+                            });
         }
 
         private void onDurable(long syncId) {
@@ -219,7 +223,7 @@ public final class StorageBenchmark {
         }
 
         @Override
-        public Capture beginCapture() {
+        public Capture beginCapture(boolean full) {
             return this;
         }
 

@@ -116,6 +116,11 @@ public sealed interface Message {
 
     /** Every node's periodic report to every other node. */
     record PeerReport(
-            DiskStatus legacyStatus, DiskStatus raftStatus, Position applied, long appliedIndex, long wallClockMs)
+            DiskStatus legacyStatus,
+            DiskStatus raftStatus,
+            Position applied,
+            long appliedIndex,
+            long wallClockMs,
+            boolean logFull)
             implements Message {}
 }

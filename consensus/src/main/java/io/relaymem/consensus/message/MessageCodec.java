@@ -123,7 +123,8 @@ public final class MessageCodec {
                         .putEnum(report.raftStatus())
                         .putPosition(report.applied())
                         .putLong(report.appliedIndex())
-                        .putLong(report.wallClockMs());
+                        .putLong(report.wallClockMs())
+                        .putBoolean(report.logFull());
             case Message.PreVote request ->
                 out.putEnum(Tag.PRE_VOTE)
                         .putEnum(request.layer())
@@ -264,7 +265,8 @@ public final class MessageCodec {
             case FORWARD_REFUSED ->
                 new Message.ForwardReply(in.getLong(), new WriteOutcome.Refused(in.getEnum(Refusal.values())));
             case PEER_REPORT ->
-                new Message.PeerReport(in.getStatus(), in.getStatus(), in.getPosition(), in.getLong(), in.getLong());
+                new Message.PeerReport(
+                        in.getStatus(), in.getStatus(), in.getPosition(), in.getLong(), in.getLong(), in.getBoolean());
             case PRE_VOTE -> new Message.PreVote(in.getLayer(), in.getLong(), in.getPosition());
             case PRE_VOTE_REPLY ->
                 new Message.PreVoteReply(in.getLayer(), in.getLong(), in.getBoolean(), in.getLong(), in.getStatus());

@@ -25,6 +25,7 @@ public interface ReplicaListener {
         DOWNLOAD_STARTED,
         SNAPSHOT_INSTALLED,
         WAL_RELEASED,
-        DIGEST_MISMATCH
+        DIGEST_MISMATCH,
+        FILES_COMPACTED
     }
 }

@@ -9,5 +9,6 @@ public record ReplicaPorts(
         Transport transport,
         WriteAheadLog wal,
         SnapshotStore snapshots,
+        CompactionStore compaction,
         StateMachine stateMachine,
         ReplicaListener listener) {}

@@ -5,16 +5,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the node's latest snapshot. No method blocks, and each callback runs later, on the replica's thread. Apart from
- * {@link #readChunk}, the replica has at most one call in progress.
+ * {@link #readChunk} and the chunks of one download, the replica has at most one call in progress.
  */
 public interface SnapshotStore {
     /**
      * Captures the state machine's state during this call and writes it in the background. The callback receives the
      * snapshot once it is durable and the latest, or null if it could not be written.
+     *
+     * @param full whether it must share no part with earlier snapshots that may hold removed data
      */
-    void createSnapshot(SnapshotMetadata metadata, Consumer<@Nullable SnapshotDescriptor> callback);
+    void createSnapshot(SnapshotMetadata metadata, boolean full, Consumer<@Nullable SnapshotDescriptor> callback);
 
-    /** Reads 1 to {@code maxBytes} bytes of the stream, or yields null if {@code snapshotId} is not the latest. */
+    /** Reads {@code maxBytes} bytes of the stream, fewer at its end. Yields null unless it is the latest snapshot. */
     void readChunk(long snapshotId, long offset, int maxBytes, Consumer<byte @Nullable []> callback);
 
     /**

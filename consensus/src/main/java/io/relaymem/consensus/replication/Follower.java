@@ -47,6 +47,10 @@ public final class Follower {
         if (append.hasCurrentQuorum()) {
             state.onCurrentQuorumContact(layer);
         }
+        if (state.getLogPressure().refusesEntries() && append.entries().entryCount() > 0) {
+            // Like a lost message: the next heartbeat makes the leader send the entries again.
+            return;
+        }
         LogMerger.Result result = LogMerger.merge(state, append.previous(), append.entries());
         if (result.isMatched()) {
             state.getLayer(layer).advanceCommitIndex(Math.min(append.commitIndex(), result.index()));

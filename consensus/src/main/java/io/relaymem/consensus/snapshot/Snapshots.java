@@ -1,52 +1,55 @@
 package io.relaymem.consensus.snapshot;
 
-import io.relaymem.consensus.config.LogLimits;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.consensus.port.SnapshotStore;
+import io.relaymem.consensus.request.CompactionOutcome;
+import io.relaymem.consensus.request.StorageCommands;
 import io.relaymem.consensus.state.AppliedState;
 import io.relaymem.consensus.state.LayerState;
 import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
-import io.relaymem.consensus.state.SnapshotReads;
 import io.relaymem.consensus.view.Phase;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes snapshots, serves them to peers, and downloads and installs a peer's. One of these writes at a time. */
-public final class Snapshots {
+public final class Snapshots implements StorageCommands {
     private enum Activity {
         IDLE,
         CREATING,
-        AWAITING_CHUNK,
-        STORING,
+        DOWNLOADING,
         LOADING
     }
+
+    static final String WRITE_FAILURE = "the snapshot could not be written";
 
     private final ReplicaState state;
     private final ReplicaContext context;
     private final AppliedState applied;
     private final SnapshotStore store;
+    private final SnapshotTrigger trigger;
+    private final LogBudget logBudget;
     private final LogCompactor compactor;
+    private final FileCompaction compaction;
+    private final ChunkServer server;
     private final Runnable installListener;
     private @Nullable SnapshotDescriptor latest;
+    private @Nullable ChunkDownload download;
+
+    /** The backup that awaits the start of the next snapshot. */
+    private @Nullable Consumer<CompactionOutcome> backupCallback;
+
     private Activity activity = Activity.IDLE;
-    private long nextSnapshotNanos;
     private long retryNanos;
     private long lastProbeNanos;
-
-    /** Until this time a peer is assumed to be downloading, so the latest snapshot should not be replaced. */
-    private long servingEndNanos;
-
-    private @Nullable SnapshotDescriptor download;
-    private int sourceId;
-    private long downloadedBytes;
-    private long chunkRequestNanos;
-    private long chunkProgressNanos;
 
     public Snapshots(
             ReplicaState state, PeerTable peers, @Nullable SnapshotDescriptor latest, Runnable installListener) {
@@ -54,15 +57,15 @@ public final class Snapshots {
         this.context = state.getContext();
         this.applied = state.getApplied();
         this.store = context.ports().snapshots();
-        this.compactor = new LogCompactor(state, peers);
+        this.trigger = new SnapshotTrigger(state);
+        this.logBudget = new LogBudget(state, peers);
+        this.compactor = new LogCompactor(state);
+        this.compaction = new FileCompaction(state);
+        this.server = new ChunkServer(state);
         this.latest = latest;
         this.installListener = installListener;
         this.retryNanos = context.getNowNanos();
-        this.servingEndNanos = retryNanos;
         this.lastProbeNanos = retryNanos;
-        // The nodes take turns, so that a quorum is never busy with snapshots at the same time.
-        this.nextSnapshotNanos =
-                retryNanos + context.getLimits().snapshotIntervalNanos() / context.getNodeCount() * context.getNodeId();
     }
 
     public @Nullable SnapshotDescriptor getLatest() {
@@ -75,27 +78,22 @@ public final class Snapshots {
     }
 
     public long getDownloadedBytes() {
-        return download == null ? 0 : downloadedBytes;
+        return download == null ? 0 : download.getReceivedBytes();
     }
 
     public long getDownloadTotalBytes() {
-        return download == null ? 0 : download.byteCount();
+        return download == null ? 0 : download.getTotalBytes();
     }
 
     public void runTimers(long nowNanos) {
         probeDiskIfDue(nowNanos);
-        if (activity == Activity.AWAITING_CHUNK) {
-            if (nowNanos - chunkProgressNanos > 2 * context.getTimeouts().getContactNanos()) {
-                failDownload("the source is silent");
-            } else if (nowNanos - chunkRequestNanos > 2 * context.getTimeouts().heartbeatNanos()) {
-                requestChunk();
-            }
+        compaction.runTimers(nowNanos);
+        if (download != null) {
+            download.runTimers(nowNanos);
         } else if (activity == Activity.IDLE && isSnapshotDue(nowNanos)) {
-            createSnapshot(nowNanos);
+            createSnapshot(compaction.needsSnapshot());
         }
-        if (latest != null) {
-            compactor.compactLogs(latest.metadata());
-        }
+        logBudget.enforceLimits(latest, nowNanos);
     }
 
     /** Starts to download {@code snapshot}. The caller has checked the sender's epoch or round. */
@@ -107,46 +105,56 @@ public final class Snapshots {
         if (snapshot.metadata().fence() != null) {
             state.seal();
         }
-        download = snapshot;
-        sourceId = nodeId;
-        downloadedBytes = 0;
-        chunkProgressNanos = context.getNowNanos();
-        requestChunk();
+        activity = Activity.DOWNLOADING;
+        download = new ChunkDownload(state, nodeId, snapshot, new Installer());
+        download.requestChunks();
         context.reportEvent(ReplicaListener.Event.DOWNLOAD_STARTED, "source=" + nodeId + " " + describe(snapshot));
     }
 
     public void onChunkRequest(int nodeId, Message.ChunkRequest request) {
-        SnapshotReads reads = state.getSnapshotReads();
-        if (reads.isStalled()) {
-            return;
-        }
-        servingEndNanos = context.getNowNanos() + context.getTimeouts().getContactNanos();
-        reads.onReadStarted();
-        store.readChunk(
-                request.snapshotId(), request.offset(), context.getLimits().batchBytes(), bytes -> {
-                    reads.onReadFinished();
-                    context.send(
-                            nodeId,
-                            new Message.ChunkReply(
-                                    request.snapshotId(), request.offset(), bytes == null ? new byte[0] : bytes));
-                });
+        server.onChunkRequest(nodeId, request);
     }
 
     public void onChunkReply(Message.ChunkReply reply) {
-        SnapshotDescriptor snapshot = download;
-        if (activity != Activity.AWAITING_CHUNK
-                || snapshot == null
-                || reply.snapshotId() != snapshot.id()
-                || reply.offset() != downloadedBytes) {
-            return;
+        if (download != null) {
+            download.onChunkReply(reply);
         }
-        if (reply.bytes().length == 0) {
-            failDownload("the source no longer has the snapshot");
-            return;
+    }
+
+    @Override
+    public void compactFiles(Consumer<CompactionOutcome> callback) {
+        compaction.requestCompaction(failure -> callback.accept(createOutcome(failure)));
+    }
+
+    @Override
+    public void beginBackup(Consumer<CompactionOutcome> callback) {
+        if (backupCallback != null) {
+            callback.accept(new CompactionOutcome.Failed("another backup is waiting for its snapshot"));
+        } else if (applied.getClientIndex() == 0) {
+            callback.accept(new CompactionOutcome.Failed("the node has no state"));
+        } else {
+            backupCallback = callback;
         }
-        activity = Activity.STORING;
-        downloadedBytes += reply.bytes().length;
-        store.writeChunk(snapshot, reply.offset(), reply.bytes(), stored -> onChunkStored(snapshot, stored));
+    }
+
+    @Override
+    public void readBackup(long snapshotId, long offset, Consumer<byte @Nullable []> callback) {
+        if (latest != null && latest.id() == snapshotId) {
+            server.readBackup(latest, offset, callback);
+        } else {
+            callback.accept(null);
+        }
+    }
+
+    private CompactionOutcome createOutcome(@Nullable String failure) {
+        if (failure != null) {
+            return new CompactionOutcome.Failed(failure);
+        }
+        SnapshotDescriptor snapshot = Objects.requireNonNull(latest);
+        byte[] metadata = new byte[SnapshotMetadata.ENCODED_BYTES];
+        snapshot.metadata().encode(ByteBuffer.wrap(metadata).order(ByteOrder.LITTLE_ENDIAN));
+        return new CompactionOutcome.Done(
+                snapshot.metadata().getClientIndex(), snapshot.id(), snapshot.byteCount(), metadata);
     }
 
     private static String describe(SnapshotDescriptor snapshot) {
@@ -155,7 +163,7 @@ public final class Snapshots {
 
     /** Writing or loading a snapshot can take any time, so only an fsync reveals that the disk hangs meanwhile. */
     private void probeDiskIfDue(long nowNanos) {
-        if (activity == Activity.IDLE || activity == Activity.AWAITING_CHUNK) {
+        if (activity == Activity.IDLE || (download != null && download.isAwaitingSource())) {
             lastProbeNanos = nowNanos;
         } else if (nowNanos - lastProbeNanos >= context.getTimeouts().electionNanos()
                 && !state.getSyncQueue().isStalled()) {
@@ -171,102 +179,102 @@ public final class Snapshots {
         if (isCrossingFence || nowNanos - retryNanos < 0) {
             return false;
         }
-        long uncoveredBytes =
-                getUncoveredBytes(Layer.LEGACY) + (applied.hasFence() ? getUncoveredBytes(Layer.RAFT) : 0);
-        LogLimits limits = context.getLimits();
-        if (nowNanos - servingEndNanos < 0) {
-            return uncoveredBytes >= 2 * limits.snapshotMaxBytes();
+        if (trigger.isUrgent(latest)) {
+            return true;
         }
-        boolean isFinalizing = applied.getPhase() == Phase.FINALIZED
-                && (latest == null || !latest.metadata().finalized());
-        return isFinalizing
-                || uncoveredBytes >= limits.snapshotMaxBytes()
-                || (uncoveredBytes >= limits.snapshotMinBytes() && nowNanos - nextSnapshotNanos >= 0);
+        if (server.hasReader(nowNanos)) {
+            return false;
+        }
+        return backupCallback != null
+                || (compaction.isRunning() ? compaction.needsSnapshot() : trigger.pollTrigger(latest));
     }
 
-    private long getUncoveredBytes(Layer layer) {
-        long coveredIndex =
-                latest == null ? 0 : latest.metadata().getLastPosition(layer).index();
-        return state.getLog(layer)
-                .getByteCount(coveredIndex, state.getLayer(layer).getAppliedIndex());
-    }
-
-    private void createSnapshot(long nowNanos) {
+    private void createSnapshot(boolean isForCompaction) {
         activity = Activity.CREATING;
-        nextSnapshotNanos = nowNanos + context.getLimits().snapshotIntervalNanos();
         SnapshotMetadata metadata = new SnapshotMetadata(
                 applied.getPosition(),
                 applied.getTimestampMs(),
                 applied.isRaftEnabled(),
                 applied.hasFence() ? state.getFence() : null,
                 applied.getPhase() == Phase.FINALIZED);
-        store.createSnapshot(metadata, this::onSnapshotCreated);
+        Consumer<CompactionOutcome> backup = backupCallback;
+        backupCallback = null;
+        store.createSnapshot(metadata, isForCompaction || backup != null, snapshot -> {
+            activity = Activity.IDLE;
+            if (snapshot == null) {
+                onSnapshotFailed(isForCompaction);
+            } else {
+                onSnapshotCreated(snapshot, isForCompaction);
+            }
+            if (backup != null) {
+                server.extendBackupLease();
+                backup.accept(createOutcome(snapshot == null ? WRITE_FAILURE : null));
+            }
+        });
         context.reportEvent(ReplicaListener.Event.SNAPSHOT_STARTED, "index=" + metadata.getClientIndex());
     }
 
-    private void onSnapshotCreated(@Nullable SnapshotDescriptor snapshot) {
-        activity = Activity.IDLE;
-        if (snapshot == null) {
-            retryNanos = context.getNowNanos() + context.getTimeouts().getContactNanos();
-            context.reportEvent(ReplicaListener.Event.SNAPSHOT_FAILED, "the snapshot could not be written");
-            return;
-        }
+    private void onSnapshotCreated(SnapshotDescriptor snapshot, boolean isForCompaction) {
         latest = snapshot;
-        compactor.releaseWal(snapshot.metadata());
+        boolean isWalReleasable = compactor.releaseWal(snapshot.metadata());
         context.reportEvent(ReplicaListener.Event.SNAPSHOT_CREATED, describe(snapshot));
+        if (isForCompaction) {
+            compaction.onSnapshotCreated(isWalReleasable);
+        }
     }
 
-    private void requestChunk() {
-        activity = Activity.AWAITING_CHUNK;
-        chunkRequestNanos = context.getNowNanos();
-        context.send(
-                sourceId,
-                new Message.ChunkRequest(Objects.requireNonNull(download).id(), downloadedBytes));
+    private void onSnapshotFailed(boolean isForCompaction) {
+        retryNanos = context.getNowNanos() + context.getTimeouts().getContactNanos();
+        context.reportEvent(ReplicaListener.Event.SNAPSHOT_FAILED, WRITE_FAILURE);
+        if (state.getLogPressure().isFull()) {
+            // As a leader, this node would refuse writes until its disk is repaired.
+            state.onSnapshotNotStored();
+        }
+        if (isForCompaction) {
+            compaction.onSnapshotFailed();
+        }
     }
 
-    private void onChunkStored(SnapshotDescriptor snapshot, boolean stored) {
-        chunkProgressNanos = context.getNowNanos();
-        if (!stored) {
-            state.onDownloadNotStored();
-            failDownload("a chunk could not be written");
-        } else if (downloadedBytes < snapshot.byteCount()) {
-            requestChunk();
-        } else {
+    /** Makes a downloaded snapshot the latest, and loads it unless the log has overtaken it. */
+    private final class Installer implements ChunkDownload.Listener {
+        @Override
+        public void onAllChunksStored(SnapshotDescriptor snapshot) {
             // The seal must be durable before a snapshot that includes the fence is.
             state.getSyncQueue()
-                    .runWhenDurable(() ->
-                            store.commitDownload(snapshot, committed -> onDownloadCommitted(snapshot, committed)));
+                    .runWhenDurable(
+                            () -> store.commitDownload(snapshot, committed -> onCommitted(snapshot, committed)));
         }
-    }
 
-    private void onDownloadCommitted(SnapshotDescriptor snapshot, boolean committed) {
-        if (!committed) {
-            state.onDownloadNotStored();
-            failDownload("the snapshot could not be verified and stored");
-            return;
-        }
-        latest = snapshot;
-        if (applied.getPosition().isAtLeast(snapshot.metadata().position())) {
+        @Override
+        public void onDownloadFailed(String reason) {
             endDownload();
-        } else {
-            activity = Activity.LOADING;
-            state.adoptSnapshot(snapshot.metadata());
-            installListener.run();
-            store.loadSnapshot(() -> {
-                endDownload();
-                context.reportEvent(ReplicaListener.Event.SNAPSHOT_INSTALLED, describe(snapshot));
-            });
+            context.reportEvent(ReplicaListener.Event.SNAPSHOT_FAILED, reason);
         }
-        compactor.releaseWal(snapshot.metadata());
-    }
 
-    private void failDownload(String reason) {
-        endDownload();
-        context.reportEvent(ReplicaListener.Event.SNAPSHOT_FAILED, "download from node " + sourceId + ": " + reason);
-    }
+        private void onCommitted(SnapshotDescriptor snapshot, boolean committed) {
+            if (!committed) {
+                state.onSnapshotNotStored();
+                onDownloadFailed("the downloaded snapshot could not be verified and stored");
+                return;
+            }
+            latest = snapshot;
+            if (applied.getPosition().isAtLeast(snapshot.metadata().position())) {
+                endDownload();
+            } else {
+                activity = Activity.LOADING;
+                state.adoptSnapshot(snapshot.metadata());
+                installListener.run();
+                store.loadSnapshot(() -> {
+                    endDownload();
+                    context.reportEvent(ReplicaListener.Event.SNAPSHOT_INSTALLED, describe(snapshot));
+                });
+            }
+            compactor.releaseWal(snapshot.metadata());
+        }
 
-    private void endDownload() {
-        activity = Activity.IDLE;
-        download = null;
+        private void endDownload() {
+            activity = Activity.IDLE;
+            download = null;
+        }
     }
 }

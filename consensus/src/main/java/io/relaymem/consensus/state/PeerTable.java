@@ -9,7 +9,7 @@ import java.util.Arrays;
 /** Exchanges periodic reports with the peers. Their content guides timing and diagnosis, never a safety decision. */
 public final class PeerTable {
     private static final Message.PeerReport NO_REPORT =
-            new Message.PeerReport(DiskStatus.STALE, DiskStatus.STALE, Position.ORIGIN, 0, 0);
+            new Message.PeerReport(DiskStatus.STALE, DiskStatus.STALE, Position.ORIGIN, 0, 0, false);
 
     private static final class Peer {
         Message.PeerReport report = NO_REPORT;
@@ -35,14 +35,16 @@ public final class PeerTable {
         Message.PeerReport last = peers[context.getNodeId()].report;
         if (nowNanos - nextReportNanos >= 0
                 || last.legacyStatus() != state.getStatus(Layer.LEGACY)
-                || last.raftStatus() != state.getStatus(Layer.RAFT)) {
+                || last.raftStatus() != state.getStatus(Layer.RAFT)
+                || last.logFull() != state.getLogPressure().isFull()) {
             AppliedState applied = state.getApplied();
             Message.PeerReport report = new Message.PeerReport(
                     state.getStatus(Layer.LEGACY),
                     state.getStatus(Layer.RAFT),
                     applied.getPosition(),
                     applied.getClientIndex(),
-                    context.ports().clock().getWallClockMs());
+                    context.ports().clock().getWallClockMs(),
+                    state.getLogPressure().isFull());
             onReport(context.getNodeId(), context.incarnation(), report);
             context.broadcast(report);
             nextReportNanos = nowNanos + context.getTimeouts().getContactNanos() / 4;

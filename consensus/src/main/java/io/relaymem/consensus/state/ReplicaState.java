@@ -27,6 +27,7 @@ public final class ReplicaState {
     private final LayerState raft;
     private final AppliedState applied = new AppliedState();
     private HardState hardState;
+    private LogPressure logPressure = LogPressure.NONE;
     private @Nullable Fence fence;
     private Position durableEnd;
     private DiskStatus durableLegacyStatus;
@@ -74,13 +75,13 @@ public final class ReplicaState {
         return snapshotReads;
     }
 
-    /** Returns whether this node should not lead: an fsync or a snapshot read hangs, or a download was not stored. */
+    /** Returns whether this node should not lead: an fsync or a snapshot read hangs, or a snapshot was not stored. */
     public boolean hasDiskFault() {
         return syncQueue.isStalled() || snapshotReads.isStalled() || context.getNowNanos() - storeFailureEndNanos < 0;
     }
 
     /** Keeps this node from leading for long enough that another can be elected. */
-    public void onDownloadNotStored() {
+    public void onSnapshotNotStored() {
         storeFailureEndNanos = context.getNowNanos() + 2 * context.getTimeouts().getContactNanos();
     }
 
@@ -96,6 +97,14 @@ public final class ReplicaState {
     /** Returns whether this process has heard from a lease holder that was committing with a current majority. */
     public boolean hasObservedLegacyQuorum() {
         return legacyQuorumObserved;
+    }
+
+    public LogPressure getLogPressure() {
+        return logPressure;
+    }
+
+    public void setLogPressure(LogPressure value) {
+        logPressure = value;
     }
 
     public HardState getHardState() {

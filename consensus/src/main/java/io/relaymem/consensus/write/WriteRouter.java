@@ -185,7 +185,8 @@ public final class WriteRouter {
             PendingWrite write = held.removeFirst();
             if (write.requiredEpoch != PendingWrite.ANY_EPOCH && write.requiredEpoch != view.epoch()) {
                 write.refuse(Refusal.NO_LEADER);
-            } else if (unappliedBytes >= context.getLimits().unappliedBytes()) {
+            } else if (unappliedBytes >= context.getLimits().unappliedBytes()
+                    || state.getLogPressure().refusesWrites()) {
                 write.refuse(Refusal.OVERLOADED);
             } else {
                 batch.add(write.submission);

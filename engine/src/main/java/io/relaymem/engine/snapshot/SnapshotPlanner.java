@@ -24,7 +24,8 @@ public final class SnapshotPlanner {
         this.state = state;
     }
 
-    public SnapshotStream beginSnapshot() {
+    /** If {@code full}, the memories are written as a new base, so that no part holds a removed one. */
+    public SnapshotStream beginSnapshot(boolean full) {
         releaseFinishedSnapshot();
         if (openStream != null) {
             throw new IllegalStateException("the snapshot at index " + openStream.getIndex() + " is still open");
@@ -37,7 +38,7 @@ public final class SnapshotPlanner {
             output.addFrame(FrameType.SUMMARY, summary);
             return false;
         });
-        boolean isDelta = canWriteDelta();
+        boolean isDelta = !full && canWriteDelta();
         List<Long> memoryPartIds = planMemoryParts(isDelta, summaryPartId + 1, encoders);
         List<Manifest.RequestIdPart> requestIdParts = planRequestIdParts(summaryPartId + 2, encoders);
         Manifest manifest = new Manifest(

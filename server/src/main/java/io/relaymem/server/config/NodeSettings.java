@@ -3,7 +3,7 @@ package io.relaymem.server.config;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.relaymem.api.Limits;
-import io.relaymem.consensus.config.LogLimits;
+import io.relaymem.consensus.config.SnapshotLimits;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * The settings that have defaults.
  *
  * @param ioThreads the number of event loops; the first one also runs the replica
- * @param snapshotMinBytes the log growth that starts a snapshot once {@code snapshotIntervalMs} has passed
+ * @param snapshotMinBytes the log growth that starts a snapshot at the node's turn in each {@code snapshotIntervalMs}
+ * @param compactionIntervalMs the period in which the node erases forgotten data from its files; 0 for never
  */
 public record NodeSettings(
         int dimension,
@@ -21,14 +22,16 @@ public record NodeSettings(
         int ioThreads,
         long snapshotMinBytes,
         long snapshotIntervalMs,
+        long compactionIntervalMs,
         int maxConnections) {
     public static final NodeSettings DEFAULT = new NodeSettings(
             Limits.DEFAULT_DIMENSION,
             200L << 20,
             1_000,
             1,
-            LogLimits.DEFAULT.snapshotMinBytes(),
-            TimeUnit.NANOSECONDS.toMillis(LogLimits.DEFAULT.snapshotIntervalNanos()),
+            SnapshotLimits.DEFAULT.minBytes(),
+            SnapshotLimits.DEFAULT.intervalMs(),
+            SnapshotLimits.DEFAULT.compactionIntervalMs(),
             20_000);
 
     /** From this many loops on, clients delay the replica by more than its loop adds in capacity (journal/threads.md). */
@@ -39,8 +42,9 @@ public record NodeSettings(
         ConfigChecks.requireRange("max_memory_bytes", maxMemoryBytes, 1, 1L << 42);
         ConfigChecks.requireRange("lease_ms", leaseMs, 100, 86_400_000);
         ConfigChecks.requireRange("io_threads", ioThreads, 1, 64);
-        ConfigChecks.requireRange("snapshot_min_bytes", snapshotMinBytes, 1, 1L << 40);
+        ConfigChecks.requireRange("snapshot_min_bytes", snapshotMinBytes, 1, SnapshotLimits.DEFAULT.maxBytes());
         ConfigChecks.requireRange("snapshot_interval_ms", snapshotIntervalMs, 0, 86_400_000);
+        ConfigChecks.requireRange("compaction_interval_ms", compactionIntervalMs, 0, TimeUnit.DAYS.toMillis(365));
         ConfigChecks.requireRange("max_connections", maxConnections, 1, 1_000_000);
     }
 
@@ -58,6 +62,7 @@ public record NodeSettings(
             @JsonProperty("io_threads") @Nullable Integer ioThreads,
             @JsonProperty("snapshot_min_bytes") @Nullable Long snapshotMinBytes,
             @JsonProperty("snapshot_interval_ms") @Nullable Long snapshotIntervalMs,
+            @JsonProperty("compaction_interval_ms") @Nullable Long compactionIntervalMs,
             @JsonProperty("max_connections") @Nullable Integer maxConnections) {
         return new NodeSettings(
                 Objects.requireNonNullElse(dimension, DEFAULT.dimension),
@@ -66,6 +71,7 @@ public record NodeSettings(
                 Objects.requireNonNullElse(ioThreads, DEFAULT.ioThreads),
                 Objects.requireNonNullElse(snapshotMinBytes, DEFAULT.snapshotMinBytes),
                 Objects.requireNonNullElse(snapshotIntervalMs, DEFAULT.snapshotIntervalMs),
+                Objects.requireNonNullElse(compactionIntervalMs, DEFAULT.compactionIntervalMs),
                 Objects.requireNonNullElse(maxConnections, DEFAULT.maxConnections));
     }
 }

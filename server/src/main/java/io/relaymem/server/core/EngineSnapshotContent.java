@@ -12,8 +12,9 @@ import java.util.function.Supplier;
 /** Adapts the engine's snapshots to the snapshot store; neither module depends on the other. */
 record EngineSnapshotContent(Supplier<MemoryEngine> engine, StateMachineHook hook) implements SnapshotContent {
     @Override
-    public Capture beginCapture() {
-        return new CaptureAdapter(engine.get().beginSnapshot());
+    public Capture beginCapture(boolean full) {
+        return new CaptureAdapter(
+                full ? engine.get().beginFullSnapshot() : engine.get().beginSnapshot());
     }
 
     @Override

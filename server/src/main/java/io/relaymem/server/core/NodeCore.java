@@ -35,6 +35,7 @@ public final class NodeCore implements AutoCloseable {
                 ports.transport(),
                 storage.getWal(),
                 storage.getSnapshots(),
+                storage.getCompaction(),
                 stateMachine,
                 listener);
         long incarnation = ports.random().nextLong(1, Long.MAX_VALUE);

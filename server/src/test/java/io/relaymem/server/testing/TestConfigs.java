@@ -38,7 +38,8 @@ public final class TestConfigs {
                 .mapToObj(id -> new NodeAddress(id, "127.0.0.1", findFreePort(), findFreePort(), findFreePort()))
                 .toList();
         // Two loops, so that connections alternate between the replica's loop and another one.
-        NodeSettings settings = NodeSettings.createWithDefaults(DIMENSION, null, 3_000L, 2, null, null, maxConnections);
+        NodeSettings settings =
+                NodeSettings.createWithDefaults(DIMENSION, null, 3_000L, 2, null, null, null, maxConnections);
         return nodes.stream()
                 .map(node -> new NodeConfig(
                         NodeConfig.VERSION,

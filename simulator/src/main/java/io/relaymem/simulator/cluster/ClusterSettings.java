@@ -2,6 +2,7 @@ package io.relaymem.simulator.cluster;
 
 import io.relaymem.consensus.config.LogLimits;
 import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.consensus.config.SnapshotLimits;
 import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.engine.EngineOptions;
 import io.relaymem.simulator.event.EventQueue;
@@ -29,7 +30,7 @@ public record ClusterSettings(
     public static final ClusterSettings DEFAULT = new ClusterSettings(
             5,
             Timeouts.createDefault(1_000),
-            new LogLimits(4096, 4096, 1 << 16, 1 << 20, 64, 1 << 20, 1 << 20, EventQueue.SECOND),
+            new LogLimits(4096, 4096, 1 << 16, 1 << 20, 64, new SnapshotLimits(1 << 20, 1 << 20, 1_000, 2 << 20, 0)),
             EngineOptions.of(DIMENSION, 1 << 20),
             2 * EventQueue.SECOND,
             500 * EventQueue.MICROSECOND,
@@ -42,6 +43,10 @@ public record ClusterSettings(
 
     public ClusterSettings withLogLimits(LogLimits value) {
         return withReplica(timeouts, value, engine);
+    }
+
+    public ClusterSettings withSnapshotLimits(SnapshotLimits value) {
+        return withLogLimits(logLimits.withSnapshots(value));
     }
 
     public ClusterSettings withEngine(EngineOptions value) {

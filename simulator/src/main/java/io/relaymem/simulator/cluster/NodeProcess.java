@@ -46,7 +46,10 @@ final class NodeProcess implements StateMachineHook {
         this.storageThreads = List.of(
                 new SimulatedExecutor(node, settings.walLatencyNanos(), canUseDisk),
                 new SimulatedExecutor(node, settings.backgroundLatencyNanos(), canUseDisk),
-                new SimulatedExecutor(node, settings.backgroundLatencyNanos(), canUseDisk));
+                new SimulatedExecutor(
+                        node,
+                        settings.backgroundLatencyNanos(),
+                        () -> canUseDisk.getAsBoolean() && !node.areSnapshotsStalled()));
     }
 
     @Override

@@ -37,6 +37,7 @@ public final class SimulatedNode {
     private CrashKind scheduledCrashKind = CrashKind.PROCESS;
     private boolean paused;
     private boolean diskStalled;
+    private boolean snapshotsStalled;
 
     SimulatedNode(SimulatedCluster cluster, int id, Generation generation) {
         this.cluster = cluster;
@@ -215,6 +216,14 @@ public final class SimulatedNode {
         }
     }
 
+    /** While {@code stalled}, no snapshot task finishes, but the WAL works. */
+    public void setSnapshotsStalled(boolean stalled) {
+        snapshotsStalled = stalled;
+        if (process != null) {
+            process.resumeThreads();
+        }
+    }
+
     /** While {@code stalled}, no storage task finishes. */
     public void setDiskStalled(boolean stalled) {
         if (diskStalled != stalled) {
@@ -237,6 +246,10 @@ public final class SimulatedNode {
 
     SimulatedCluster getCluster() {
         return cluster;
+    }
+
+    boolean areSnapshotsStalled() {
+        return snapshotsStalled;
     }
 
     boolean isDiskStalled() {

@@ -108,6 +108,7 @@ public final class CoverageRecorder implements ClusterObserver {
             case COPY_STARTED -> coverage.recordState(RareState.LEGACY_LOG_COPIED);
             case SNAPSHOT_FAILED -> coverage.recordState(RareState.SNAPSHOT_FAILED);
             case WAL_RELEASED -> coverage.recordState(RareState.WAL_RELEASED);
+            case FILES_COMPACTED -> coverage.recordState(RareState.FILES_COMPACTED);
             case BECAME_LEADER -> {
                 recordIf(node.getGeneration().number() > 0, RareState.REPLACEMENT_LED);
                 recordIf(node.isReplaced(), RareState.REPLACED_MACHINE_LED);

@@ -1,6 +1,8 @@
 package io.relaymem.simulator.disk;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 
@@ -10,6 +12,14 @@ public final class DiskImage {
 
     DiskImage(Map<Path, byte[]> files) {
         this.files = files;
+    }
+
+    /** Returns the files whose bytes contain the ASCII {@code text}. */
+    public List<Path> findFilesContaining(String text) {
+        return files.entrySet().stream()
+                .filter(file -> new String(file.getValue(), StandardCharsets.ISO_8859_1).contains(text))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     void forEachFile(BiConsumer<Path, byte[]> action) {

@@ -140,7 +140,7 @@ public final class SimulatedDisk implements Disk {
     public DiskFile openFile(Path file, OpenMode mode) throws IOException {
         Inode inode = getTree(file).getFiles().get(file);
         if (inode == null) {
-            if (mode == OpenMode.READ) {
+            if (mode.isReadOnly()) {
                 throw new NoSuchFileException(file.toString());
             }
             countOperation();

@@ -1,6 +1,7 @@
 package io.relaymem.simulator.random;
 
 import io.relaymem.consensus.config.LogLimits;
+import io.relaymem.consensus.config.SnapshotLimits;
 import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.engine.EngineOptions;
@@ -69,9 +70,14 @@ final class RandomSettings {
                 random.drawChoice(100, 1_000, 1 << 16),
                 random.drawChoice(600, 1 << 16, 1 << 16),
                 random.drawChoice(1, 3, 64),
-                snapshotMinBytes,
-                random.drawChoice(1, 2, 10) * snapshotMinBytes,
-                random.drawChoice(0, 5, 20) * HEARTBEAT_NANOS);
+                drawSnapshotLimits(random, snapshotMinBytes));
+    }
+
+    /** With an interval of 0, snapshots are most frequent and there is no compaction. */
+    private static SnapshotLimits drawSnapshotLimits(SeededRandom random, long minBytes) {
+        long maxBytes = random.drawChoice(1, 2, 10) * minBytes;
+        long intervalMs = random.drawChoice(0, 5, 20) * HEARTBEAT_NANOS / EventQueue.MILLISECOND;
+        return new SnapshotLimits(minBytes, maxBytes, intervalMs, 2 * maxBytes, 3 * intervalMs);
     }
 
     private static EngineOptions drawEngineOptions(SeededRandom random) {

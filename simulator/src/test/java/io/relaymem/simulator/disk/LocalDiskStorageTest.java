@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The simulated disk's workload on the real file system, and the guards that depend on that file system. */
 class LocalDiskStorageTest {
     private static final StorageLimits LIMITS =
-            new StorageLimits(512, LocalDisk.PAGE_BYTES, 8192, 16_384, 1 << 20, 16_384, 65_536, 2);
+            new StorageLimits(512, LocalDisk.PAGE_BYTES, 8192, 8192, 16_384, 1 << 20, 16_384, 65_536, 2);
 
     private final RandomGenerator random = new SplittableRandom(1);
     private final StorageWorkload workload = new StorageWorkload(random, LIMITS);

@@ -8,6 +8,7 @@ import io.relaymem.api.WriteRequest;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.config.LogLimits;
 import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.consensus.config.SnapshotLimits;
 import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.consensus.port.Clock;
 import io.relaymem.consensus.request.WriteOutcome;
@@ -108,8 +109,11 @@ class NodeCoreRestartTest implements Clock {
     }
 
     private NodeCore openCore(int dimension) {
-        ReplicaConfig replica =
-                new ReplicaConfig(1, 1, Timeouts.createDefault(1000), LogLimits.DEFAULT.withSnapshotTrigger(4096, 0));
+        ReplicaConfig replica = new ReplicaConfig(
+                1,
+                1,
+                Timeouts.createDefault(1000),
+                LogLimits.DEFAULT.withSnapshots(SnapshotLimits.DEFAULT.withSchedule(4096, 0, 0)));
         NodeCoreConfig config = new NodeCoreConfig(
                 replica, Generations.INITIAL, StorageProcess.CONFIG, EngineOptions.of(dimension, 1 << 20));
         StorageExecutors executors = new StorageExecutors(tasks::add, tasks::add, tasks::add, tasks::add);

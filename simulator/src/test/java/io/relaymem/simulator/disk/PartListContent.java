@@ -40,7 +40,10 @@ final class PartListContent implements SnapshotContent {
     }
 
     @Override
-    public Capture beginCapture() {
+    public Capture beginCapture(boolean full) {
+        if (full) {
+            storedIds = Set.of();
+        }
         return new PartCapture();
     }
 

@@ -102,7 +102,7 @@ final class StorageProcess implements RecoveryTarget, AutoCloseable {
     SnapshotDescriptor createSnapshot(long index) {
         SnapshotMetadata metadata =
                 new SnapshotMetadata(new Position(Layer.LEGACY, 1, index), index, true, null, false);
-        return awaitResult(callback -> storage.getSnapshots().createSnapshot(metadata, callback));
+        return awaitResult(callback -> storage.getSnapshots().createSnapshot(metadata, /* full= */ false, callback));
     }
 
     @Override

@@ -1,7 +1,6 @@
 package io.relaymem.simulator.scenario;
 
 import static io.relaymem.consensus.log.Layer.RAFT;
-import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.consensus.config.LogLimits;
@@ -38,8 +37,13 @@ class ReplicationTest extends Scenario {
     /** Figure 8 of the Raft paper. */
     @Test
     void replicasOfAnEarlierTermsEntryDoNotCommitIt() {
-        useSettings(ClusterSettings.DEFAULT.withLogLimits(
-                new LogLimits(4096, 1, 1 << 16, 1 << 20, 64, 1 << 20, 1 << 20, SECOND)));
+        useSettings(ClusterSettings.DEFAULT.withLogLimits(new LogLimits(
+                4096,
+                1,
+                1 << 16,
+                1 << 20,
+                64,
+                ClusterSettings.DEFAULT.logLimits().snapshots())));
         script.enterRaftPhase(A);
         WriteAttempt write = appendInIsolation(A);
         long writeIndex = getState(A).getEnd().index();

@@ -4,7 +4,7 @@ import static io.relaymem.consensus.log.Layer.LEGACY;
 import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
 import static io.relaymem.simulator.event.EventQueue.SECOND;
 
-import io.relaymem.consensus.config.LogLimits;
+import io.relaymem.consensus.config.SnapshotLimits;
 import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
@@ -40,7 +40,7 @@ abstract class Scenario {
 
     /** A snapshot after about ten writes, and little retention for lagging peers. */
     static final ClusterSettings FREQUENT_SNAPSHOTS =
-            LONG_LEASE.withLogLimits(new LogLimits(4096, 4096, 1 << 16, 1 << 20, 64, 1000, 1000, SECOND));
+            LONG_LEASE.withSnapshotLimits(new SnapshotLimits(1000, 1000, 1000, 1 << 20, 0));
 
     Function<ClusterSettings, Script> scriptFactory = settings -> new Script(settings, 1);
     Script script = scriptFactory.apply(ClusterSettings.DEFAULT);

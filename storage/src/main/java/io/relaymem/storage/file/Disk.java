@@ -7,7 +7,7 @@ import java.util.List;
 
 /** The file operations that storage needs. The simulator replaces them with an in-memory file system. */
 public interface Disk {
-    /** Opens a file. {@link OpenMode#READ} throws {@link NoSuchFileException} if it is missing; other modes create it. */
+    /** Opens a file. A read-only mode throws {@link NoSuchFileException} if it is missing; other modes create it. */
     DiskFile openFile(Path file, OpenMode mode) throws IOException;
 
     /** Returns the sorted names of the regular files in {@code directory}, or an empty list if it is missing. */

@@ -11,6 +11,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -27,12 +28,27 @@ public final class LocalDisk implements Disk {
     private static final Set<OpenOption> WRITE_OPTIONS = Set.of(
             StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.CREATE, LinkOption.NOFOLLOW_LINKS);
 
+    /**
+     * Whether the direct modes bypass the page cache, which saves most of a snapshot's CPU time and a second copy in
+     * RAM. Turn it off only on a file system without O_DIRECT. See journal/large-nodes.md.
+     */
+    public static final String DIRECT_IO_PROPERTY = "relaymem.directIo";
+
+    private static final boolean DIRECT_IO = Boolean.parseBoolean(System.getProperty(DIRECT_IO_PROPERTY, "true"));
+    private static final Set<OpenOption> DIRECT_READ_OPTIONS = addDirectOption(Set.of(StandardOpenOption.READ));
+    private static final Set<OpenOption> DIRECT_WRITE_OPTIONS = addDirectOption(WRITE_OPTIONS);
+
     @Override
     public DiskFile openFile(Path file, OpenMode mode) throws IOException {
         return switch (mode) {
             case READ -> new LocalFile(FileChannel.open(file));
             case READ_WRITE, COMMIT -> new LocalFile(FileChannel.open(file, WRITE_OPTIONS, FILE_PERMISSIONS));
-            case BULK -> new ThrottledFile(FileChannel.open(file, WRITE_OPTIONS, FILE_PERMISSIONS));
+            case BULK ->
+                new ThrottledFile(FileChannel.open(file, WRITE_OPTIONS, FILE_PERMISSIONS), /* direct= */ false);
+            case DIRECT_READ -> new LocalFile(FileChannel.open(file, DIRECT_READ_OPTIONS));
+            case DIRECT_WRITE -> new LocalFile(FileChannel.open(file, DIRECT_WRITE_OPTIONS, FILE_PERMISSIONS));
+            case DIRECT_BULK ->
+                new ThrottledFile(FileChannel.open(file, DIRECT_WRITE_OPTIONS, FILE_PERMISSIONS), DIRECT_IO);
         };
     }
 
@@ -78,6 +94,21 @@ public final class LocalDisk implements Disk {
 
     @Override
     public ByteBuffer allocateBuffer(int byteCount) {
-        return ByteBuffer.allocateDirect(byteCount);
+        return ByteBuffer.allocateDirect(byteCount + 2 * PAGE_BYTES)
+                .alignedSlice(PAGE_BYTES)
+                .slice(0, byteCount);
+    }
+
+    /** Uses reflection, because naming the option's class causes a compiler warning that cannot be suppressed. */
+    private static Set<OpenOption> addDirectOption(Set<OpenOption> options) {
+        Set<OpenOption> extended = new HashSet<>(options);
+        try {
+            extended.add((OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null));
+        } catch (ReflectiveOperationException error) {
+            throw new LinkageError("the Java runtime lacks the module jdk.unsupported", error);
+        }
+        return DIRECT_IO ? extended : options;
     }
 }

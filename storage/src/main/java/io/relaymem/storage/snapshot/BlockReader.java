@@ -4,13 +4,18 @@ import io.relaymem.storage.Buffers;
 import io.relaymem.storage.DataDirectory;
 import io.relaymem.storage.file.CorruptionException;
 import io.relaymem.storage.file.DiskFile;
+import io.relaymem.storage.file.OpenMode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
-/** Reads and verifies blocks of part files into one reused buffer. */
+/** Reads and verifies blocks of part files into one reused buffer, which also serves repeated reads of one block. */
 final class BlockReader {
+    private static final int NO_BLOCK = -1;
+
     private final DataDirectory directory;
     private ByteBuffer buffer = Buffers.allocate(0);
+    private long bufferedFileNumber;
+    private int bufferedBlockIndex = NO_BLOCK;
 
     BlockReader(DataDirectory directory) {
         this.directory = directory;
@@ -18,21 +23,33 @@ final class BlockReader {
 
     /** Returns the block, which is valid until the next call. */
     ByteBuffer readBlock(PartFile part, int blockIndex) throws IOException {
-        if (buffer.capacity() < part.blockBytes()) {
-            buffer = directory.disk().allocateBuffer(part.blockBytes());
-        }
-        String name = PartFile.getFileName(part.fileNumber());
         long offset = (long) blockIndex * part.blockBytes();
         int byteCount = (int) Math.min(part.blockBytes(), part.summary().byteCount() - offset);
-        try (DiskFile file = directory.openRequiredFile(name)) {
+        if (part.fileNumber() != bufferedFileNumber || blockIndex != bufferedBlockIndex) {
+            bufferedBlockIndex = NO_BLOCK;
+            String name = PartFile.getFileName(part.fileNumber());
+            readPages(name, offset, directory.config().limits().roundUpToPage(byteCount));
+            if (Buffers.computeChecksum(buffer, byteCount) != part.blockChecksums()[blockIndex]) {
+                throw new CorruptionException(name + " has a wrong checksum in the block at offset " + offset);
+            }
+            bufferedFileNumber = part.fileNumber();
+            bufferedBlockIndex = blockIndex;
+        }
+        return buffer.clear().limit(byteCount);
+    }
+
+    private void readPages(String name, long offset, int byteCount) throws IOException {
+        if (buffer.capacity() < byteCount) {
+            buffer = directory
+                    .disk()
+                    .allocateBuffer(
+                            Math.max(byteCount, directory.config().limits().partBlockBytes()));
+        }
+        try (DiskFile file = directory.openRequiredFile(name, OpenMode.DIRECT_READ)) {
             if (file.getSize() < offset + byteCount) {
                 throw new CorruptionException(name + " is truncated to " + file.getSize() + " bytes");
             }
             file.read(buffer.clear().limit(byteCount), offset);
         }
-        if (Buffers.computeChecksum(buffer, byteCount) != part.blockChecksums()[blockIndex]) {
-            throw new CorruptionException(name + " has a wrong checksum in the block at offset " + offset);
-        }
-        return buffer.flip();
     }
 }

@@ -8,6 +8,7 @@ import io.relaymem.storage.StorageContext;
 import io.relaymem.storage.file.CorruptionException;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -33,6 +34,7 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
     private final DataDirectory directory;
     private final SnapshotContent content;
     private final BlockReader reader;
+    private final PartDeleter deleter;
     private @Nullable PartWriter writer;
     private @Nullable SnapshotManifest latest;
     private @Nullable SnapshotDownload download;
@@ -48,6 +50,7 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
         this.directory = context.getDirectory();
         this.content = content;
         this.reader = new BlockReader(directory);
+        this.deleter = new PartDeleter(context);
     }
 
     /** Loads the snapshot found at start, on the calling thread, and adopts it as the latest if it is intact. */
@@ -61,25 +64,26 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
         retainableParts = manifest.getParts();
     }
 
-    /** Abandons any unfinished snapshot or download, and deletes the part files that are no longer needed. */
-    public void deleteUnreferencedParts() {
-        download = null;
-        try {
-            close();
-            Set<Long> referenced = getReferencedFileNumbers();
-            for (long number : directory.listNumbers(DataDirectory.Series.SNAPSHOT_PART)) {
-                if (!referenced.contains(number)) {
-                    directory.deleteFile(PartFile.getFileName(number));
-                }
-            }
-        } catch (IOException error) {
-            LOG.warn("Cannot delete unreferenced snapshot parts: {}", error.toString());
+    /** Deletes the part files that the snapshot found at start does not name, on the calling thread. */
+    public void deleteUnreferencedPartsAtStart() throws IOException {
+        for (long number : listUnreferencedParts(Long.MAX_VALUE)) {
+            directory.deleteFile(PartFile.getFileName(number));
         }
     }
 
+    /** Calls {@code callback}, on the snapshot executor, with whether all parts of earlier snapshots are deleted. */
+    public void deleteReplacedParts(Consumer<Boolean> callback) {
+        context.submitSnapshotTask(() -> {
+            // Higher numbers belong to a snapshot or download in progress.
+            long endNumber = getReferencedFileNumbers().stream().reduce(0L, Math::max);
+            deleter.deleteFiles(listUnreferencedParts(endNumber), callback);
+        });
+    }
+
     @Override
-    public void createSnapshot(SnapshotMetadata metadata, Consumer<@Nullable SnapshotDescriptor> callback) {
-        SnapshotContent.Capture capture = content.beginCapture();
+    public void createSnapshot(
+            SnapshotMetadata metadata, boolean full, Consumer<@Nullable SnapshotDescriptor> callback) {
+        SnapshotContent.Capture capture = content.beginCapture(full);
         context.submitSnapshotTask(() -> {
             discardDownload();
             continueCreation(new SnapshotCreation(capture, retainableParts, getWriter()), metadata, snapshot -> {
@@ -110,7 +114,7 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
                 discardDownload();
                 download = new SnapshotDownload(snapshot, getWriter());
             }
-            boolean stored = tryWrite(() -> getDownloadAt(snapshot, offset).writeChunk(chunk));
+            boolean stored = tryWrite(() -> getDownloadAt(snapshot, offset).writeChunk(ByteBuffer.wrap(chunk)));
             context.submitCallback(() -> callback.accept(stored));
         });
     }
@@ -194,6 +198,25 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
         }
         deleteUnreferencedParts();
         return true;
+    }
+
+    /** Abandons any unfinished snapshot or download, and starts to delete the part files that are no longer needed. */
+    private void deleteUnreferencedParts() {
+        download = null;
+        try {
+            // Also fixes the next file number, so that no new part gets the name of one that awaits deletion.
+            getWriter().close();
+            deleter.deleteFiles(listUnreferencedParts(Long.MAX_VALUE), _ -> {});
+        } catch (IOException error) {
+            LOG.warn("Cannot close or list snapshot parts: {}", error.toString());
+        }
+    }
+
+    private List<Long> listUnreferencedParts(long endNumber) throws IOException {
+        Set<Long> referenced = getReferencedFileNumbers();
+        return directory.listNumbers(DataDirectory.Series.SNAPSHOT_PART).stream()
+                .filter(number -> number < endNumber && !referenced.contains(number))
+                .toList();
     }
 
     private void abandonSnapshot(IOException error) {

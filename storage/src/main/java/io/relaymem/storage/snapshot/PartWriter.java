@@ -20,6 +20,7 @@ final class PartWriter implements Closeable {
     private final CRC32C partChecksum = new CRC32C();
     private IntStream.Builder blockChecksums = IntStream.builder();
     private @Nullable DiskFile file;
+    private OpenMode openMode = OpenMode.DIRECT_BULK;
     private long fileNumber;
     private long writtenBytes;
 
@@ -27,8 +28,13 @@ final class PartWriter implements Closeable {
     PartWriter(DataDirectory directory, long lastFileNumber) {
         this.directory = directory;
         this.limits = directory.config().limits();
-        this.buffer = directory.disk().allocateBuffer(limits.blockBytes());
+        this.buffer = directory.disk().allocateBuffer(limits.partBlockBytes());
         this.fileNumber = lastFileNumber;
+    }
+
+    /** Sets how the following parts are written. */
+    void setOpenMode(OpenMode mode) {
+        openMode = mode;
     }
 
     ByteBuffer getBuffer() {
@@ -85,7 +91,7 @@ final class PartWriter implements Closeable {
 
     private DiskFile getOrCreateFile() throws IOException {
         if (file == null) {
-            file = directory.openFile(PartFile.getFileName(++fileNumber), OpenMode.BULK);
+            file = directory.openFile(PartFile.getFileName(++fileNumber), openMode);
         }
         return file;
     }

@@ -6,8 +6,8 @@ import java.util.List;
 
 /** The state machine as the snapshot store sees it: an ordered list of parts, each an opaque stream of bytes. */
 public interface SnapshotContent {
-    /** Captures the current state, on the replica's thread. */
-    Capture beginCapture();
+    /** Captures the current state, on the replica's thread. If {@code full}, no part holds data that was removed. */
+    Capture beginCapture(boolean full);
 
     /** Starts to replace the state with that of the snapshot described by {@code metadata}. */
     Restore beginRestore(SnapshotMetadata metadata);

@@ -1,5 +1,6 @@
 package io.relaymem.storage.snapshot;
 
+import io.relaymem.storage.file.OpenMode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,7 @@ final class SnapshotCreation {
         this.capturedParts = capture.getParts();
         this.previousParts = previousParts;
         this.writer = writer;
+        writer.setOpenMode(OpenMode.DIRECT_BULK);
     }
 
     boolean isComplete() {

@@ -3,90 +3,54 @@ package io.relaymem.storage.snapshot;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.storage.Buffers;
 import io.relaymem.storage.file.CorruptionException;
+import io.relaymem.storage.file.OpenMode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 
-/** Splits a peer's transfer stream into part files, and verifies it against the snapshot's id. */
+/** Stores a transfer stream, from a peer or a backup, as part files. */
 final class SnapshotDownload {
     private final SnapshotDescriptor descriptor;
     private final PartWriter writer;
-    private final Deque<PartSummary> expectedParts = new ArrayDeque<>();
     private final List<PartFile> parts = new ArrayList<>();
-    private ByteBuffer header = Buffers.allocate(StreamHeader.PREFIX_BYTES);
-    private long receivedBytes;
+    private final StreamParser parser;
 
     SnapshotDownload(SnapshotDescriptor descriptor, PartWriter writer) {
         this.descriptor = descriptor;
         this.writer = writer;
+        this.parser = new StreamParser(descriptor, new FileSink());
+        // No commit waits for the WAL of a node that needs a snapshot.
+        writer.setOpenMode(OpenMode.DIRECT_WRITE);
     }
 
     /** Returns whether this download has received exactly the first {@code offset} bytes of {@code snapshot}. */
     boolean isAt(SnapshotDescriptor snapshot, long offset) {
-        return descriptor.equals(snapshot) && receivedBytes == offset;
+        return descriptor.equals(snapshot) && parser.getOffset() == offset;
     }
 
-    void writeChunk(byte[] chunk) throws IOException {
-        receivedBytes += chunk.length;
-        ByteBuffer input = ByteBuffer.wrap(chunk);
-        while (header.hasRemaining() && input.hasRemaining()) {
-            readHeader(input);
-        }
-        writeParts(input);
-        if (input.hasRemaining() || receivedBytes > descriptor.byteCount()) {
-            throw new CorruptionException("the snapshot stream is longer than declared: " + receivedBytes + " bytes");
-        }
+    void writeChunk(ByteBuffer chunk) throws IOException {
+        parser.parseBytes(chunk);
     }
 
     SnapshotManifest createManifest() throws CorruptionException {
-        SnapshotManifest manifest = new SnapshotManifest(descriptor.metadata(), parts);
-        if (!manifest.getDescriptor().equals(descriptor)) {
-            throw new CorruptionException("expected " + descriptor + ", received " + manifest.getDescriptor());
-        }
-        return manifest;
+        parser.requireComplete();
+        return new SnapshotManifest(descriptor.metadata(), parts);
     }
 
-    private void readHeader(ByteBuffer input) throws CorruptionException {
-        Buffers.transferBytes(input, header, header.remaining());
-        if (header.hasRemaining()) {
-            return;
-        }
-        int headerBytes = StreamHeader.decodeSize(header);
-        if (headerBytes > header.capacity()) {
-            header = Buffers.allocate(headerBytes).put(header.flip());
-            return;
-        }
-        if (StreamHeader.computeSnapshotId(descriptor.metadata(), header.flip()) != descriptor.id()) {
-            throw new CorruptionException("the stream's header does not match snapshot id " + descriptor.id());
-        }
-        header.position(StreamHeader.PREFIX_BYTES);
-        while (header.hasRemaining()) {
-            expectedParts.add(PartSummary.decode(header));
-        }
-    }
-
-    private void writeParts(ByteBuffer input) throws IOException {
-        while (!expectedParts.isEmpty()) {
-            long missingBytes = expectedParts.getFirst().byteCount() - writer.getByteCount();
-            if (missingBytes <= 0) {
-                finishPart(expectedParts.removeFirst());
-            } else if (input.hasRemaining()) {
-                Buffers.transferBytes(input, writer.getBuffer(), missingBytes);
+    /** Writes each part to its own file. */
+    private final class FileSink implements StreamParser.PartSink {
+        @Override
+        public void writeBytes(ByteBuffer bytes) throws IOException {
+            while (bytes.hasRemaining()) {
+                Buffers.transferBytes(bytes, writer.getBuffer(), bytes.remaining());
                 writer.writeBlockIfFull();
-            } else {
-                return;
             }
         }
-    }
 
-    private void finishPart(PartSummary expected) throws IOException {
-        PartFile part = writer.finishPart(expected.id());
-        if (!part.summary().equals(expected)) {
-            throw new CorruptionException("part " + expected.id() + " of the snapshot stream has a wrong checksum");
+        @Override
+        public void finishPart(long id) throws IOException {
+            parts.add(writer.finishPart(id));
         }
-        parts.add(part);
     }
 }

@@ -40,23 +40,16 @@ public final class SnapshotManifest {
         return parts;
     }
 
-    /** Returns 1 to {@code maxBytes} bytes of the transfer stream, or null if {@code offset} is outside it. */
+    /** Returns {@code maxBytes} bytes of the transfer stream, fewer at its end, or null if {@code offset} is outside. */
     byte @Nullable [] readChunk(BlockReader reader, long offset, int maxBytes) throws IOException {
-        if (offset < 0) {
+        if (offset < 0 || offset >= descriptor.byteCount()) {
             return null;
         }
-        if (offset < streamHeader.length) {
-            return copyChunk(ByteBuffer.wrap(streamHeader), (int) offset, maxBytes);
+        byte[] chunk = new byte[(int) Math.min(maxBytes, descriptor.byteCount() - offset)];
+        for (ByteBuffer output = ByteBuffer.wrap(chunk); output.hasRemaining(); ) {
+            Buffers.transferBytes(readFrom(reader, offset + output.position()), output, maxBytes);
         }
-        long partOffset = offset - streamHeader.length;
-        for (PartFile part : parts) {
-            if (partOffset < part.summary().byteCount()) {
-                ByteBuffer block = reader.readBlock(part, (int) (partOffset / part.blockBytes()));
-                return copyChunk(block, (int) (partOffset % part.blockBytes()), maxBytes);
-            }
-            partOffset -= part.summary().byteCount();
-        }
-        return null;
+        return chunk;
     }
 
     ByteBuffer encode() {
@@ -76,9 +69,18 @@ public final class SnapshotManifest {
         return new SnapshotManifest(metadata, parts);
     }
 
-    private static byte[] copyChunk(ByteBuffer source, int offset, int maxBytes) {
-        byte[] chunk = new byte[Math.min(maxBytes, source.limit() - offset)];
-        source.get(offset, chunk);
-        return chunk;
+    /** Returns the stream from {@code offset} to the end of the header or block that contains it. */
+    private ByteBuffer readFrom(BlockReader reader, long offset) throws IOException {
+        if (offset < streamHeader.length) {
+            return ByteBuffer.wrap(streamHeader).position((int) offset);
+        }
+        long partOffset = offset - streamHeader.length;
+        int partIndex = 0;
+        while (partOffset >= parts.get(partIndex).summary().byteCount()) {
+            partOffset -= parts.get(partIndex++).summary().byteCount();
+        }
+        PartFile part = parts.get(partIndex);
+        return reader.readBlock(part, (int) (partOffset / part.blockBytes()))
+                .position((int) (partOffset % part.blockBytes()));
     }
 }

@@ -55,6 +55,10 @@ public final class GroupCommitWal implements WriteAheadLog {
         scheduleNextFlush();
     }
 
+    public WalEraser createEraser() {
+        return new WalEraser(context, writer, pool);
+    }
+
     @Override
     public synchronized void appendHardState(HardState hardState) {
         PendingBatch batch = reserveBytes(RecordCodec.getEncodedSize(hardState));

@@ -36,7 +36,9 @@ final class SegmentAppender implements Closeable {
     static void prewriteSegment(DataDirectory directory, long number, long byteCount, ByteBuffer zeros)
             throws IOException {
         try (DiskFile segment = directory.openFile(Segment.getFileName(number), OpenMode.BULK)) {
-            for (long offset = 0; offset < byteCount; offset += zeros.capacity()) {
+            // An earlier process may have left a longer, recycled file under this name.
+            long endOffset = Math.max(byteCount, segment.getSize());
+            for (long offset = 0; offset < endOffset; offset += zeros.capacity()) {
                 segment.write(zeros.clear(), offset);
             }
             segment.sync();

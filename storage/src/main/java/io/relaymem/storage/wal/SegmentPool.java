@@ -6,6 +6,7 @@ import io.relaymem.storage.StorageLimits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,7 @@ final class SegmentPool {
 
     // Confined to the housekeeping executor.
     private long firstRetainedNumber;
+    private boolean recyclingSuspended;
     private @Nullable ByteBuffer zeros;
 
     SegmentPool(StorageContext context, long firstRetainedNumber) {
@@ -58,11 +60,45 @@ final class SegmentPool {
     /** Stores {@code manifest}, which starts {@code releasedCount} segments later than its predecessor. */
     void releaseSegments(WalManifest manifest, int releasedCount) {
         submitOptionalTask(() -> {
-            manifest.write(directory);
-            firstRetainedNumber = manifest.firstSegment();
+            storeManifest(manifest);
             // The next interval probably needs as many segments as the last, so the pool shrinks with the load.
             deleteSurplusSegments(Math.min(releasedCount + 1, limits.maxRecycledSegmentCount()));
         });
+    }
+
+    /** Prepares segment {@code number} with the size of its predecessor, however little of that is used. */
+    void prepareSegmentNow(long number, long currentSize, Consumer<Boolean> callback) {
+        long byteCount = Math.min(currentSize, limits.maxSegmentBytes());
+        context.submitHousekeepingTask(() -> callback.accept(tryTask(() -> prepareSegment(number, byteCount))));
+    }
+
+    /** Returns the number after which all segments start zero-filled. Must run on the housekeeping executor. */
+    long suspendRecycling() {
+        recyclingSuspended = true;
+        return preparedNumber;
+    }
+
+    /** Stores {@code manifest}, deletes all segments that are neither retained nor prepared, and resumes recycling. */
+    void deleteUnusedSegments(WalManifest manifest, Consumer<Boolean> callback) {
+        context.submitHousekeepingTask(() -> continueDeletion(tryTask(() -> storeManifest(manifest)), callback));
+    }
+
+    private void continueDeletion(boolean succeeded, Consumer<Boolean> callback) throws IOException {
+        List<Long> unused = directory.listNumbers(DataDirectory.Series.WAL_SEGMENT).stream()
+                .filter(number -> number < firstRetainedNumber || number > preparedNumber)
+                .toList();
+        if (succeeded && !unused.isEmpty()) {
+            boolean deleted = tryTask(() -> directory.deleteFile(Segment.getFileName(unused.getFirst())));
+            context.submitHousekeepingTask(() -> continueDeletion(deleted, callback));
+        } else {
+            recyclingSuspended = false;
+            callback.accept(succeeded);
+        }
+    }
+
+    private void storeManifest(WalManifest manifest) throws IOException {
+        manifest.write(directory);
+        firstRetainedNumber = manifest.firstSegment();
     }
 
     private void prepareSegment(long number, long byteCount) throws IOException {
@@ -70,7 +106,7 @@ final class SegmentPool {
             return;
         }
         List<String> released = listReleasedSegments();
-        if (!released.isEmpty() && isReusable(released.getLast())) {
+        if (!recyclingSuspended && !released.isEmpty() && isReusable(released.getLast())) {
             context.getDisk()
                     .renameFile(directory.resolve(released.getLast()), directory.resolve(Segment.getFileName(number)));
         } else {
@@ -108,12 +144,17 @@ final class SegmentPool {
     }
 
     private void submitOptionalTask(StorageContext.IoTask task) {
-        context.submitHousekeepingTask(() -> {
-            try {
-                task.run();
-            } catch (IOException error) {
-                LOG.warn("Cannot prepare or release a WAL segment: {}", error.toString());
-            }
-        });
+        context.submitHousekeepingTask(() -> tryTask(task));
+    }
+
+    /** Returns whether {@code task} succeeded. */
+    private static boolean tryTask(StorageContext.IoTask task) {
+        try {
+            task.run();
+            return true;
+        } catch (IOException error) {
+            LOG.warn("Cannot prepare or release a WAL segment: {}", error.toString());
+            return false;
+        }
     }
 }

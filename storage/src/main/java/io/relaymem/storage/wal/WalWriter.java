@@ -60,13 +60,12 @@ public final class WalWriter implements Closeable {
      * {@code pool}: until the next segment is ready, the current file grows.
      */
     void rotateIfFull(int byteCount, SegmentPool pool) throws IOException {
-        long nextNumber = segments.getLast().number() + 1;
+        long nextNumber = getLastSegmentNumber() + 1;
         long endOffset = appender.getOffset() + byteCount;
         if (!pool.isPrepared(nextNumber)) {
             pool.requestSegment(nextNumber, endOffset, appender.getPrewrittenBytes());
         } else if (endOffset > appender.getPrewrittenBytes()) {
-            appender.openSegment(nextNumber);
-            segments.addLast(new Segment(nextNumber, lastBatch, RecordBounds.EMPTY));
+            openNextSegment();
         }
     }
 
@@ -82,6 +81,26 @@ public final class WalWriter implements Closeable {
         }
     }
 
+    /** Moves to the next segment, which is prepared. It gets a batch at once, because the chain cannot skip a file. */
+    void rotateWithEmptyBatch() throws IOException {
+        openNextSegment();
+        writeBatch(Buffers.allocate(BatchHeader.BYTES), RecordBounds.EMPTY);
+    }
+
+    /** Stops retaining the segments before {@code number}, and returns the manifest that permits their deletion. */
+    WalManifest dropSegmentsBefore(long number) {
+        segments.removeIf(segment -> segment.number() < number);
+        return createManifest();
+    }
+
+    long getLastSegmentNumber() {
+        return segments.getLast().number();
+    }
+
+    long getLastSegmentBytes() {
+        return appender.getPrewrittenBytes();
+    }
+
     long getFirstSegmentNumber() {
         return segments.getFirst().number();
     }
@@ -89,6 +108,12 @@ public final class WalWriter implements Closeable {
     @Override
     public void close() throws IOException {
         appender.close();
+    }
+
+    private void openNextSegment() throws IOException {
+        long number = getLastSegmentNumber() + 1;
+        appender.openSegment(number);
+        segments.addLast(new Segment(number, lastBatch, RecordBounds.EMPTY));
     }
 
     private WalManifest createManifest() {

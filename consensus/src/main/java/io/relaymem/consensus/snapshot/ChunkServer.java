@@ -1,0 +1,66 @@
+package io.relaymem.consensus.snapshot;
+
+import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.port.SnapshotDescriptor;
+import io.relaymem.consensus.port.SnapshotStore;
+import io.relaymem.consensus.state.ReplicaContext;
+import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.state.SnapshotReads;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the latest snapshot for peers and backups, and knows whether one of them still needs it. */
+final class ChunkServer {
+    /** A backup's client may pause for this many contact timeouts, for example while its own disk is busy. */
+    private static final int BACKUP_CONTACT_COUNT = 16;
+
+    private static final int BATCHES_PER_BACKUP_CHUNK = 4;
+
+    private final ReplicaContext context;
+    private final SnapshotReads reads;
+    private final SnapshotStore store;
+    private long transferEndNanos;
+    private long backupEndNanos;
+
+    ChunkServer(ReplicaState state) {
+        this.context = state.getContext();
+        this.reads = state.getSnapshotReads();
+        this.store = context.ports().snapshots();
+        this.transferEndNanos = context.getNowNanos();
+        this.backupEndNanos = transferEndNanos;
+    }
+
+    /** Returns whether a reader is assumed to be active, so that the latest snapshot should not be replaced. */
+    boolean hasReader(long nowNanos) {
+        return nowNanos - transferEndNanos < 0 || nowNanos - backupEndNanos < 0;
+    }
+
+    void onChunkRequest(int nodeId, Message.ChunkRequest request) {
+        if (reads.isStalled()) {
+            return;
+        }
+        transferEndNanos = context.getNowNanos() + context.getTimeouts().getContactNanos();
+        reads.onReadStarted();
+        store.readChunk(
+                request.snapshotId(), request.offset(), context.getLimits().batchBytes(), bytes -> {
+                    reads.onReadFinished();
+                    byte[] chunk = bytes == null ? new byte[0] : bytes;
+                    context.send(nodeId, new Message.ChunkReply(request.snapshotId(), request.offset(), chunk));
+                });
+    }
+
+    void extendBackupLease() {
+        backupEndNanos = context.getNowNanos()
+                + BACKUP_CONTACT_COUNT * context.getTimeouts().getContactNanos();
+    }
+
+    void readBackup(SnapshotDescriptor snapshot, long offset, Consumer<byte @Nullable []> callback) {
+        int maxBytes = BATCHES_PER_BACKUP_CHUNK * context.getLimits().batchBytes();
+        if (offset < snapshot.byteCount() - maxBytes) {
+            extendBackupLease();
+        } else {
+            backupEndNanos = context.getNowNanos();
+        }
+        store.readChunk(snapshot.id(), offset, maxBytes, callback);
+    }
+}

@@ -1,0 +1,181 @@
+package io.relaymem.consensus.snapshot;
+
+import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.port.CompactionStore;
+import io.relaymem.consensus.port.HardState;
+import io.relaymem.consensus.port.ReplicaListener;
+import io.relaymem.consensus.state.ReplicaContext;
+import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.view.DiskStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Erases forgotten data from this node's files, periodically and on request. It moves the WAL to clean segments, waits
+ * for a full snapshot of all that the earlier segments hold, and then deletes those and the earlier snapshots.
+ */
+final class FileCompaction {
+    private enum Step {
+        IDLE,
+        SWITCHING_SEGMENTS,
+        AWAITING_SNAPSHOT,
+        DELETING_FILES
+    }
+
+    private static final int MAX_WAITING_COUNT = 16;
+    private static final int RETRY_CONTACT_COUNT = 32;
+
+    private final ReplicaState state;
+    private final ReplicaContext context;
+    private final CompactionStore store;
+    private final Turns turns;
+    private final List<Consumer<@Nullable String>> waitingRequests = new ArrayList<>();
+    private List<Consumer<@Nullable String>> runningRequests = List.of();
+    private Step step = Step.IDLE;
+    private long startMs;
+    private boolean retryNeeded;
+    private long retryNanos;
+    private long switchNanos;
+
+    /** The applied position when the running or last compaction started; null before this process's first. */
+    private @Nullable Position startPosition;
+
+    /** The segments before the clean ones hold no valid entry above this position. */
+    private Position requiredPosition = Position.ORIGIN;
+
+    FileCompaction(ReplicaState state) {
+        this.state = state;
+        this.context = state.getContext();
+        this.store = context.ports().compaction();
+        this.turns = new Turns(context.getLimits().snapshots().compactionIntervalMs(), context.config());
+        this.startMs = store.getStoredTimeMs();
+    }
+
+    /** Runs a compaction that starts after this call. {@code callback} receives null, or the reason of a failure. */
+    void requestCompaction(Consumer<@Nullable String> callback) {
+        if (waitingRequests.size() < MAX_WAITING_COUNT) {
+            waitingRequests.add(callback);
+        } else {
+            callback.accept(MAX_WAITING_COUNT + " compaction requests are waiting");
+        }
+    }
+
+    boolean isRunning() {
+        return step != Step.IDLE;
+    }
+
+    /** Returns whether a full snapshot of the applied state would let the compaction continue. */
+    boolean needsSnapshot() {
+        return step == Step.AWAITING_SNAPSHOT && hasAppliedOldSegments();
+    }
+
+    void runTimers(long nowNanos) {
+        if (step == Step.IDLE) {
+            startIfDue(nowNanos);
+        } else if (step == Step.AWAITING_SNAPSHOT
+                && !runningRequests.isEmpty()
+                && !hasAppliedOldSegments()
+                && nowNanos - switchNanos > context.getTimeouts().migrationNanos()) {
+            endCompaction("the node has not applied its log through " + requiredPosition);
+        }
+    }
+
+    private boolean hasAppliedOldSegments() {
+        return state.getApplied().getClientIndex() > 0
+                && state.getApplied().getPosition().isAtLeast(requiredPosition);
+    }
+
+    private void startIfDue(long nowNanos) {
+        long nowMs = context.ports().clock().getWallClockMs();
+        boolean isNewDisk = startMs == CompactionStore.NO_TIME;
+        if (!waitingRequests.isEmpty() || (retryNeeded && nowNanos - retryNanos >= 0)) {
+            startCompaction(nowMs);
+        } else if (!retryNeeded && turns.intervalMs() > 0 && (isNewDisk || turns.hasTurnBetween(startMs, nowMs))) {
+            if (isNewDisk || state.getApplied().getPosition().equals(startPosition)) {
+                skipCompaction(nowMs);
+            } else {
+                startCompaction(nowMs);
+            }
+        }
+    }
+
+    /** Continues after a full snapshot. {@code isWalReleasable} says that all it does not cover was written again. */
+    void onSnapshotCreated(boolean isWalReleasable) {
+        if (!isWalReleasable) {
+            requiredPosition = state.getEnd();
+            return;
+        }
+        step = Step.DELETING_FILES;
+        state.getSyncQueue().runWhenDurable(() -> store.deleteObsoleteFiles(this::onFilesDeleted));
+    }
+
+    void onSnapshotFailed() {
+        endCompaction(Snapshots.WRITE_FAILURE);
+    }
+
+    private void startCompaction(long nowMs) {
+        step = Step.SWITCHING_SEGMENTS;
+        startMs = nowMs;
+        startPosition = state.getApplied().getPosition();
+        runningRequests = List.copyOf(waitingRequests);
+        waitingRequests.clear();
+        state.getSyncQueue().runWhenDurable(() -> store.startCleanSegments(this::onSegmentsSwitched));
+    }
+
+    /** Nothing can have been forgotten since the last compaction, so only the time and the quarantine need care. */
+    private void skipCompaction(long nowMs) {
+        step = Step.DELETING_FILES;
+        startMs = nowMs;
+        store.finishCompaction(startMs, getQuarantineRetentionMs(), _ -> step = Step.IDLE);
+    }
+
+    private void onSegmentsSwitched(boolean switched) {
+        if (switched) {
+            step = Step.AWAITING_SNAPSHOT;
+            switchNanos = context.getNowNanos();
+            requiredPosition = state.getEnd();
+        } else {
+            endCompaction("a new WAL segment could not be created");
+        }
+    }
+
+    private void onFilesDeleted(boolean deleted) {
+        if (deleted) {
+            store.finishCompaction(
+                    startMs,
+                    getQuarantineRetentionMs(),
+                    finished -> endCompaction(finished ? null : "the quarantine or the manifest could not be updated"));
+        } else {
+            endCompaction("the obsolete files could not be deleted");
+        }
+    }
+
+    /** Files that an operator's override left in quarantine survive one periodic compaction, and not the next. */
+    private long getQuarantineRetentionMs() {
+        HardState hardState = state.getHardState();
+        if (DiskStatus.min(hardState.legacyStatus(), hardState.raftStatus()) != DiskStatus.CURRENT) {
+            return Long.MAX_VALUE;
+        }
+        if (!runningRequests.isEmpty()) {
+            return 0;
+        }
+        return turns.intervalMs() == 0 ? Long.MAX_VALUE : turns.intervalMs() / 2;
+    }
+
+    private void endCompaction(@Nullable String failure) {
+        step = Step.IDLE;
+        retryNeeded = failure != null;
+        retryNanos = context.getNowNanos()
+                + RETRY_CONTACT_COUNT * context.getTimeouts().getContactNanos();
+        if (failure == null) {
+            context.reportEvent(ReplicaListener.Event.FILES_COMPACTED, "from " + startPosition);
+        } else {
+            context.reportEvent(ReplicaListener.Event.SNAPSHOT_FAILED, "compaction: " + failure);
+        }
+        List<Consumer<@Nullable String>> finished = runningRequests;
+        runningRequests = List.of();
+        finished.forEach(callback -> callback.accept(failure));
+    }
+}

@@ -1,0 +1,116 @@
+package io.relaymem.consensus.snapshot;
+
+import io.relaymem.consensus.config.SnapshotLimits;
+import io.relaymem.consensus.log.EntryLog;
+import io.relaymem.consensus.log.Fence;
+import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.port.SnapshotDescriptor;
+import io.relaymem.consensus.state.LayerState;
+import io.relaymem.consensus.state.LogPressure;
+import io.relaymem.consensus.state.PeerTable;
+import io.relaymem.consensus.state.ReplicaContext;
+import io.relaymem.consensus.state.ReplicaState;
+import java.util.Arrays;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the in-memory logs bounded: it drops covered entries, and applies backpressure if too many are uncovered. */
+final class LogBudget {
+    /** A peer that has been silent for this many contact timeouts is not merely restarting. */
+    private static final int ABSENCE_CONTACT_COUNT = 32;
+
+    /** For an absent peer, the log is retained only up to the snapshot's size divided by this. */
+    private static final int ABSENT_RETENTION_DIVISOR = 32;
+
+    private final ReplicaState state;
+    private final ReplicaContext context;
+    private final SnapshotLimits limits;
+    private final PeerTable peers;
+    private final long[] lastReachableNanos;
+
+    LogBudget(ReplicaState state, PeerTable peers) {
+        this.state = state;
+        this.context = state.getContext();
+        this.limits = context.getLimits().snapshots();
+        this.peers = peers;
+        this.lastReachableNanos = new long[context.getNodeCount() + 1];
+        Arrays.fill(lastReachableNanos, context.getNowNanos());
+    }
+
+    /** Returns the size of the history's entries after {@code snapshot}, through each layer's {@code lastIndex}. */
+    static long getUncoveredBytes(
+            ReplicaState state, @Nullable SnapshotDescriptor snapshot, ToLongFunction<LayerState> lastIndex) {
+        Fence fence = state.getFence();
+        long byteCount = 0;
+        for (Layer layer : Layer.values()) {
+            long startIndex = snapshot == null
+                    ? 0
+                    : snapshot.metadata().getLastPosition(layer).index();
+            if (layer == Layer.RAFT) {
+                startIndex = Math.max(
+                        startIndex,
+                        fence == null ? Long.MAX_VALUE : fence.position().index());
+            }
+            long endIndex = Math.max(startIndex, lastIndex.applyAsLong(state.getLayer(layer)));
+            byteCount += state.getLog(layer).getByteCount(startIndex, endIndex);
+        }
+        return byteCount;
+    }
+
+    void enforceLimits(@Nullable SnapshotDescriptor latest, long nowNanos) {
+        for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
+            if (peers.isReachable(nodeId, nowNanos)) {
+                lastReachableNanos[nodeId] = nowNanos;
+            }
+        }
+        // Only committed entries count, because this node can free them without any peer.
+        long uncoveredBytes =
+                getUncoveredBytes(state, latest, layer -> Math.max(layer.getCommitIndex(), layer.getAppliedIndex()));
+        boolean isFull = uncoveredBytes >= limits.maxLogBytes();
+        state.setLogPressure(new LogPressure(
+                isFull, isFull || isFullPeerNeeded(nowNanos), uncoveredBytes >= limits.maxLogBytes() * 5 / 4));
+        if (latest != null) {
+            long retentionBytes = Math.clamp(limits.maxLogBytes() - uncoveredBytes, 0, limits.maxBytes());
+            retentionBytes -= dropCoveredEntries(latest, Layer.RAFT, retentionBytes, nowNanos);
+            dropCoveredEntries(latest, Layer.LEGACY, latest.metadata().finalized() ? 0 : retentionBytes, nowNanos);
+        }
+    }
+
+    private boolean isFullPeerNeeded(long nowNanos) {
+        int reachableCount = 0;
+        int fullCount = 0;
+        for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
+            if (peers.isReachable(nodeId, nowNanos)) {
+                reachableCount++;
+                fullCount += peers.getReport(nodeId).logFull() ? 1 : 0;
+            }
+        }
+        return fullCount > 0 && reachableCount - fullCount < context.config().getMajority();
+    }
+
+    /** Keeps at most {@code retentionBytes} for peers that have not applied them. Returns the size that remains. */
+    private long dropCoveredEntries(SnapshotDescriptor snapshot, Layer layer, long retentionBytes, long nowNanos) {
+        EntryLog log = state.getLog(layer);
+        long coveredIndex = snapshot.metadata().getLastPosition(layer).index();
+        long absentRetentionBytes = Math.min(retentionBytes, snapshot.byteCount() / ABSENT_RETENTION_DIVISOR);
+        long index = coveredIndex;
+        for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
+            Position applied = peers.getReport(nodeId).applied();
+            if (applied.layer().compareTo(layer) <= 0) {
+                long neededIndex = applied.layer() == layer ? applied.index() : 0;
+                long maxBytes = isAbsent(nodeId, nowNanos) ? absentRetentionBytes : retentionBytes;
+                if (log.getByteCount(neededIndex, coveredIndex) <= maxBytes) {
+                    index = Math.min(index, neededIndex);
+                }
+            }
+        }
+        log.compactThrough(index);
+        return log.getByteCount(index, coveredIndex);
+    }
+
+    private boolean isAbsent(int nodeId, long nowNanos) {
+        return nowNanos - lastReachableNanos[nodeId]
+                > ABSENCE_CONTACT_COUNT * context.getTimeouts().getContactNanos();
+    }
+}

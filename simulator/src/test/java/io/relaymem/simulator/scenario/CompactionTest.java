@@ -1,0 +1,189 @@
+package io.relaymem.simulator.scenario;
+
+import static io.relaymem.simulator.event.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.relaymem.api.Operation;
+import io.relaymem.consensus.config.SnapshotLimits;
+import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.request.CompactionOutcome;
+import io.relaymem.simulator.cluster.ClusterSettings;
+import io.relaymem.simulator.cluster.CrashKind;
+import io.relaymem.simulator.cluster.SimulatedNode;
+import io.relaymem.simulator.cluster.WriteAttempt;
+import io.relaymem.simulator.event.EventQueue;
+import io.relaymem.simulator.model.Requests;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compaction erases removed text from every file, and loses nothing else. */
+class CompactionTest extends Scenario {
+    private static final String SECRET = "secret";
+    private static final long INTERVAL_MS = 20_000;
+
+    private static final ClusterSettings SETTINGS =
+            LONG_LEASE.withSnapshotLimits(new SnapshotLimits(8_000, 8_000, 1_000, 1 << 20, INTERVAL_MS));
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3, 10, 25})
+    void requestErasesTextFromRecycledSegmentsAndRetainedParts(int laterWriteCount) {
+        useSettings(SETTINGS);
+        script.enterShadowPhase(A, B);
+        commitWrites(A, 200);
+        for (int count = 0; count < 70; count++) {
+            rememberText(SECRET.repeat(10));
+        }
+        rememberText("replaced");
+        commitWrites(A, laterWriteCount);
+        assertThat(findSecret(C)).isNotEmpty();
+
+        assertThat(compactFiles(C)).isInstanceOf(CompactionOutcome.Done.class);
+
+        assertThat(findSecret(C)).isEmpty();
+    }
+
+    @Test
+    void truncatedEntriesAboveTheSnapshotAreErased() {
+        useSettings(SETTINGS);
+        script.enterRaftPhase(A);
+        script.runOnly(A);
+        for (int count = 0; count < 20; count++) {
+            submitText(SECRET);
+        }
+        exchangeMessages();
+        script.runOnly(B, C, D, E).electLeader(B, Layer.RAFT);
+        getNode(A).restartProcess(CrashKind.PROCESS);
+        script.runAll().replicateLogs();
+        assertThat(findSecret(A)).isNotEmpty();
+
+        compactFiles(A);
+
+        assertThat(findSecret(A)).isEmpty();
+    }
+
+    @Test
+    void nodeThatWasStoppedDuringItsTurnCompactsAtStartAndThenRewritesNothing() {
+        useSettings(SETTINGS);
+        script.enterRaftPhase(A);
+        rememberText(SECRET);
+        rememberText("replaced");
+        script.replicateLogs();
+        getNode(C).crashProcess(CrashKind.PROCESS);
+        script.runFor(INTERVAL_MS * EventQueue.MILLISECOND);
+        assertThat(findSecret(C)).isNotEmpty();
+
+        getNode(C).startProcess();
+        script.runFor(SECOND);
+
+        assertThat(List.of(A, B, C, D, E)).allMatch(nodeId -> findSecret(nodeId).isEmpty());
+        List<Path> expectedFiles = findText(C, "replaced");
+        script.runFor(INTERVAL_MS * EventQueue.MILLISECOND);
+        assertThat(findText(C, "replaced")).isNotEmpty().isEqualTo(expectedFiles);
+    }
+
+    @Test
+    void quarantineAfterAnOverrideOutlastsHalfAnIntervalButNotTwo() {
+        quarantineSecretAndOverride();
+
+        script.runFor(INTERVAL_MS / 2 * EventQueue.MILLISECOND);
+        assertThat(findSecret(C)).anyMatch(file -> file.toString().contains("quarantine"));
+        script.runFor(INTERVAL_MS * 3 / 2 * EventQueue.MILLISECOND + SECOND);
+
+        assertThat(findSecret(C)).isEmpty();
+    }
+
+    @Test
+    void requestDeletesTheQuarantineOfACurrentNode() {
+        quarantineSecretAndOverride();
+
+        compactFiles(C);
+
+        assertThat(findSecret(C)).isEmpty();
+    }
+
+    @Test
+    void fullDiskFailsTheRequestAndTheNodeRetriesByItself() {
+        script.enterRaftPhase(A);
+        rememberText(SECRET);
+        rememberText("replaced");
+        script.replicateLogs();
+        getNode(C).getDisk().setFull(true);
+
+        assertThat(compactFiles(C)).isInstanceOf(CompactionOutcome.Failed.class);
+
+        getNode(C).getDisk().setFull(false);
+        script.runFor(30 * SECOND);
+        assertThat(findSecret(C)).isEmpty();
+    }
+
+    @Test
+    void majorityCrashesAtEveryStepOfACompaction() {
+        useSettings(SETTINGS);
+        script.enterShadowPhase(A, E);
+        List<SimulatedNode> followers = List.of(getNode(B), getNode(C), getNode(D));
+        List<CompactionOutcome> outcomes = new ArrayList<>();
+        for (int operationCount = 0; outcomes.size() < 20; operationCount++) {
+            assertThat(operationCount).isLessThan(300);
+            for (SimulatedNode node : followers) {
+                node.crashAfterDiskOperations(operationCount, CrashKind.DEVICE_POWER_LOSS);
+                node.callReplica(replica -> replica.getStorageCommands().compactFiles(outcomes::add));
+            }
+            script.submitWrite(A);
+            script.replicateLogs();
+            followers.forEach(node -> node.restartProcess(CrashKind.DEVICE_POWER_LOSS));
+            script.replicateLogs();
+            assertThat(followers)
+                    .allMatch(node -> node.getEngine().getDigest()
+                            == getNode(A).getEngine().getDigest());
+        }
+    }
+
+    private void quarantineSecretAndOverride() {
+        useSettings(SETTINGS);
+        script.enterRaftPhase(A);
+        rememberText(SECRET.repeat(10));
+        rememberText("replaced");
+        script.runOnly(C);
+        for (int attempt = 0; findText(C, "damaged").isEmpty(); attempt++) {
+            assertThat(attempt).isLessThan(100);
+            getNode(C).getDisk().flipRandomBit();
+            getNode(C).restartProcess(CrashKind.PROCESS);
+        }
+        getNode(C).callReplica(replica -> replica.declareCurrent());
+        script.runAll().runFor(SECOND);
+        assertThat(findSecret(C)).anyMatch(file -> file.toString().contains("quarantine"));
+    }
+
+    private WriteAttempt submitText(String text) {
+        String requestId = script.getCluster().generateRequestId();
+        return script.getCluster()
+                .submitWrite(
+                        A,
+                        Requests.createWrite(
+                                "private", requestId, Requests.createRemember("m", text, Operation.NO_TTL)),
+                        false);
+    }
+
+    private void rememberText(String text) {
+        assertThat(script.waitForAnswer(submitText(text)).isAcknowledged()).isTrue();
+    }
+
+    private CompactionOutcome compactFiles(int nodeId) {
+        List<CompactionOutcome> outcomes = new ArrayList<>();
+        getNode(nodeId).callReplica(replica -> replica.getStorageCommands().compactFiles(outcomes::add));
+        script.runUntil("the compaction ends", () -> !outcomes.isEmpty());
+        return outcomes.getFirst();
+    }
+
+    private List<Path> findSecret(int nodeId) {
+        return findText(nodeId, SECRET);
+    }
+
+    private List<Path> findText(int nodeId, String text) {
+        return getNode(nodeId).getDisk().copyImage().findFilesContaining(text);
+    }
+}

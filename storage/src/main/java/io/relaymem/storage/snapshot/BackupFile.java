@@ -1,0 +1,136 @@
+package io.relaymem.storage.snapshot;
+
+import io.relaymem.storage.Buffers;
+import io.relaymem.storage.DataDirectory;
+import io.relaymem.storage.StorageException;
+import io.relaymem.storage.file.CorruptionException;
+import io.relaymem.storage.file.Disk;
+import io.relaymem.storage.file.DiskFile;
+import io.relaymem.storage.file.LocalDisk;
+import io.relaymem.storage.file.OpenMode;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+
+/** A snapshot in one file that belongs to no node. All methods block, and throw {@link StorageException}. */
+public record BackupFile(Path path) {
+    /** Yields the next bytes of a snapshot's stream, at least one. */
+    public interface ChunkSource {
+        byte[] readChunk(long offset);
+    }
+
+    private interface ChunkSink {
+        void writeChunk(ByteBuffer chunk) throws IOException;
+    }
+
+    private interface Reader {
+        void readBackup(BackupHeader header, DiskFile file) throws IOException;
+    }
+
+    private static final int CHUNK_BYTES = 1 << 20;
+    private static final Disk DISK = new LocalDisk();
+
+    /** Refuses a path that {@link #writeBackup} would refuse, before the work of taking a snapshot. */
+    public void requireWritable() {
+        if (Files.exists(path)) {
+            throw new StorageException(path + " exists; a backup never replaces a file");
+        }
+        if (!Files.isDirectory(getDirectory()) || !Files.isWritable(getDirectory())) {
+            throw new StorageException(getDirectory() + " is not a writable directory");
+        }
+    }
+
+    /** Creates the file. It appears under its name only once it is complete, durable, read back and verified. */
+    public void writeBackup(BackupHeader header, ChunkSource source) {
+        try {
+            Path temporary = Files.createTempFile(getDirectory(), path.getFileName() + ".", ".partial");
+            temporary.toFile().deleteOnExit();
+            try {
+                writeFile(temporary, header, source);
+                new BackupFile(temporary).verifyBackup();
+                Files.move(temporary, path);
+            } finally {
+                Files.deleteIfExists(temporary);
+            }
+            DISK.syncDirectory(getDirectory());
+        } catch (IOException error) {
+            throw new StorageException("cannot write the backup " + path, error);
+        }
+    }
+
+    public BackupHeader readHeader() {
+        return openBackup((_, _) -> {});
+    }
+
+    /** Verifies every byte against the checksums that the node computed when it encoded its state. */
+    public BackupHeader verifyBackup() {
+        return openBackup((header, file) -> {
+            StreamParser parser = new StreamParser(header.snapshot());
+            copyStream(file, parser::parseBytes);
+            parser.requireComplete();
+        });
+    }
+
+    /** Makes the verified backup the snapshot of a {@code directory} that has no data files. */
+    public void installSnapshot(DataDirectory directory) {
+        openBackup((header, file) -> {
+            try (PartWriter writer = new PartWriter(directory, 0)) {
+                SnapshotDownload download = new SnapshotDownload(header.snapshot(), writer);
+                copyStream(file, download::writeChunk);
+                directory.stageManifest(
+                        DataDirectory.SNAPSHOT_MANIFEST,
+                        download.createManifest().encode());
+                directory.commitManifest(DataDirectory.SNAPSHOT_MANIFEST);
+            }
+        });
+    }
+
+    private Path getDirectory() {
+        return Objects.requireNonNull(path.toAbsolutePath().getParent());
+    }
+
+    private static void writeFile(Path target, BackupHeader header, ChunkSource source) throws IOException {
+        // Throttled, because the file may be on a node's disk.
+        try (DiskFile file = DISK.openFile(target, OpenMode.BULK)) {
+            file.write(header.encode(), 0);
+            for (long offset = 0; offset < header.snapshot().byteCount(); ) {
+                byte[] chunk = source.readChunk(offset);
+                if (chunk.length == 0) {
+                    throw new CorruptionException("the source sent no bytes for offset " + offset);
+                }
+                file.write(ByteBuffer.wrap(chunk), BackupHeader.BYTES + offset);
+                offset += chunk.length;
+            }
+            file.sync();
+        }
+    }
+
+    private BackupHeader openBackup(Reader reader) {
+        try (DiskFile file = DISK.openFile(path, OpenMode.READ)) {
+            ByteBuffer prefix = Buffers.allocate((int) Math.min(BackupHeader.BYTES, file.getSize()));
+            file.read(prefix, 0);
+            BackupHeader header = BackupHeader.decode(prefix.flip());
+            long expectedSize = BackupHeader.BYTES + header.snapshot().byteCount();
+            if (file.getSize() != expectedSize) {
+                throw new CorruptionException("it has " + file.getSize() + " bytes, expected " + expectedSize);
+            }
+            reader.readBackup(header, file);
+            return header;
+        } catch (CorruptionException damage) {
+            throw new StorageException(path + " is not a valid backup: " + damage.getMessage());
+        } catch (IOException error) {
+            throw new StorageException("cannot read or restore the backup " + path, error);
+        }
+    }
+
+    private static void copyStream(DiskFile file, ChunkSink sink) throws IOException {
+        ByteBuffer buffer = DISK.allocateBuffer(CHUNK_BYTES);
+        long size = file.getSize();
+        for (long offset = BackupHeader.BYTES; offset < size; offset += CHUNK_BYTES) {
+            file.read(buffer.clear().limit((int) Math.min(CHUNK_BYTES, size - offset)), offset);
+            sink.writeChunk(buffer.flip());
+        }
+    }
+}
