@@ -1,6 +1,7 @@
 package io.relaymem.cli;
 
 import io.relaymem.bench.BenchCommand;
+import io.relaymem.bench.soak.SoakCommand;
 import io.relaymem.simulator.SimulateCommand;
 import io.relaymem.verification.chaos.ChaosCommand;
 import io.relaymem.verification.check.CheckHistoryCommand;
@@ -30,6 +31,7 @@ import picocli.CommandLine.Model.OptionSpec;
             TokenCommand.class,
             CertificateCommand.class,
             BenchCommand.class,
+            SoakCommand.class,
             ChaosCommand.class,
             PowerLossCommand.class,
             CheckHistoryCommand.class,

@@ -107,6 +107,7 @@ public final class ClusterTarget implements Target {
     public synchronized String applyAction(Action action) {
         return switch (action) {
             case HANDOFF -> performHandoff();
+            case STOP_LEADER -> "stopped the leader, node " + stopNode(findLeader());
             case KILL_LEADER -> "killed the leader, node " + killNode(findLeader());
             case KILL_FOLLOWER -> "killed a follower, node " + killNode(findFollower());
             case PAUSE_LEADER -> "paused the leader, node " + pauseNode(findLeader());
@@ -142,6 +143,12 @@ public final class ClusterTarget implements Target {
                 .filter(node -> node != leader)
                 .findFirst()
                 .orElseThrow(() -> new BenchException("the cluster has no running follower"));
+    }
+
+    private int stopNode(int nodeId) {
+        killedNodes.add(nodeId);
+        cluster.stopNode(nodeId);
+        return nodeId;
     }
 
     private int killNode(int nodeId) {

@@ -144,7 +144,8 @@ public final class Benchmark implements AutoCloseable {
                 .toList()) {
             switch (event.action()) {
                 case PAUSE_LEADER, PAUSE_FOLLOWER -> required.add(Action.RESUME);
-                case KILL_LEADER, KILL_FOLLOWER, WIPE_LEADER, WIPE_FOLLOWER -> required.add(Action.RESTART);
+                case STOP_LEADER, KILL_LEADER, KILL_FOLLOWER, WIPE_LEADER, WIPE_FOLLOWER ->
+                    required.add(Action.RESTART);
                 case RESUME, RESTART, HANDOFF -> required.remove(event.action());
             }
         }
