@@ -85,4 +85,5 @@ class Topology:
                 failures.append(str(error))
             finally:
                 node.close()
-        raise RequestError(ErrorCode.NO_QUORUM, f"no relaymem RESP port answered: {'; '.join(failures)}")
+        hint = "ca_file must be given if and only if the nodes use TLS"
+        raise RequestError(ErrorCode.NO_QUORUM, f"no relaymem RESP port answered: {'; '.join(failures)} ({hint})")
