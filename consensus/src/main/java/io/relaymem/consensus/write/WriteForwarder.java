@@ -13,6 +13,9 @@ import java.util.Map;
 
 /** Forwards writes to the leader and tracks them until their outcome is known. */
 final class WriteForwarder {
+    /** Half of a peer connection's queue, which drops what it cannot hold, so that the outcome would stay unknown. */
+    private static final long MAX_PENDING_BYTES = 8 << 20;
+
     private static final class Forwarded {
         final PendingWrite write;
         final long epoch;
@@ -29,6 +32,7 @@ final class WriteForwarder {
     private final ReplicaContext context;
     private final Map<Long, Forwarded> forwardedById = new LinkedHashMap<>();
     private long lastForwardId;
+    private long pendingBytes;
 
     WriteForwarder(ReplicaContext context) {
         this.context = context;
@@ -41,6 +45,11 @@ final class WriteForwarder {
     }
 
     void forward(PendingWrite write, ClusterView view, long leaderIncarnation) {
+        if (pendingBytes >= MAX_PENDING_BYTES) {
+            write.refuse(Refusal.OVERLOADED);
+            return;
+        }
+        pendingBytes += write.submission.getCommand().length;
         forwardedById.put(++lastForwardId, new Forwarded(write, view.epoch(), leaderIncarnation));
         context.send(
                 view.leader(),
@@ -60,11 +69,13 @@ final class WriteForwarder {
         switch (reply.outcome()) {
             case WriteOutcome.Applied outcome -> {
                 forwardedById.remove(reply.forwardId());
+                releaseBytes(forwarded);
                 forwarded.write.submission.complete(outcome);
             }
             case WriteOutcome.Refused(Refusal refusal)
             when refusal != Refusal.NO_LEADER -> {
                 forwardedById.remove(reply.forwardId());
+                releaseBytes(forwarded);
                 forwarded.write.refuse(refusal);
             }
             default -> forwarded.refusedUnappended = true;
@@ -81,6 +92,7 @@ final class WriteForwarder {
             Forwarded forwarded = iterator.next();
             if (forwarded.epoch < appliedEpoch) {
                 iterator.remove();
+                releaseBytes(forwarded);
                 forwarded.write.possiblyCommitted |= !forwarded.refusedUnappended;
                 superseded.add(forwarded.write);
             }
@@ -89,10 +101,20 @@ final class WriteForwarder {
     }
 
     void expireWrites(long nowNanos) {
-        forwardedById
-                .values()
-                .removeIf(forwarded -> forwarded.refusedUnappended
-                        ? forwarded.write.refuseIfHeldTooLong(nowNanos, Refusal.NO_LEADER)
-                        : forwarded.write.abandonIfPastDeadline(nowNanos));
+        forwardedById.values().removeIf(forwarded -> expireIfDue(forwarded, nowNanos));
+    }
+
+    private boolean expireIfDue(Forwarded forwarded, long nowNanos) {
+        boolean expired = forwarded.refusedUnappended
+                ? forwarded.write.refuseIfHeldTooLong(nowNanos, Refusal.NO_LEADER)
+                : forwarded.write.abandonIfPastDeadline(nowNanos);
+        if (expired) {
+            releaseBytes(forwarded);
+        }
+        return expired;
+    }
+
+    private void releaseBytes(Forwarded forwarded) {
+        pendingBytes -= forwarded.write.submission.getCommand().length;
     }
 }

@@ -4,6 +4,7 @@ import static io.relaymem.consensus.log.Layer.RAFT;
 import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.api.Operation;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.Refusal;
@@ -13,9 +14,13 @@ import io.relaymem.engine.WriteStatus;
 import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.WriteAttempt;
+import io.relaymem.simulator.model.Requests;
 import io.relaymem.simulator.network.Interceptor;
 import io.relaymem.simulator.network.MessageFilter;
 import io.relaymem.simulator.script.Script;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What a client is told about a write must be true, and a retry must not apply twice. */
@@ -62,6 +67,26 @@ class WriteOutcomeTest extends Scenario {
         assertThat(write.isCommitted()).isTrue();
         assertThat(script.waitForAnswer(write).getOutcome())
                 .isEqualTo(new WriteOutcome.Refused(Refusal.OUTCOME_UNKNOWN));
+    }
+
+    @Test
+    void followerRefusesWritesWhileTooManyForwardedBytesAreUnanswered() {
+        script.enterRaftPhase(A);
+        holdMessages(MessageFilter.ofType(Message.Forward.class));
+        Operation[] largeBatch = new Operation[50];
+        Arrays.fill(largeBatch, Requests.createRemember("m", "t".repeat(60_000), Operation.NO_TTL));
+        WriteOutcome unknown = new WriteOutcome.Refused(Refusal.OUTCOME_UNKNOWN);
+
+        // The second round shows that expired forwards no longer count.
+        for (String round : List.of("first", "second")) {
+            List<WriteAttempt> writes = IntStream.range(0, 4)
+                    .mapToObj(index -> Requests.createWrite(Script.NAMESPACE, round + index, largeBatch))
+                    .map(request -> script.getCluster().submitWrite(B, request, true))
+                    .toList();
+            assertThat(writes)
+                    .map(write -> script.waitForAnswer(write).getOutcome())
+                    .containsExactly(unknown, unknown, unknown, new WriteOutcome.Refused(Refusal.OVERLOADED));
+        }
     }
 
     @Test
