@@ -5,35 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.relaymem.api.Limits;
-import io.relaymem.server.testing.InProcessCluster;
 import io.relaymem.server.testing.SocketClient;
 import io.relaymem.server.testing.SocketClient.Response;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Tests the HTTP port of a one-node cluster, whose leader cannot change. */
-class HttpProtocolTest {
+/** Tests the HTTP port. */
+class HttpProtocolTest extends SingleNodeTestBase {
     private static final String LIST_BODY = "{\"namespace\":\"u\"}";
-    private static InProcessCluster cluster;
+
     private SocketClient client;
-
-    @BeforeAll
-    static void startCluster(@TempDir Path directory) throws Exception {
-        cluster = InProcessCluster.startServing(directory, 1);
-    }
-
-    @AfterAll
-    static void stopCluster() throws IOException {
-        cluster.close();
-    }
 
     @BeforeEach
     void connectClient() throws IOException {
@@ -55,7 +40,12 @@ class HttpProtocolTest {
         Response response = client.postJson("/v1/search", "{'namespace':'fields','vector':[1,0],'with_vector':true}");
         JsonNode memory = response.parseJson().at("/memories/0");
         assertThat(response.body())
-                .contains(metadata, "\"vector\":[0.3,0.4]", "\"score\":0.6,", "\"tags\":[\"a\"]", "\"cursor\":null");
+                .contains(
+                        metadata,
+                        "\"vector\":[0.3,0.4]",
+                        "\"score\":0.6000000,",
+                        "\"tags\":[\"a\"]",
+                        "\"cursor\":null");
         assertThat(memory.get("text").asText()).isEqualTo("😀\n\0");
         assertThat(memory.get("version").asLong()).isEqualTo(index);
         assertThat(memory.get("expires_at_ms").asLong())
@@ -173,21 +163,21 @@ class HttpProtocolTest {
     }
 
     @Test
-    void closesConnectionsWhoseRequestStaysIncomplete() throws IOException {
-        SocketClient incompleteHeaders = cluster.connectHttp(1);
-        SocketClient incompleteBody = cluster.connectHttp(1);
-        SocketClient incompleteCommand = cluster.connectResp(1);
-        assertThat(client.postJson("/v1/list", LIST_BODY).status()).isEqualTo(200);
-        incompleteHeaders.sendLines("POST /v1/list HTTP/1.1", "Host: localhost");
-        incompleteBody.sendLines("POST /v1/list HTTP/1.1", "Content-Length: 50", "", "{");
-        incompleteCommand.sendLines("*2", "$4", "ECHO");
+    void ignoresEmptyLinesBetweenRequests() throws IOException {
+        client.sendText((formatPost("/v1/list", LIST_BODY) + "\r\n").repeat(2));
+        client.shutDownOutput();
+        assertThat(client.readResponse().status()).isEqualTo(200);
+        assertThat(client.readResponse().status()).isEqualTo(200);
+        assertThat(client.isAtEndOfStream()).isTrue();
+    }
 
-        assertThat(incompleteHeaders.readResponse().body()).contains("incomplete");
-        assertThat(incompleteBody.readResponse().body()).contains("incomplete");
-        assertThat(incompleteCommand.readValue()).asString().contains("incomplete");
-        assertThat(client.postJson("/v1/list", LIST_BODY).status())
-                .as("an idle connection stays open")
-                .isEqualTo(200);
+    @Test
+    void answersDataRequestsPipelinedBehindOperatorRequests() throws IOException {
+        client.sendText(("GET /v1/status HTTP/1.1\r\n\r\n" + formatPost("/v1/list", LIST_BODY)).repeat(100));
+        for (int round = 0; round < 100; round++) {
+            assertThat(client.readResponse().body()).contains("view_version");
+            assertThat(client.readResponse().body()).contains("memories");
+        }
     }
 
     private static void assertError(Response response, int expectedStatus, String expectedCode) throws IOException {

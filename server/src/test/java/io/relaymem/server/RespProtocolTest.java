@@ -5,39 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.Limits;
 import io.relaymem.server.testing.Conditions;
-import io.relaymem.server.testing.InProcessCluster;
 import io.relaymem.server.testing.SocketClient;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Tests the RESP port of a one-node cluster, whose leader cannot change. */
-class RespProtocolTest {
-    private static InProcessCluster cluster;
+/** Tests the RESP port. */
+class RespProtocolTest extends SingleNodeTestBase {
+
     private SocketClient client;
-
-    @BeforeAll
-    static void startCluster(@TempDir Path directory) throws Exception {
-        cluster = InProcessCluster.startServing(directory, 1);
-    }
-
-    @AfterAll
-    static void stopCluster() throws IOException {
-        cluster.close();
-    }
 
     @BeforeEach
     void connectClient() throws IOException {

@@ -1,20 +1,11 @@
 package io.relaymem.server.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.handler.codec.TooLongFrameException;
-import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import io.netty.util.ReferenceCountUtil;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.Limits;
 import io.relaymem.api.Request;
@@ -29,16 +20,14 @@ import io.relaymem.server.request.ClientConnection;
 import io.relaymem.server.request.RequestProcessor;
 import io.relaymem.server.security.ClientIdentity;
 import io.relaymem.server.security.ClientSecurity;
-import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** One client connection on the HTTP port, behind an {@link HttpRequestDecoder}: collects bodies and routes requests. */
+/** One client connection on the HTTP port: checks and routes its requests. */
 public final class HttpConnection extends ClientConnection {
-    private static final int MAX_HEADER_BYTES = 16 << 10;
+
     private static final Map<String, RequestKind> DATA_PATHS = Arrays.stream(RequestKind.values())
             .collect(Collectors.toUnmodifiableMap(kind -> "/v1/" + kind.getLabel(), kind -> kind));
 
@@ -49,12 +38,8 @@ public final class HttpConnection extends ClientConnection {
     private final OperatorEndpoints operatorEndpoints;
     private final @Nullable FleetRouter fleet;
 
-    /** The request whose body is arriving, or null between requests and while a refused body is discarded. */
-    private @Nullable HttpRequest head;
-
+    private final HttpRequestReader reader = new HttpRequestReader();
     private String path = "";
-    private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
-    private boolean requestIncomplete;
 
     private HttpConnection(
             SocketChannel channel,
@@ -80,52 +65,37 @@ public final class HttpConnection extends ClientConnection {
             @Nullable FleetRouter fleet,
             ClientSecurity security) {
         ClientIdentity identity = security.acceptClient(channel, new HttpFormat(false, false));
-        HttpConnection connection = new HttpConnection(channel, processor, config, operatorEndpoints, fleet, identity);
-        channel.pipeline().addLast(connection.new Decoder(), connection);
+        channel.pipeline().addLast(new HttpConnection(channel, processor, config, operatorEndpoints, fleet, identity));
     }
 
     @Override
-    protected void readInput(Object message) {
-        try {
-            if (message instanceof HttpObject part && part.decoderResult().isFailure()) {
-                ErrorCode code = part.decoderResult().cause() instanceof TooLongFrameException
-                        ? ErrorCode.TOO_LARGE
-                        : ErrorCode.INVALID_ARGUMENT;
-                failConnection(new RequestException(
-                        code,
-                        "malformed HTTP request: "
-                                + part.decoderResult().cause().getMessage()));
-            } else if (message instanceof HttpRequest request) {
-                beginRequest(request);
-            } else if (message instanceof HttpContent content) {
-                appendContent(content);
+    protected void decodeRequests(ByteBuf input) {
+        while (acceptsRequests()) {
+            switch (reader.readNext(input)) {
+                case HEAD -> beginRequest(reader.getHead());
+                case BODY_TOO_LARGE -> refuseOversizedBody(reader.getHead());
+                case REQUEST -> finishRequest(reader.getHead(), reader.takeBody());
+                case SKIPPED_REQUEST -> recordInputProgress();
+                case INCOMPLETE -> {
+                    return;
+                }
             }
-        } finally {
-            ReferenceCountUtil.release(message);
         }
-        // Stops reading if the connection is saturated. The requests in the last read buffer are still processed.
-        acceptsRequests();
     }
 
     @Override
-    protected void resumeInput() {
-        // No complete request is ever left unprocessed.
+    protected boolean hasPartialRequest() {
+        return reader.hasPartialRequest();
     }
 
     @Override
-    protected void discardInput() {
-        head = null;
-        body = new ByteArrayOutputStream(0);
+    protected long getPartialRequestBytes() {
+        return reader.getBufferedBytes();
     }
 
     @Override
-    protected long getBufferedInputBytes() {
-        return body.size();
-    }
-
-    @Override
-    protected boolean hasIncompleteRequest() {
-        return requestIncomplete;
+    protected void discardPartialRequest() {
+        reader.discardRequest();
     }
 
     @Override
@@ -134,7 +104,7 @@ public final class HttpConnection extends ClientConnection {
     }
 
     private void beginRequest(HttpRequest request) {
-        head = request;
+
         path = new QueryStringDecoder(request.uri()).rawPath();
         try {
             access.checkHeaders(path, request.headers());
@@ -150,30 +120,13 @@ public final class HttpConnection extends ClientConnection {
         }
     }
 
-    private void appendContent(HttpContent content) {
-        if (head != null && body.size() + content.content().readableBytes() > Limits.MAX_REQUEST_BYTES) {
-            refuseOversizedBody(head);
-        }
-        HttpRequest request = head;
-        if (request != null) {
-            body.writeBytes(ByteBufUtil.getBytes(content.content()));
-        }
-        if (content instanceof LastHttpContent) {
-            requestIncomplete = false;
-            recordInputProgress();
-            if (request != null) {
-                finishRequest(request);
-            }
-        }
-    }
-
     private void refuseOversizedBody(HttpRequest request) {
         refuseBeforeBody(request, RequestErrors.createTooLarge("the request body", Limits.MAX_REQUEST_BYTES, "bytes"));
     }
 
     /** The connection stays usable only if the client is certain to send the body, which is then discarded. */
     private void refuseBeforeBody(HttpRequest request, RequestException error) {
-        discardInput();
+        reader.skipBody();
         if (HttpUtil.is100ContinueExpected(request)) {
             HttpUtil.setKeepAlive(request, false);
         }
@@ -184,9 +137,8 @@ public final class HttpConnection extends ClientConnection {
         }
     }
 
-    private void finishRequest(HttpRequest request) {
-        byte[] content = body.toByteArray();
-        discardInput();
+    private void finishRequest(HttpRequest request, byte[] content) {
+        recordInputProgress();
         HttpFormat format = createFormat(request);
         try {
             routeRequest(request, content, format);
@@ -212,6 +164,8 @@ public final class HttpConnection extends ClientConnection {
         } else if (kind == null) {
             access.checkOperatorEndpoint(path);
             operatorEndpoints.handleRequest(path, content, createExchange(format));
+            // These replies are large and arrive later, so a pipeline of them would bypass the limit on reply bytes.
+            pauseUntilAnswered();
         } else {
             submitDataRequest(kind, content, format);
         }
@@ -245,18 +199,5 @@ public final class HttpConnection extends ClientConnection {
 
     private static HttpFormat createFormat(HttpRequest request) {
         return new HttpFormat(HttpUtil.isKeepAlive(request), request.method().equals(HttpMethod.HEAD));
-    }
-
-    /** Starts the request's timeout at its first byte, because incomplete headers produce no message. */
-    private final class Decoder extends HttpRequestDecoder {
-        Decoder() {
-            super(new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES).setMaxChunkSize(Limits.MAX_REQUEST_BYTES));
-        }
-
-        @Override
-        protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> messages) throws Exception {
-            requestIncomplete = true;
-            super.decode(context, input, messages);
-        }
     }
 }

@@ -1,147 +1,145 @@
 package io.relaymem.server.http;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.StreamWriteFeature;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.relaymem.engine.ByteView;
 import io.relaymem.engine.MemoryView;
 import io.relaymem.server.reply.ReplyBuffer;
 import io.relaymem.server.reply.ReplyFormat;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
+import io.relaymem.server.reply.Scores;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes a recall's result as an HTTP response with a JSON body. */
+/**
+ * Encodes a recall's result as an HTTP response with a JSON body. The shape is fixed, so the field names are constant
+ * bytes (journal/http-speed.md).
+ */
 final class JsonRecallEncoder implements ReplyFormat.RecallEncoder {
-    private static final JsonFactory FACTORY = JsonFactory.builder()
-            .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
-            .build();
+    private static final byte[] INDEX = encodeName('{', "index");
+    private static final byte[] COUNT = encodeName(',', "count");
+    private static final byte[] CURSOR = encodeName(',', "cursor");
+    private static final byte[] MEMORIES = encodeName(',', "memories");
+    private static final byte[] NAMESPACES = encodeName(',', "namespaces");
+    private static final byte[] ID = encodeName('{', "id");
+    private static final byte[] VERSION = encodeName(',', "version");
+    private static final byte[] TEXT = encodeName(',', "text");
+    private static final byte[] TAGS = encodeName(',', "tags");
+    private static final byte[] METADATA = encodeName(',', "metadata");
+    private static final byte[] SCORE = encodeName(',', "score");
+    private static final byte[] CREATED_AT_MS = encodeName(',', "created_at_ms");
+    private static final byte[] UPDATED_AT_MS = encodeName(',', "updated_at_ms");
+    private static final byte[] EXPIRES_AT_MS = encodeName(',', "expires_at_ms");
+    private static final byte[] VECTOR = encodeName(',', "vector");
 
     private final HttpFormat format;
     private final ReplyBuffer buffer;
     private final boolean withVector;
-    private final JsonGenerator generator;
+    private boolean arrayOpen;
+    private int memoryIndex;
 
     JsonRecallEncoder(HttpFormat format, ReplyBuffer buffer, boolean withVector) {
         this.format = format;
         this.buffer = buffer;
         this.withVector = withVector;
-        try {
-            generator = FACTORY.createGenerator(buffer);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     @Override
     public void onHeader(long index, byte @Nullable [] cursor, int memoryCount) {
-        try {
-            beginPage(index, cursor, "memories");
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        beginPage(index, cursor, MEMORIES);
     }
 
     @Override
     public void onMemory(MemoryView memory) {
-        try {
-            generator.writeStartObject();
-            writeContent(memory);
-            generator.writeObjectField("score", memory.hasScore() ? Double.valueOf(memory.getScore()) : null);
-            generator.writeNumberField("created_at_ms", memory.getCreatedAtMs());
-            generator.writeNumberField("updated_at_ms", memory.getUpdatedAtMs());
-            generator.writeObjectField(
-                    "expires_at_ms", memory.hasExpiry() ? Long.valueOf(memory.getExpiresAtMs()) : null);
-            if (withVector) {
-                writeVector(memory);
-            }
-            generator.writeEndObject();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        JsonValues.writeSeparator(buffer, memoryIndex++);
+        writeStringField(ID, memory.getId());
+        writeIntegerField(VERSION, memory.getVersion());
+        writeStringField(TEXT, memory.getText());
+        writeTags(memory);
+        if (beginNullableField(METADATA, memory.hasMetadata())) {
+            buffer.writeView(memory.getMetadata()); // The stored bytes are JSON already.
         }
+        if (beginNullableField(SCORE, memory.hasScore())) {
+            Scores.writeScore(buffer, memory.getScore());
+        }
+        writeIntegerField(CREATED_AT_MS, memory.getCreatedAtMs());
+        writeIntegerField(UPDATED_AT_MS, memory.getUpdatedAtMs());
+        if (beginNullableField(EXPIRES_AT_MS, memory.hasExpiry())) {
+            buffer.writeDecimal(memory.getExpiresAtMs(), 1);
+        }
+        if (withVector && beginNullableField(VECTOR, memory.hasVector())) {
+            JsonValues.writeFloats(buffer, memory.copyVector());
+        }
+        buffer.write('}');
     }
 
     @Override
     public void onCount(long index, long memoryCount) {
-        try {
-            beginResult(index);
-            generator.writeNumberField("count", memoryCount);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        writeIntegerField(INDEX, index);
+        writeIntegerField(COUNT, memoryCount);
     }
 
     @Override
     public void onNamespaces(long index, byte @Nullable [] cursor, List<byte[]> names) {
-        try {
-            beginPage(index, cursor, "namespaces");
-            for (byte[] name : names) {
-                generator.writeUTF8String(name, 0, name.length);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        beginPage(index, cursor, NAMESPACES);
+        for (int nameIndex = 0; nameIndex < names.size(); nameIndex++) {
+            JsonValues.writeSeparator(buffer, nameIndex);
+            JsonValues.writeString(buffer, names.get(nameIndex));
         }
     }
 
     @Override
     public void finishReply() {
-        try {
-            generator.close(); // Also ends the open array and object.
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        if (arrayOpen) {
+            buffer.write(']');
         }
+        buffer.write('}');
         buffer.write('\n');
         format.finishResponse(buffer, 200, HttpFormat.JSON_HEADERS);
     }
 
-    private void beginResult(long index) throws IOException {
-        generator.writeStartObject();
-        generator.writeNumberField("index", index);
-    }
-
-    private void beginPage(long index, byte @Nullable [] cursor, String arrayName) throws IOException {
-        beginResult(index);
-        generator.writeStringField("cursor", cursor == null ? null : new String(cursor, StandardCharsets.UTF_8));
-        generator.writeArrayFieldStart(arrayName);
-    }
-
-    private void writeContent(MemoryView memory) throws IOException {
-        generator.writeFieldName("id");
-        writeString(memory.getId());
-        generator.writeNumberField("version", memory.getVersion());
-        generator.writeFieldName("text");
-        writeString(memory.getText());
-        generator.writeArrayFieldStart("tags");
-        for (int index = 0; index < memory.getTagCount(); index++) {
-            writeString(memory.getTag(index));
-        }
-        generator.writeEndArray();
-        generator.writeFieldName("metadata");
-        if (memory.hasMetadata()) {
-            // The stored bytes are JSON already; the generator writes only the separator.
-            generator.writeRawValue("");
-            generator.flush();
-            buffer.writeView(memory.getMetadata());
+    private void beginPage(long index, byte @Nullable [] cursor, byte[] arrayName) {
+        writeIntegerField(INDEX, index);
+        buffer.write(CURSOR);
+        if (cursor == null) {
+            JsonValues.writeNull(buffer);
         } else {
-            generator.writeNull();
+            JsonValues.writeString(buffer, cursor);
         }
+        buffer.write(arrayName);
+        buffer.write('[');
+        arrayOpen = true;
     }
 
-    private void writeString(ByteView view) throws IOException {
-        generator.writeUTF8String(view.toByteArray(), 0, view.getLength());
+    private void writeTags(MemoryView memory) {
+        buffer.write(TAGS);
+        buffer.write('[');
+        for (int index = 0; index < memory.getTagCount(); index++) {
+            JsonValues.writeSeparator(buffer, index);
+            JsonValues.writeString(buffer, memory.getTag(index).toByteArray());
+        }
+        buffer.write(']');
     }
 
-    private void writeVector(MemoryView memory) throws IOException {
-        if (!memory.hasVector()) {
-            generator.writeNullField("vector");
-            return;
+    /** Writes the field's name, and null unless it {@code hasValue}. Returns whether the caller must write the value. */
+    private boolean beginNullableField(byte[] name, boolean hasValue) {
+        buffer.write(name);
+        if (!hasValue) {
+            JsonValues.writeNull(buffer);
         }
-        generator.writeArrayFieldStart("vector");
-        for (float component : memory.copyVector()) {
-            generator.writeNumber(component);
-        }
-        generator.writeEndArray();
+        return hasValue;
+    }
+
+    private void writeStringField(byte[] name, ByteView value) {
+        buffer.write(name);
+        JsonValues.writeString(buffer, value.toByteArray());
+    }
+
+    private void writeIntegerField(byte[] name, long value) {
+        buffer.write(name);
+        buffer.writeDecimal(value, 1);
+    }
+
+    private static byte[] encodeName(char precedingCharacter, String name) {
+        return (precedingCharacter + "\"" + name + "\":").getBytes(US_ASCII);
     }
 }

@@ -1,11 +1,14 @@
 package io.relaymem.server.request;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.util.ReferenceCountUtil;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RequestException;
@@ -24,12 +27,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What RESP and HTTP connections share: reply order, backpressure, timeouts and closing. A subclass parses the input.
+ * What RESP and HTTP connections share: the input buffer, reply order, backpressure, timeouts and closing. A subclass parses the input.
  * All methods run on the connection's loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a failed close.
 public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     static final int MAX_OPEN_REPLIES = 2_048;
+    static final int INITIAL_READ_BYTES = 8 << 10;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
     private static final long MAX_REQUEST_HEAP_BYTES = 16 << 20;
@@ -55,7 +59,9 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     private final SocketChannel channel;
     private final ChannelOutput output;
     private final List<PendingRecall> suspendedRecalls = new ArrayList<>();
+    private ByteBuf input = Unpooled.EMPTY_BUFFER;
     private State state = State.OPEN;
+    private int openReplyLimit = MAX_OPEN_REPLIES;
     private boolean flushScheduled;
     private boolean inputPaused;
     private boolean inputEnded;
@@ -87,26 +93,29 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
                 .setAllowHalfClosure(true)
                 .setKeepAlive(true)
                 .setRecvByteBufAllocator(
-                        new AdaptiveRecvByteBufAllocator(4 << 10, 8 << 10, 64 << 10).maxMessagesPerRead(2));
+                        new AdaptiveRecvByteBufAllocator(4 << 10, INITIAL_READ_BYTES, 64 << 10).maxMessagesPerRead(2));
     }
 
-    /** Consumes and releases one message from the pipeline. */
-    protected abstract void readInput(Object message);
+    /**
+     * Consumes requests from {@code bytes} while {@link #acceptsRequests} is true. The rest is passed again with the next
+     * call. A {@link RequestException} is sent to the client, and closes the connection.
+     */
+    protected abstract void decodeRequests(ByteBuf bytes);
 
-    /** Continues with the input that was left when {@link #acceptsRequests} became false. */
-    protected abstract void resumeInput();
+    /** Returns whether the subclass has consumed only a part of a request. */
+    protected abstract boolean hasPartialRequest();
 
-    /** Releases the buffered input. */
-    protected abstract void discardInput();
+    /** Returns the memory in which the subclass keeps that part. */
+    protected long getPartialRequestBytes() {
+        return 0;
+    }
 
-    protected abstract long getBufferedInputBytes();
-
-    protected abstract boolean hasIncompleteRequest();
+    protected void discardPartialRequest() {}
 
     /** Returns the format of an error after which the connection closes. */
     protected abstract ReplyFormat createFinalFormat();
 
-    /** Returns whether the subclass may parse another request. If not, {@link #resumeInput} follows. */
+    /** Returns whether the subclass may parse another request. If not, {@link #decodeRequests} is called later. */
     protected final boolean acceptsRequests() {
         boolean mustYield = ++parsedSinceFlush % REQUESTS_PER_CLOCK_CHECK == 0 && processor.isParsingTimeExceeded();
         if (!inputPaused && (mustYield || isSaturated())) {
@@ -114,6 +123,14 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
             scheduleFlush();
         }
         return state == State.OPEN && !inputPaused;
+    }
+
+    /** Accepts no further request until all open replies are complete. */
+    protected final void pauseUntilAnswered() {
+        if (replies.getOpenSlotCount() > 0) {
+            openReplyLimit = 1;
+            setInputPaused(true);
+        }
     }
 
     /** Restarts the timeout of the incomplete request. */
@@ -177,7 +194,8 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         processor.refreshTime();
-        readInput(message);
+        input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(ByteBufAllocator.DEFAULT, input, (ByteBuf) message);
+        decodeInput();
         updateBufferedBytes();
     }
 
@@ -227,6 +245,19 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
         return bufferedBytes;
     }
 
+    /** Frees the connection's buffers and closes it. The client learns why, unless it has not read earlier replies. */
+    final void evictConnection() {
+        if (state != State.OPEN || output.getQueuedBytes() + replies.getHeldBytes() > 0) {
+            closeNow();
+            return;
+        }
+        discardInput();
+        failConnection(
+                new RequestException(ErrorCode.OVERLOADED, "this node's buffers for incomplete requests are full"));
+        output.flush();
+        updateBufferedBytes();
+    }
+
     /** Held replies do not count against the recall that they wait for; that would be a deadlock. */
     final boolean hasSpaceForReply(PendingRecall recall) {
         long heldBytes = replies.isNext(recall.slot) ? 0 : replies.getHeldBytes();
@@ -255,10 +286,14 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
         }
         if (inputPaused && state == State.OPEN && !isSaturated()) {
             inputPaused = false;
-            resumeInput();
+            openReplyLimit = MAX_OPEN_REPLIES;
+            decodeInput();
             setInputPaused(inputPaused);
         }
-        if (inputEnded && !inputPaused) {
+        if (inputEnded && !inputPaused && state == State.OPEN) {
+            if (hasIncompleteRequest()) {
+                sendError(createFinalFormat(), RequestErrors.createInvalid("the input ended inside a request"));
+            }
             closeAfterReplies();
         }
         if (state == State.DRAINING && replies.getOpenSlotCount() == 0) {
@@ -289,6 +324,33 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    private void decodeInput() {
+        try {
+            decodeRequests(input);
+        } catch (RequestException e) {
+            failConnection(e);
+        }
+        if (input.isReadable()) {
+            input.discardSomeReadBytes();
+        } else {
+            releaseInput();
+        }
+    }
+
+    private void releaseInput() {
+        input.release();
+        input = Unpooled.EMPTY_BUFFER;
+    }
+
+    private void discardInput() {
+        releaseInput();
+        discardPartialRequest();
+    }
+
+    private boolean hasIncompleteRequest() {
+        return input.isReadable() || hasPartialRequest();
+    }
+
     private boolean tryResumeRecall(PendingRecall recall) {
         boolean hasSpace = hasSpaceForReply(recall);
         if (hasSpace) {
@@ -309,7 +371,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     private boolean isSaturated() {
-        return replies.getOpenSlotCount() >= MAX_OPEN_REPLIES
+        return replies.getOpenSlotCount() >= openReplyLimit
                 || inFlightBytes >= MAX_REQUEST_HEAP_BYTES
                 || output.getQueuedBytes() + replies.getHeldBytes() >= MAX_REPLY_BYTES;
     }
@@ -323,7 +385,10 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void updateBufferedBytes() {
-        long byteCount = isClosed() ? 0 : getBufferedInputBytes() + output.getQueuedBytes() + replies.getHeldBytes();
+        // The capacity counts, because one unparsed byte keeps the whole buffer of a large request.
+        long byteCount = isClosed()
+                ? 0
+                : input.capacity() + getPartialRequestBytes() + output.getQueuedBytes() + replies.getHeldBytes();
         if (byteCount != bufferedBytes) {
             processor.budget.addBufferedBytes(byteCount - bufferedBytes);
             bufferedBytes = byteCount;

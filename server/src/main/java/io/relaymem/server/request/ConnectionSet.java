@@ -76,7 +76,7 @@ final class ConnectionSet {
             LOGGER.warn(
                     "Client buffers are full; closing a connection with {} buffered bytes",
                     connection.getBufferedBytes());
-            connection.closeNow();
+            connection.evictConnection();
         }
     }
 }

@@ -1,10 +1,7 @@
 package io.relaymem.server.resp;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.handler.codec.ByteToMessageDecoder;
 import io.relaymem.api.Limits;
 import io.relaymem.api.Request;
 import io.relaymem.api.RequestException;
@@ -22,7 +19,7 @@ import io.relaymem.server.status.StatusSource;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One client connection on the RESP port: buffers its input and dispatches its commands. */
+/** One client connection on the RESP port: decodes and dispatches its commands. */
 public final class RespConnection extends ClientConnection {
     /** Clients without a token must not use up the buffers that all clients share. */
     private static final int MAX_ANONYMOUS_INPUT_BYTES = 4 << 10;
@@ -33,7 +30,7 @@ public final class RespConnection extends ClientConnection {
     private final int dimension;
     private final RespDecoder decoder = new RespDecoder();
     private final RespSession session;
-    private ByteBuf input = Unpooled.EMPTY_BUFFER;
+
     private boolean refreshingShards;
 
     private RespConnection(
@@ -61,40 +58,8 @@ public final class RespConnection extends ClientConnection {
     }
 
     @Override
-    protected void readInput(Object message) {
-        input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(ByteBufAllocator.DEFAULT, input, (ByteBuf) message);
-        resumeInput();
-    }
-
-    @Override
-    protected void resumeInput() {
-        try {
-            decodeCommands();
-        } catch (RequestException e) {
-            failConnection(e);
-        }
-        decoder.getArguments().releaseMemory();
-        if (input.isReadable()) {
-            input.discardSomeReadBytes();
-        } else {
-            discardInput();
-        }
-    }
-
-    @Override
-    protected void discardInput() {
-        input.release();
-        input = Unpooled.EMPTY_BUFFER;
-    }
-
-    @Override
-    protected long getBufferedInputBytes() {
-        return input.readableBytes();
-    }
-
-    @Override
-    protected boolean hasIncompleteRequest() {
-        return input.isReadable() || decoder.isDiscarding();
+    protected boolean hasPartialRequest() {
+        return decoder.isDiscarding();
     }
 
     @Override
@@ -102,7 +67,13 @@ public final class RespConnection extends ClientConnection {
         return session.createFormat();
     }
 
-    private void decodeCommands() {
+    @Override
+    protected void decodeRequests(ByteBuf input) {
+        decodeCommands(input);
+        decoder.getArguments().releaseMemory();
+    }
+
+    private void decodeCommands(ByteBuf input) {
         while (acceptsRequests()) {
             int startIndex = input.readerIndex();
             switch (decoder.decodeCommand(input)) {

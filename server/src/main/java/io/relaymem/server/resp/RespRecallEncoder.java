@@ -2,15 +2,13 @@ package io.relaymem.server.resp;
 
 import io.relaymem.engine.ByteView;
 import io.relaymem.engine.MemoryView;
-import io.relaymem.server.reply.ReplyBuffer;
 import io.relaymem.server.reply.ReplyFormat;
+import io.relaymem.server.reply.Scores;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a recall's result as {@code [index, cursor, [memory, ...]]}, or a count as {@code [index, count]}. */
 record RespRecallEncoder(RespWriter writer, boolean withVector) implements ReplyFormat.RecallEncoder {
-    private static final int SCORE_DECIMALS = 7;
-    private static final long SCORE_SCALE = 10_000_000;
 
     @Override
     public void onHeader(long index, byte @Nullable [] cursor, int memoryCount) {
@@ -79,17 +77,9 @@ record RespRecallEncoder(RespWriter writer, boolean withVector) implements Reply
         }
     }
 
-    /** The engine's scores are multiples of 1e-7 from -1 to 1, so fixed point is exact and needs no string. */
     private void writeScore(double score) {
-        long scaled = Math.round(score * SCORE_SCALE);
-        ReplyBuffer buffer = writer.buffer();
-        writer.writeBulkHeader(SCORE_DECIMALS + (scaled < 0 ? 3 : 2));
-        if (scaled < 0) {
-            buffer.write('-');
-        }
-        buffer.writeDecimal(Math.abs(scaled) / SCORE_SCALE, 1);
-        buffer.write('.');
-        buffer.writeDecimal(Math.abs(scaled) % SCORE_SCALE, SCORE_DECIMALS);
-        buffer.writeLineEnd();
+        writer.writeBulkHeader(Scores.countBytes(score));
+        Scores.writeScore(writer.buffer(), score);
+        writer.buffer().writeLineEnd();
     }
 }

@@ -53,7 +53,7 @@ class ConnectionSetTest {
             clients.add(new SocketClient(config.getNode(1).respPort()));
             clients.getLast().sendText(INCOMPLETE_COMMAND);
         }
-        long commandBytes = INCOMPLETE_COMMAND.length();
+        long commandBytes = ClientConnection.INITIAL_READ_BYTES;
         waitUntil("all input is buffered", () -> budget.getExcessBufferedBytes() == CONNECTION_COUNT * commandBytes);
 
         BlockingQueue<Long> excessBytes = new LinkedBlockingQueue<>();
@@ -63,6 +63,7 @@ class ConnectionSetTest {
         });
 
         assertThat(takeNext(excessBytes)).isEqualTo(commandBytes);
+        loop.execute(processor.connections::flushConnections);
         waitUntil("one connection remains", () -> budget.getConnectionCount() == 1);
     }
 
