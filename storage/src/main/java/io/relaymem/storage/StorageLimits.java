@@ -39,6 +39,21 @@ public record StorageLimits(
         requireMultiple("maxSegmentBytes", maxSegmentBytes, minSegmentBytes);
     }
 
+    /** Returns these limits with {@code maxSegmentBytes} lowered to a power of two of at most {@code byteCount}. */
+    public StorageLimits limitSegmentBytes(long byteCount) {
+        int segmentBytes = Math.clamp(Long.highestOneBit(byteCount), minSegmentBytes, maxSegmentBytes);
+        return new StorageLimits(
+                sectorBytes,
+                pageBytes,
+                blockBytes,
+                partBlockBytes,
+                batchBytes,
+                maxPendingBytes,
+                minSegmentBytes,
+                segmentBytes,
+                maxRecycledSegmentCount);
+    }
+
     public int roundUpToSector(int byteCount) {
         return Math.ceilDiv(byteCount, sectorBytes) * sectorBytes;
     }

@@ -75,7 +75,12 @@ public record NodeConfig(
     }
 
     public StorageConfig toStorageConfig() {
-        return new StorageConfig(dataDir, witnessDir, clusterId.toString(), nodeId, StorageLimits.DEFAULT);
+        return new StorageConfig(
+                dataDir,
+                witnessDir,
+                clusterId.toString(),
+                nodeId,
+                StorageLimits.DEFAULT.limitSegmentBytes(NodeSettings.computeLogBudgetBytes(settings.maxMemoryBytes())));
     }
 
     /** Returns this configuration with its relative paths resolved against {@code directory}. */

@@ -37,6 +37,9 @@ public record NodeSettings(
     /** From this many loops on, clients delay the replica by more than its loop adds in capacity (journal/threads.md). */
     private static final int MIN_THREADS_FOR_DEDICATED_REPLICA = 3;
 
+    private static final int MAX_MEMORY_PER_LOG_BYTE = 12;
+    private static final long MIN_LOG_BUDGET_BYTES = 4 << 20;
+
     public NodeSettings {
         ConfigChecks.requireRange("dimension", dimension, 1, Limits.MAX_DIMENSION);
         ConfigChecks.requireRange("max_memory_bytes", maxMemoryBytes, 1, 1L << 42);
@@ -53,6 +56,11 @@ public record NodeSettings(
         return ioThreads < MIN_THREADS_FOR_DEDICATED_REPLICA ? ioThreads : ioThreads - 1;
     }
 
+    /** Returns a bound on the default snapshot trigger and on a WAL segment, so that a small node stays small. */
+    static long computeLogBudgetBytes(long maxMemoryBytes) {
+        return Math.max(MIN_LOG_BUDGET_BYTES, maxMemoryBytes / MAX_MEMORY_PER_LOG_BYTE);
+    }
+
     /** Returns the settings with the default in place of each null argument. */
     @JsonCreator
     public static NodeSettings createWithDefaults(
@@ -64,12 +72,14 @@ public record NodeSettings(
             @JsonProperty("snapshot_interval_ms") @Nullable Long snapshotIntervalMs,
             @JsonProperty("compaction_interval_ms") @Nullable Long compactionIntervalMs,
             @JsonProperty("max_connections") @Nullable Integer maxConnections) {
+        long memoryBytes = Objects.requireNonNullElse(maxMemoryBytes, DEFAULT.maxMemoryBytes);
         return new NodeSettings(
                 Objects.requireNonNullElse(dimension, DEFAULT.dimension),
-                Objects.requireNonNullElse(maxMemoryBytes, DEFAULT.maxMemoryBytes),
+                memoryBytes,
                 Objects.requireNonNullElse(leaseMs, DEFAULT.leaseMs),
                 Objects.requireNonNullElse(ioThreads, DEFAULT.ioThreads),
-                Objects.requireNonNullElse(snapshotMinBytes, DEFAULT.snapshotMinBytes),
+                Objects.requireNonNullElse(
+                        snapshotMinBytes, Math.min(DEFAULT.snapshotMinBytes, computeLogBudgetBytes(memoryBytes))),
                 Objects.requireNonNullElse(snapshotIntervalMs, DEFAULT.snapshotIntervalMs),
                 Objects.requireNonNullElse(compactionIntervalMs, DEFAULT.compactionIntervalMs),
                 Objects.requireNonNullElse(maxConnections, DEFAULT.maxConnections));

@@ -55,6 +55,16 @@ class NodeConfigFileTest {
                 .hasMessageContainingAll("node.json", expectedMessage);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 4, 4", "72, 6, 4", "200, 16, 16", "20000, 16, 16"})
+    void theLogFootprintFollowsMaxMemory(long maxMemoryMib, long snapshotMib, int segmentMib) throws IOException {
+        NodeConfig config =
+                readText(MINIMAL.replace("\"lease_ms\": 500", "\"max_memory_bytes\": " + (maxMemoryMib << 20)));
+
+        assertThat(config.settings().snapshotMinBytes()).isEqualTo(snapshotMib << 20);
+        assertThat(config.toStorageConfig().limits().maxSegmentBytes()).isEqualTo(segmentMib << 20);
+    }
+
     private NodeConfig readText(String text) throws IOException {
         return NodeConfigFile.readConfig(Files.writeString(directory.resolve("node.json"), text));
     }
