@@ -59,7 +59,11 @@ public final class SocketClient implements AutoCloseable {
     }
 
     public void sendText(String text) throws IOException {
-        socket.getOutputStream().write(text.getBytes(UTF_8));
+        sendBytes(text.getBytes(UTF_8));
+    }
+
+    public void sendBytes(byte[] bytes) throws IOException {
+        socket.getOutputStream().write(bytes);
     }
 
     /** Sends inline commands in one write. */
@@ -133,6 +137,14 @@ public final class SocketClient implements AutoCloseable {
             }
         }
         return new Response(status, headers.toString(), new String(input.readNBytes(length), UTF_8));
+    }
+
+    public byte[] readRemainingBytes() throws IOException {
+        return input.readAllBytes();
+    }
+
+    public boolean hasInput() throws IOException {
+        return input.available() > 0;
     }
 
     public boolean isAtEndOfStream() throws IOException {
