@@ -86,7 +86,11 @@ final class ClusterCreationOptions {
     }
 
     ClusterOptions.Builder createBuilder() {
-        ClusterOptions.Builder builder = ClusterOptions.builder();
+        return applyTo(ClusterOptions.builder());
+    }
+
+    /** Sets the options that were given, and returns {@code builder}. */
+    ClusterOptions.Builder applyTo(ClusterOptions.Builder builder) {
         listSettings().forEach(setting -> setting.applyTo(builder));
         return builder;
     }

@@ -1,10 +1,17 @@
 package io.relaymem.cli;
 
+import io.relaymem.cluster.ClusterOptions;
+import io.relaymem.cluster.ClusterRestorer;
 import io.relaymem.cluster.ClusterStatus;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.security.SecurityDirectory;
+import io.relaymem.storage.snapshot.BackupFile;
+import io.relaymem.storage.snapshot.BackupHeader;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** {@code relaymem cluster up}. */
 @Command(
@@ -19,17 +26,34 @@ final class ClusterUpCommand implements Runnable {
     @Mixin
     private ClusterCreationOptions creation = new ClusterCreationOptions();
 
+    @Option(
+            names = "--restore",
+            paramLabel = "FILE",
+            description = "Creates the cluster from this backup, by default with its dimension and memory limit.")
+    private @Nullable Path backupFile;
+
     @Mixin
     private ReportOutput output = new ReportOutput();
 
     @Override
     public void run() {
+        if (backupFile != null) {
+            restoreCluster(new BackupFile(backupFile));
+        }
         try (LocalCluster cluster =
                 LocalCluster.start(directory.getPath(), creation.createBuilder().build())) {
             creation.warnAboutIgnoredOptions(cluster.getOptions(), output);
             ClusterStatus status = cluster.getClusterStatus();
             output.printReport(status.toJson(), TextReports.formatCluster(status) + describeCredentials(cluster));
         }
+    }
+
+    private void restoreCluster(BackupFile backup) {
+        BackupHeader header = backup.readHeader();
+        ClusterOptions.Builder defaults =
+                ClusterOptions.builder().dimension(header.dimension()).maxMemoryBytes(header.maxMemoryBytes());
+        ClusterRestorer.restoreCluster(
+                directory.getPath(), creation.applyTo(defaults).build(), backup);
     }
 
     private static String describeCredentials(LocalCluster cluster) {

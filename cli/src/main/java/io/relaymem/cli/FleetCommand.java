@@ -9,6 +9,7 @@ import io.relaymem.cluster.fleet.NodeInitializer;
 import io.relaymem.cluster.security.CredentialOptions;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.storage.snapshot.BackupFile;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -85,9 +86,15 @@ final class FleetCommand {
                             required = true,
                             description = "The node's configuration file.")
                     Path configFile,
+            @Option(
+                            names = "--restore",
+                            paramLabel = "FILE",
+                            description = "Starts from this backup. Every node of the cluster needs the same one.")
+                    @Nullable
+                    Path backupFile,
             @Mixin ReportOutput output) {
         NodeConfig config = NodeConfigFile.readConfig(configFile);
-        NodeInitializer.formatNode(config);
+        NodeInitializer.formatNode(config, backupFile == null ? null : new BackupFile(backupFile));
         output.printReport(
                 JsonNodeFactory.instance
                         .objectNode()

@@ -28,6 +28,8 @@ import picocli.CommandLine.Model.OptionSpec;
             MigrateCommand.class,
             LeaderCommand.class,
             RecoverCommand.class,
+            CompactCommand.class,
+            BackupCommand.class,
             TokenCommand.class,
             CertificateCommand.class,
             BenchCommand.class,

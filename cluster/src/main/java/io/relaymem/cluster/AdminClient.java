@@ -13,6 +13,7 @@ import java.net.URISyntaxException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
@@ -88,10 +89,27 @@ public final class AdminClient implements MigrationTarget {
     }
 
     public AdminResponse post(String path, String json) {
-        return sendRequest(HttpRequest.newBuilder(baseUri.resolve(path))
-                .timeout(POST_TIMEOUT)
+        return sendRequest(createPost(path, json, POST_TIMEOUT));
+    }
+
+    /** Returns the body of a successful response, and throws the error of any other. */
+    byte[] postForBytes(String path, String json, Duration timeout) {
+        HttpResponse<byte[]> response = sendForBytes(createPost(path, json, timeout));
+        if (response.statusCode() != 200) {
+            decodeResponse(response).requireSuccess();
+        }
+        return response.body();
+    }
+
+    private HttpRequest.Builder createPost(String path, String json, Duration timeout) {
+        return HttpRequest.newBuilder(baseUri.resolve(path))
+                .timeout(timeout)
                 .header("Content-Type", "application/json")
-                .POST(HttpRequest.BodyPublishers.ofString(json)));
+                .POST(HttpRequest.BodyPublishers.ofString(json));
+    }
+
+    private static AdminResponse decodeResponse(HttpResponse<byte[]> response) {
+        return new AdminResponse(response.statusCode(), new String(response.body(), StandardCharsets.UTF_8));
     }
 
     private static HttpClient createHttpClient(Optional<SSLContext> tlsContext) {
@@ -102,14 +120,17 @@ public final class AdminClient implements MigrationTarget {
     }
 
     private AdminResponse sendRequest(HttpRequest.Builder builder) {
+        return decodeResponse(sendForBytes(builder));
+    }
+
+    private HttpResponse<byte[]> sendForBytes(HttpRequest.Builder builder) {
         if (credentials.token() != null) {
             builder.header("Authorization", "Bearer " + credentials.token());
         }
         HttpRequest request = builder.build();
         HttpClient client = HTTP_CLIENTS.getUnchecked(Optional.ofNullable(credentials.tlsContext()));
         try {
-            HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
-            return new AdminResponse(response.statusCode(), response.body());
+            return client.send(request, HttpResponse.BodyHandlers.ofByteArray());
         } catch (IOException e) {
             String reason = e instanceof ConnectException ? "connection failed" : e.getMessage();
             throw new AdminException(

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,13 +53,17 @@ final class ClusterFormatter {
     }
 
     void formatCluster() {
+        formatCluster(config -> NodeStorage.format(new LocalDisk(), config));
+    }
+
+    void formatCluster(Consumer<StorageConfig> diskFormatter) {
         checkPreconditions();
         NodeSettings settings = createSettings();
         try {
             Files.createDirectories(directory.root());
             PrivateFiles.writeText(directory.getSecretFile(), SecurityDirectory.generateClusterSecret());
             for (ClusterNode node : nodes) {
-                formatNode(node, settings);
+                formatNode(node, settings, diskFormatter);
             }
             Files.createFile(directory.getInitializationMarker());
         } catch (IOException e) {
@@ -95,7 +100,8 @@ final class ClusterFormatter {
         }
     }
 
-    private void formatNode(ClusterNode node, NodeSettings settings) throws IOException {
+    private void formatNode(ClusterNode node, NodeSettings settings, Consumer<StorageConfig> diskFormatter)
+            throws IOException {
         Path nodeDirectory = Files.createDirectory(
                 directory.getNodeDirectory(node.id()),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
@@ -116,7 +122,7 @@ final class ClusterFormatter {
                 provisionSecurity(node, nodeDirectory));
         NodeConfigFile.writeConfig(directory.getConfigFile(node.id()), config);
         JsonFiles.syncPath(directory.getConfigFile(node.id()));
-        NodeStorage.format(new LocalDisk(), directory.readStorageConfig(node.id()));
+        diskFormatter.accept(directory.readStorageConfig(node.id()));
         JsonFiles.syncPath(nodeDirectory);
     }
 

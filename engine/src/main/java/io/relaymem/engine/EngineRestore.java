@@ -35,6 +35,9 @@ public final class EngineRestore {
 
     /** Waits for a call in progress, and makes later calls fail. */
     synchronized void cancel() {
+        if (loader != null) {
+            loader.cancel();
+        }
         loader = null;
     }
 

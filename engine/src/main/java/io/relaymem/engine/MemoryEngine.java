@@ -8,6 +8,7 @@ import io.relaymem.engine.snapshot.SnapshotLoader;
 import io.relaymem.engine.snapshot.SnapshotPlanner;
 import io.relaymem.engine.store.EngineState;
 import java.nio.ByteBuffer;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,15 +130,19 @@ public final class MemoryEngine implements AutoCloseable {
         return new EngineSnapshot(snapshots.beginSnapshot(/* full= */ true));
     }
 
-    /** Frees the state. Until the restore finishes, recalls fail with {@code RECOVERING} and nothing may be applied. */
-    public synchronized EngineRestore beginRestore() {
+    /** Frees the state. Until the restore finishes, recalls fail with {@code RECOVERING} and nothing may be applied.
+     *
+     * @param threadCount how many threads of {@code executor} build the memories; with 1, the calling thread does all
+     */
+    public synchronized EngineRestore beginRestore(Executor executor, int threadCount) {
         if (closed) {
             throw new IllegalStateException("the engine is closed");
         }
         closeState();
         resetState();
         EngineState restoredState = newestState;
-        restore = new EngineRestore(new SnapshotLoader(restoredState, snapshots), () -> state = restoredState);
+        restore = new EngineRestore(
+                new SnapshotLoader(restoredState, snapshots, executor, threadCount), () -> state = restoredState);
         return restore;
     }
 

@@ -75,7 +75,7 @@ final class SnapshotTest {
     void refusesRecallsUntilRestoreFinishes() {
         writeMemories(1);
         SnapshotCopy snapshot = new SnapshotCopy(driver.engine, null).readAll();
-        EngineRestore abandoned = driver.engine.beginRestore();
+        EngineRestore abandoned = driver.engine.beginRestore(Runnable::run, 2);
         assertThatThrownBy(() -> driver.recall(createGet("n", "m0")))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.RECOVERING);
 

@@ -8,6 +8,7 @@ import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.request.ReplacementRequest;
+import io.relaymem.consensus.request.StorageCommands;
 import io.relaymem.consensus.request.WriteSubmission;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.DiskStatus;
@@ -181,6 +182,11 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     @Override
     public void checkDigests(Consumer<MigrationOutcome> callback) {
         getReplica().checkDigests(callback);
+    }
+
+    @Override
+    public StorageCommands getStorageCommands() {
+        return getReplica().getStorageCommands();
     }
 
     @Override

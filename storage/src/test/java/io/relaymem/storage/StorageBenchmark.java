@@ -228,7 +228,7 @@ public final class StorageBenchmark {
         }
 
         @Override
-        public Restore beginRestore(SnapshotMetadata metadata) {
+        public Restore beginRestore(SnapshotDescriptor snapshot) {
             throw new IllegalStateException("a formatted directory has no snapshot");
         }
 

@@ -16,6 +16,7 @@ import io.relaymem.cluster.DigestReport;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.NodeStatus;
+import io.relaymem.cluster.StorageClient;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.view.Phase;
 import java.io.IOException;
@@ -35,6 +36,7 @@ import java.util.stream.IntStream;
 public final class ClusterTarget implements Target {
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(30);
     private static final long MIN_MEMORY_BYTES = 200L << 20;
 
     private final LocalCluster cluster;
@@ -115,6 +117,8 @@ public final class ClusterTarget implements Target {
             case WIPE_LEADER -> "wiped the leader, node " + wipeNode(findLeader());
             case WIPE_FOLLOWER -> "wiped a follower, node " + wipeNode(findFollower());
             case RESTART -> "restarted " + restoreNodes(killedNodes, cluster::startNodes);
+            case WAIT_UNTIL_SERVING -> waitUntilServing();
+            case COMPACT_LEADER -> compactLeader();
             case RESUME ->
                 "resumed " + restoreNodes(pausedNodes, ids -> IntStream.of(ids).forEach(cluster::resumeNode));
         };
@@ -130,6 +134,18 @@ public final class ClusterTarget implements Target {
         }
         cluster.migrate(MigrationStep.HANDOFF);
         return "handed off to Raft";
+    }
+
+    private String waitUntilServing() {
+        cluster.waitUntilServing(RECOVERY_TIMEOUT);
+        return "waited until every node served";
+    }
+
+    private String compactLeader() {
+        long byteCount = new StorageClient(cluster.getAdmin(findLeader()), /* local= */ false)
+                .compactFiles()
+                .byteCount();
+        return "compacted the leader to " + byteCount + " bytes";
     }
 
     private int findLeader() {

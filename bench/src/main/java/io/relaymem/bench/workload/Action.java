@@ -14,6 +14,10 @@ public enum Action {
     WIPE_FOLLOWER,
     /** Starts every killed or wiped node. */
     RESTART,
+    /** Waits until every running node serves, so that the event's duration is that of a recovery. */
+    WAIT_UNTIL_SERVING,
+    /** Makes the leader write a full snapshot and delete its earlier files. */
+    COMPACT_LEADER,
     /** Continues every paused node. */
     RESUME
 }

@@ -10,6 +10,8 @@ import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.TlsConfig;
 import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.file.LocalDisk;
+import io.relaymem.storage.snapshot.BackupFile;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Formats the disk of one node of a new cluster, on that node's own machine. A formatted disk counts in quorums, so
@@ -18,8 +20,11 @@ import io.relaymem.storage.file.LocalDisk;
 public final class NodeInitializer {
     private NodeInitializer() {}
 
-    /** Refuses if the node has data or a witness, or if any node of its cluster is running. */
-    public static void formatNode(NodeConfig config) {
+    /**
+     * Gives the node the state of {@code backup}, or an empty one. Refuses if the node has data or a witness, or if any
+     * node of its cluster is running.
+     */
+    public static void formatNode(NodeConfig config, @Nullable BackupFile backup) {
         TlsConfig tls = config.security().tls();
         Credentials credentials = tls == null ? Credentials.NONE : Credentials.NONE.withCaFile(tls.caFile());
         ParallelTasks.runAll(config.nodes(), config.nodes().size(), node -> {
@@ -29,7 +34,12 @@ public final class NodeInitializer {
                         .formatted(node.id(), config.clusterName()));
             }
         });
-        NodeStorage.format(new LocalDisk(), config.toStorageConfig());
+        if (backup == null) {
+            NodeStorage.format(new LocalDisk(), config.toStorageConfig());
+        } else {
+            backup.readHeader().requireDimension(config.settings().dimension());
+            NodeStorage.restoreBackup(new LocalDisk(), config.toStorageConfig(), backup);
+        }
     }
 
     private static boolean isRunning(NodeAddress node, Credentials credentials) {

@@ -181,6 +181,23 @@ public final class Allocator implements AutoCloseable {
         return allocatedBytes;
     }
 
+    /** Takes over all chunks of {@code other}, which becomes empty. Its blocks now belong to this allocator. */
+    public void adoptChunks(Allocator other) {
+        freeLists = Arrays.copyOf(freeLists, Math.max(freeLists.length, other.freeLists.length));
+        for (long head : other.freeLists) {
+            for (long block = head; block != NULL; ) {
+                long next = getLong(block + NEXT_LINK);
+                linkBlock(block, getBlockSize(block));
+                block = next;
+            }
+        }
+        chunks.addAll(other.chunks);
+        reservedBytes += other.reservedBytes;
+        allocatedBytes += other.allocatedBytes;
+        other.chunks.clear();
+        other.close();
+    }
+
     /** Frees every block. */
     @Override
     public void close() {

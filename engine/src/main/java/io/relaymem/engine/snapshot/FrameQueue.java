@@ -5,15 +5,14 @@ import static io.relaymem.engine.offheap.NativeMemory.copyToArray;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.relaymem.engine.format.Buffers;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.BiConsumer;
 
 /** A FIFO of bytes that converts between whole frames and the arbitrary chunks in which storage reads and writes. */
 final class FrameQueue {
-    /** A frame whose payload is valid until the queue next changes. */
-    record Frame(FrameType type, ByteBuffer payload) {}
 
     private static final List<FrameType> TYPES = List.of(FrameType.values());
 
@@ -24,6 +23,17 @@ final class FrameQueue {
 
     boolean isEmpty() {
         return head == tail;
+    }
+
+    int getByteCount() {
+        return tail - head;
+    }
+
+    /** Adds a frame with the remaining bytes of {@code payload}, without consuming them. */
+    void addFrame(FrameType type, ByteBuffer payload) {
+        int start = reserveBytes(FrameType.HEADER_BYTES + payload.remaining());
+        buffer.putInt(start, payload.remaining()).put(start + Integer.BYTES, (byte) type.ordinal());
+        payload.get(payload.position(), bytes, start + FrameType.HEADER_BYTES, payload.remaining());
     }
 
     void addFrame(FrameType type, byte[] payload) {
@@ -52,23 +62,26 @@ final class FrameQueue {
         source.get(bytes, start, length);
     }
 
-    /** Removes and returns the first frame, or returns null if it is incomplete. */
-    @Nullable
-    Frame pollFrame() {
-        if (tail - head < FrameType.HEADER_BYTES) {
-            return null;
+    /** Removes all complete frames, and passes each to {@code consumer} with a payload that is valid during the call. */
+    void drainFrames(BiConsumer<FrameType, ByteBuffer> consumer) {
+        while (tail - head >= FrameType.HEADER_BYTES) {
+            int length = buffer.getInt(head);
+            int ordinal = Byte.toUnsignedInt(bytes[head + Integer.BYTES]);
+            if (length < 0 || length > FrameType.MAX_PAYLOAD_BYTES || ordinal >= TYPES.size()) {
+                throw new IllegalArgumentException(
+                        "invalid snapshot frame of type " + ordinal + " and length " + length);
+            }
+            int start = head + FrameType.HEADER_BYTES;
+            if (tail - start < length) {
+                return;
+            }
+            head = start + length;
+            try {
+                consumer.accept(TYPES.get(ordinal), buffer.slice(start, length).order(LITTLE_ENDIAN));
+            } catch (BufferUnderflowException cause) {
+                throw new IllegalArgumentException("truncated " + TYPES.get(ordinal) + " frame in the snapshot", cause);
+            }
         }
-        int length = buffer.getInt(head);
-        int ordinal = Byte.toUnsignedInt(bytes[head + Integer.BYTES]);
-        if (length < 0 || length > FrameType.MAX_PAYLOAD_BYTES || ordinal >= TYPES.size()) {
-            throw new IllegalArgumentException("invalid snapshot frame of type " + ordinal + " and length " + length);
-        }
-        int start = head + FrameType.HEADER_BYTES;
-        if (tail - start < length) {
-            return null;
-        }
-        head = start + length;
-        return new Frame(TYPES.get(ordinal), buffer.slice(start, length).order(LITTLE_ENDIAN));
     }
 
     /** Extends the queue by {@code length} bytes and returns the index of the first. */

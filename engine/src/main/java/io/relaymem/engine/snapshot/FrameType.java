@@ -2,7 +2,7 @@ package io.relaymem.engine.snapshot;
 
 /**
  * The kinds of frame in a snapshot part. A frame is its payload's 32-bit length, the ordinal of its type, and the
- * payload. A snapshot's parts are a summary, a base of all memories, any number of deltas, and ranges of request ids.
+ * payload. A snapshot's parts are a summary, ranges of request ids, a base of all memories, and any number of deltas.
  */
 enum FrameType {
     /** A {@link Summary}, which starts with the format version. It is the only frame of the first part. */

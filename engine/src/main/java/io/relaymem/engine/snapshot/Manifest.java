@@ -26,8 +26,9 @@ record Manifest(
     List<Long> getPartIds() {
         List<Long> ids = new ArrayList<>();
         ids.add(summaryPartId);
-        ids.addAll(memoryPartIds);
+
         requestIdParts.forEach(part -> ids.add(part.id()));
+        ids.addAll(memoryPartIds);
         return ids;
     }
 }

@@ -1,21 +1,15 @@
 package io.relaymem.engine.snapshot;
 
-import static io.relaymem.engine.offheap.NativeMemory.NULL;
-
-import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.offheap.ByteLog;
-import io.relaymem.engine.store.DeletionLog;
 import io.relaymem.engine.store.EngineState;
-import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.RequestIdTable;
-import io.relaymem.engine.store.VersionIndex;
-import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a state from the parts of a snapshot. It throws {@link IllegalArgumentException} if they are malformed. */
@@ -29,16 +23,21 @@ public final class SnapshotLoader {
     private final FrameQueue frames = new FrameQueue();
     private final List<Long> memoryPartIds = new ArrayList<>();
     private final Map<Long, Manifest.RequestIdPart> requestIdParts = new LinkedHashMap<>();
+    private final MemoryLoader memoryLoader;
+    private final TaskSequence requestIdIndexing;
     private @Nullable Summary summary;
     private long summaryPartId;
     private long partId;
-    private long namespace;
 
     /** {@code state} is empty, and has no reader until {@link #finish}. */
-    public SnapshotLoader(EngineState state, SnapshotPlanner planner) {
+    public SnapshotLoader(EngineState state, SnapshotPlanner planner, Executor executor, int threadCount) {
         this.state = state;
         this.memories = state.getMemories();
         this.planner = planner;
+        this.memoryLoader = threadCount == 1
+                ? new SerialMemoryLoader(state)
+                : new ParallelMemoryLoader(state, executor, threadCount);
+        this.requestIdIndexing = new TaskSequence(threadCount == 1 ? Runnable::run : executor);
     }
 
     public void beginPart(long id) {
@@ -49,20 +48,15 @@ public final class SnapshotLoader {
     public void write(ByteBuffer source) {
         while (source.hasRemaining()) {
             frames.addBytes(source, Math.min(source.remaining(), MAX_CHUNK_BYTES));
-            for (FrameQueue.Frame frame; (frame = frames.pollFrame()) != null; ) {
-                try {
-                    applyFrame(frame.type(), frame.payload());
-                } catch (BufferUnderflowException cause) {
-                    throw new IllegalArgumentException(
-                            "truncated " + frame.type() + " frame in snapshot part " + partId, cause);
-                }
-            }
+            frames.drainFrames(this::applyFrame);
         }
     }
 
     /** Verifies the state against the snapshot's digest, and lets the next snapshot retain the parts. */
     public void finish() {
         requireCompleteFrames();
+        memoryLoader.finishLoading();
+        requestIdIndexing.waitForTasks(0);
         if (summary == null || summary.digest() != state.computeDigest()) {
             throw new IllegalArgumentException(
                     "the restored state has digest " + state.computeDigest() + ", but the summary is " + summary);
@@ -79,22 +73,26 @@ public final class SnapshotLoader {
         memories.publishIndex(summary.index());
     }
 
+    /** Returns once no other thread uses the state. */
+    public void cancel() {
+        memoryLoader.cancelLoading();
+        requestIdIndexing.waitIgnoringFailures();
+    }
+
     private void applyFrame(FrameType type, ByteBuffer payload) {
-        if ((summary == null) != (type == FrameType.SUMMARY) || (type == FrameType.RECORD && namespace == NULL)) {
+        if ((summary == null) != (type == FrameType.SUMMARY)
+                || (type == FrameType.REQUEST_IDS && !memoryPartIds.isEmpty())) {
             throw new IllegalArgumentException("unexpected " + type + " frame in snapshot part " + partId);
-        }
-        if (type != FrameType.RECORD) {
-            closeNamespace();
         }
         switch (type) {
             case SUMMARY -> applySummary(Summary.decode(payload));
-            case MEMORIES -> memoryPartIds.add(partId);
-            case DELETIONS -> {
-                DeletionLog.replayDeletions(payload, memories);
-                memories.reclaimBytes(Long.MAX_VALUE);
+            case MEMORIES -> {
+                if (memoryPartIds.isEmpty()) {
+                    requestIdIndexing.submitTask(state.getRequestIds()::indexRestoredEntries);
+                }
+                memoryPartIds.add(partId);
             }
-            case NAMESPACE -> openNamespace(Buffers.readArray(payload, payload.remaining()));
-            case RECORD -> applyRecord(payload);
+            case DELETIONS, NAMESPACE, RECORD -> memoryLoader.loadFrame(type, payload);
             case REQUEST_IDS -> {
                 RequestIdTable requestIds = state.getRequestIds();
                 requestIds.restoreEntries(payload.getLong(), payload);
@@ -116,32 +114,6 @@ public final class SnapshotLoader {
         state.setSettings(decoded.settings());
         state.setLastTimestampMs(decoded.lastTimestampMs());
         state.getRequestIds().beginRestore(decoded.requestIdHeadOffset(), decoded.evictedRequestTimeMs());
-    }
-
-    private void openNamespace(byte[] name) {
-        namespace = memories.findNamespace(name);
-        if (namespace == NULL) {
-            namespace = memories.createNamespace(name);
-        }
-    }
-
-    private void closeNamespace() {
-        if (namespace != NULL) {
-            memories.dropIfEmpty(namespace);
-            namespace = NULL;
-        }
-    }
-
-    private void applyRecord(ByteBuffer image) {
-        memories.compactForWrite(image.remaining());
-        long record = MemoryRecord.createFromImage(state.getRecordAllocator(), image, state.getDimension());
-        long lastPosition = VersionIndex.getLastPosition(namespace);
-        if (lastPosition != VersionIndex.NO_POSITION
-                && MemoryRecord.compareVersionOrder(VersionIndex.getRecord(namespace, lastPosition), record) >= 0) {
-            throw new IllegalArgumentException(
-                    "version " + MemoryRecord.getVersion(record) + " is out of order in snapshot part " + partId);
-        }
-        memories.putRecord(namespace, record, memories.findRecord(namespace, MemoryRecord.copyId(record)));
     }
 
     private void requireCompleteFrames() {

@@ -39,8 +39,9 @@ public final class SnapshotPlanner {
             return false;
         });
         boolean isDelta = !full && canWriteDelta();
-        List<Long> memoryPartIds = planMemoryParts(isDelta, summaryPartId + 1, encoders);
-        List<Manifest.RequestIdPart> requestIdParts = planRequestIdParts(summaryPartId + 2, encoders);
+
+        List<Manifest.RequestIdPart> requestIdParts = planRequestIdParts(summaryPartId + 1, encoders);
+        List<Long> memoryPartIds = planMemoryParts(isDelta, summaryPartId + 2, encoders);
         Manifest manifest = new Manifest(
                 memories.getAppliedIndex(),
                 summaryPartId,

@@ -18,6 +18,7 @@ public final class EngineState implements AutoCloseable {
 
     private final CommandQueue commands = new CommandQueue(this);
     private final int dimension;
+    private final long hashSeed;
     private final MemoryStore memories;
     private final RequestIdTable requestIds;
     private Settings settings;
@@ -27,9 +28,23 @@ public final class EngineState implements AutoCloseable {
         // PolymurHash is universal: without the seed, no choice of ids makes a hash table degrade.
         Hasher64 tableHasher = Hashing.polymurHash2_0(0, hashSeed);
         this.dimension = dimension;
+        this.hashSeed = hashSeed;
         this.settings = settings;
         this.memories = new MemoryStore(indexAllocator, recordAllocator, tableHasher, dimension);
         this.requestIds = new RequestIdTable(requestIdAllocator, tableHasher);
+    }
+
+    /** Returns an empty state with the same parameters, in which another thread can build memories for this one. */
+    public EngineState createEmptyCopy() {
+        return new EngineState(dimension, settings, hashSeed);
+    }
+
+    /** Takes over the memories of a state from {@link #createEmptyCopy}, without copying them, and closes it. */
+    public void adoptMemories(EngineState other) {
+        memories.adoptNamespaces(other.memories);
+        indexAllocator.adoptChunks(other.indexAllocator);
+        recordAllocator.adoptChunks(other.recordAllocator);
+        other.close();
     }
 
     public long getAllocatedBytes() {

@@ -62,6 +62,12 @@ final class ExpiryIndex {
         records.relocateItem(Namespace.getExpiryHeap(namespace), record);
     }
 
+    void addNamespace(long namespace) {
+        if (getFirstRecord(namespace) != NULL) {
+            namespaces.addItem(namespaceHeap, namespace);
+        }
+    }
+
     void removeNamespace(long namespace) {
         if (getFirstRecord(namespace) != NULL) {
             namespaces.removeItem(namespaceHeap, namespace);

@@ -200,6 +200,21 @@ public final class MemoryStore {
         return digest;
     }
 
+    /** Takes over the namespaces of {@code other}, which this store lacks. Neither store has had a reader. */
+    void adoptNamespaces(MemoryStore other) {
+        other.reclaimBytes(Long.MAX_VALUE);
+        other.deletions.discardBefore(other.deletions.getTailOffset());
+        other.namespaces.drainNamespaces(namespace -> {
+            namespaces.insertNamespace(namespace);
+            indexes.expiries().addNamespace(namespace);
+        });
+        namespaceCount += other.namespaceCount;
+        memoryCount += other.memoryCount;
+        logicalBytes += other.logicalBytes;
+        insertedBytes += other.insertedBytes;
+        digest += other.digest;
+    }
+
     /** Refuses new readers and waits for the current ones. */
     void close() {
         closed = true;

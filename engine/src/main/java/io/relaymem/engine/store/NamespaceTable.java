@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.HashIndex;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /** Maps names to namespaces. It is partitioned into shards, each with one lock for its table and its namespaces. */
 public final class NamespaceTable {
@@ -63,9 +64,24 @@ public final class NamespaceTable {
     long addNamespace(byte[] name, int captureId) {
         int shardIndex = getShardIndex(hashName(name));
         long namespace = Namespace.create(allocator, name, shardIndex, captureId);
-        lockShardOf(namespace);
-        names.addItem(getTable(shardIndex), namespace);
+        insertNamespace(namespace);
         return namespace;
+    }
+
+    void insertNamespace(long namespace) {
+        lockShardOf(namespace);
+        names.addItem(getTable(Namespace.getShardIndex(namespace)), namespace);
+    }
+
+    /** Passes all namespaces to {@code visitor} and frees the hash tables, which must not be used again. */
+    void drainNamespaces(LongConsumer visitor) {
+        for (int shardIndex = 0; shardIndex < SHARD_COUNT; shardIndex++) {
+            long cursor = 0;
+            do {
+                cursor = HashIndex.visitSegment(getTable(shardIndex), cursor, visitor);
+            } while (cursor != 0);
+            names.freeTable(getTable(shardIndex));
+        }
     }
 
     void removeNamespace(long namespace) {

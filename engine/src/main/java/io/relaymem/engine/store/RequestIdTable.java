@@ -101,8 +101,17 @@ public final class RequestIdTable {
         for (int position = start; position < input.limit(); position += RequestIdEntry.BYTES) {
             long entry = entries.appendEntry(RequestIdEntry.BYTES);
             copyFromArray(input.array(), input.arrayOffset() + position, entry, RequestIdEntry.BYTES);
-            indexEntry(entry);
         }
+    }
+
+    /** Builds the hash table after the last call of {@link #restoreEntries}. It uses nothing that the memories use. */
+    public void indexRestoredEntries() {
+        for (ByteLog.Range range : entries.pinRanges(0)) {
+            for (int offset = 0; offset < range.length(); offset += RequestIdEntry.BYTES) {
+                indexEntry(range.address() + offset);
+            }
+        }
+        entries.unpinRanges();
     }
 
     long getTable() {

@@ -162,7 +162,7 @@ final class EngineBenchmark implements RecallSink {
                 measureNanos(() -> snapshot.getParts().forEach(part -> parts.put(part.id(), readPart(snapshot))));
         snapshot.commit();
         long restoreNanos = measureNanos(() -> {
-            EngineRestore restore = engine.beginRestore();
+            EngineRestore restore = engine.beginRestore(Runnable::run, 1);
             parts.forEach((id, chunks) -> {
                 restore.beginPart(id);
                 chunks.forEach(restore::write);

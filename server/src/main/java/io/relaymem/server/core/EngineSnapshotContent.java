@@ -1,16 +1,23 @@
 package io.relaymem.server.core;
 
-import io.relaymem.consensus.port.SnapshotMetadata;
+import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.engine.EngineRestore;
 import io.relaymem.engine.EngineSnapshot;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.storage.snapshot.SnapshotContent;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.Supplier;
 
 /** Adapts the engine's snapshots to the snapshot store; neither module depends on the other. */
 record EngineSnapshotContent(Supplier<MemoryEngine> engine, StateMachineHook hook) implements SnapshotContent {
+    /** A smaller snapshot loads within a second on one thread, which costs least CPU time. */
+    private static final long MIN_BYTES_PER_LOAD_THREAD = 256 << 20;
+
+    /** One thread reads and distributes the frames, and cannot feed more than these. */
+    private static final int MAX_LOAD_THREADS = Math.clamp(ForkJoinPool.getCommonPoolParallelism() - 1L, 1, 8);
+
     @Override
     public Capture beginCapture(boolean full) {
         return new CaptureAdapter(
@@ -18,9 +25,12 @@ record EngineSnapshotContent(Supplier<MemoryEngine> engine, StateMachineHook hoo
     }
 
     @Override
-    public Restore beginRestore(SnapshotMetadata metadata) {
+    public Restore beginRestore(SnapshotDescriptor snapshot) {
+        int threadCount = Math.clamp(snapshot.byteCount() / MIN_BYTES_PER_LOAD_THREAD, 1, MAX_LOAD_THREADS);
         MemoryEngine target = engine.get();
-        return new RestoreAdapter(target.beginRestore(), () -> hook.onSnapshotLoaded(metadata, target.getDigest()));
+        return new RestoreAdapter(
+                target.beginRestore(ForkJoinPool.commonPool(), threadCount),
+                () -> hook.onSnapshotLoaded(snapshot.metadata(), target.getDigest()));
     }
 
     private record CaptureAdapter(EngineSnapshot snapshot) implements Capture {

@@ -27,6 +27,13 @@ final class HttpExchange {
         connection.completeReply(slot, buffer -> format.encodeResponse(buffer, status, headers, body));
     }
 
+    void sendBytes(String headers, byte[] body) {
+        connection.completeReply(slot, buffer -> {
+            buffer.write(body);
+            format.finishResponse(buffer, 200, headers);
+        });
+    }
+
     void sendJson(int status, String json) {
         sendResponse(status, HttpFormat.JSON_HEADERS, json + "\n");
     }

@@ -56,6 +56,7 @@ public final class OperatorEndpoints {
         postHandlers.put(
                 "/v1/migration/check", (exchange, body) -> runMigration(exchange, body, replica::checkDigests));
         postHandlers.put("/v1/recovery/declare-current", this::declareCurrent);
+        postHandlers.putAll(new StorageEndpoints(statusSource, replica).getPostHandlers());
         MaintenanceCommands maintenance = new MaintenanceCommands(replica, this::sendStatus);
         postHandlers.put("/v1/leader/transfer", maintenance::transferLeadership);
         postHandlers.put("/v1/recovery/replace-node", maintenance::replaceMachine);
@@ -145,7 +146,7 @@ public final class OperatorEndpoints {
         });
     }
 
-    private static Set<String> parseFlags(byte[] body, Set<String> allowedNames) {
+    static Set<String> parseFlags(byte[] body, Set<String> allowedNames) {
         return body.length == 0 ? Set.of() : JsonRequestParser.parseFlags(body, allowedNames);
     }
 

@@ -5,6 +5,7 @@ import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.request.ReplacementRequest;
+import io.relaymem.consensus.request.StorageCommands;
 import io.relaymem.consensus.request.WriteSubmission;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.engine.MemoryEngine;
@@ -39,6 +40,8 @@ public interface ReplicaGateway {
     void checkDigests(Consumer<MigrationOutcome> callback);
 
     void declareCurrent();
+
+    StorageCommands getStorageCommands();
 
     void requestTransfer(int targetId, Consumer<MaintenanceOutcome> callback);
 

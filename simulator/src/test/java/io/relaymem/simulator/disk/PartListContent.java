@@ -1,6 +1,6 @@
 package io.relaymem.simulator.disk;
 
-import io.relaymem.consensus.port.SnapshotMetadata;
+import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.storage.Buffers;
 import io.relaymem.storage.StorageLimits;
 import io.relaymem.storage.snapshot.SnapshotContent;
@@ -48,7 +48,7 @@ final class PartListContent implements SnapshotContent {
     }
 
     @Override
-    public Restore beginRestore(SnapshotMetadata metadata) {
+    public Restore beginRestore(SnapshotDescriptor snapshot) {
         clear();
         return new Restore() {
             private long partId;

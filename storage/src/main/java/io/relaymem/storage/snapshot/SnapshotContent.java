@@ -1,6 +1,6 @@
 package io.relaymem.storage.snapshot;
 
-import io.relaymem.consensus.port.SnapshotMetadata;
+import io.relaymem.consensus.port.SnapshotDescriptor;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -9,8 +9,8 @@ public interface SnapshotContent {
     /** Captures the current state, on the replica's thread. If {@code full}, no part holds data that was removed. */
     Capture beginCapture(boolean full);
 
-    /** Starts to replace the state with that of the snapshot described by {@code metadata}. */
-    Restore beginRestore(SnapshotMetadata metadata);
+    /** Starts to replace the state with that of the snapshot described by {@code snapshot}. */
+    Restore beginRestore(SnapshotDescriptor snapshot);
 
     /** A part. If {@code retained}, it equals the part {@code id} of the last committed or restored snapshot. */
     record Part(long id, boolean retained) {}

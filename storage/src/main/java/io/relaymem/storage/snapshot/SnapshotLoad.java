@@ -4,9 +4,15 @@ import io.relaymem.storage.StorageException;
 import io.relaymem.storage.StorageListener;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Feeds a stored snapshot to the state machine in steps of one verified block. */
 final class SnapshotLoad {
+    private static final Logger LOG = LoggerFactory.getLogger(SnapshotLoad.class);
+
+    private final long startNanos = System.nanoTime();
     private final SnapshotManifest manifest;
     private final SnapshotContent.Restore restore;
     private final BlockReader reader;
@@ -17,7 +23,7 @@ final class SnapshotLoad {
 
     SnapshotLoad(SnapshotManifest manifest, SnapshotContent content, BlockReader reader, StorageListener listener) {
         this.manifest = manifest;
-        this.restore = content.beginRestore(manifest.getDescriptor().metadata());
+        this.restore = content.beginRestore(manifest.getDescriptor());
         this.reader = reader;
         this.listener = listener;
     }
@@ -27,6 +33,10 @@ final class SnapshotLoad {
         try {
             if (partIndex == manifest.getParts().size()) {
                 restore.finish();
+                LOG.info(
+                        "Loaded a snapshot of {} bytes in {} ms",
+                        doneBytes,
+                        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
                 return true;
             }
             loadBlock(manifest.getParts().get(partIndex));

@@ -1,0 +1,15 @@
+package io.relaymem.engine.snapshot;
+
+import java.nio.ByteBuffer;
+
+/** Builds the memories of a state from the frames of a snapshot's base and deltas. */
+interface MemoryLoader {
+    /** Takes the next frame, whose payload is valid only during the call. */
+    void loadFrame(FrameType type, ByteBuffer payload);
+
+    /** Returns once the state holds the effects of all frames. */
+    void finishLoading();
+
+    /** Returns once no other thread uses the frames, and frees all memory that the state does not own. */
+    default void cancelLoading() {}
+}

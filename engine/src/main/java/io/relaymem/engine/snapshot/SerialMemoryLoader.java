@@ -1,0 +1,72 @@
+package io.relaymem.engine.snapshot;
+
+import static io.relaymem.engine.offheap.NativeMemory.NULL;
+
+import io.relaymem.engine.format.Buffers;
+import io.relaymem.engine.store.DeletionLog;
+import io.relaymem.engine.store.EngineState;
+import io.relaymem.engine.store.MemoryRecord;
+import io.relaymem.engine.store.MemoryStore;
+import io.relaymem.engine.store.VersionIndex;
+import java.nio.ByteBuffer;
+
+/** Applies each frame to the state at once, on the calling thread. */
+final class SerialMemoryLoader implements MemoryLoader {
+    private final EngineState state;
+    private final MemoryStore memories;
+    private long namespace;
+
+    SerialMemoryLoader(EngineState state) {
+        this.state = state;
+        this.memories = state.getMemories();
+    }
+
+    @Override
+    public void loadFrame(FrameType type, ByteBuffer payload) {
+        if (type == FrameType.RECORD) {
+            applyRecord(payload);
+            return;
+        }
+        closeNamespace();
+        if (type == FrameType.NAMESPACE) {
+            openNamespace(Buffers.readArray(payload, payload.remaining()));
+        } else if (type == FrameType.DELETIONS) {
+            DeletionLog.replayDeletions(payload, memories);
+            memories.reclaimBytes(Long.MAX_VALUE);
+        }
+    }
+
+    @Override
+    public void finishLoading() {
+        closeNamespace();
+    }
+
+    private void openNamespace(byte[] name) {
+        namespace = memories.findNamespace(name);
+        if (namespace == NULL) {
+            namespace = memories.createNamespace(name);
+        }
+    }
+
+    private void closeNamespace() {
+        if (namespace != NULL) {
+            memories.dropIfEmpty(namespace);
+            namespace = NULL;
+        }
+    }
+
+    private void applyRecord(ByteBuffer image) {
+        if (namespace == NULL) {
+            throw new IllegalArgumentException("a RECORD frame of the snapshot has no NAMESPACE frame");
+        }
+        memories.compactForWrite(image.remaining());
+        long record = MemoryRecord.createFromImage(state.getRecordAllocator(), image, state.getDimension());
+        long lastPosition = VersionIndex.getLastPosition(namespace);
+        if (lastPosition != VersionIndex.NO_POSITION
+                && MemoryRecord.compareVersionOrder(VersionIndex.getRecord(namespace, lastPosition), record) >= 0) {
+            throw new IllegalArgumentException(
+                    "version " + MemoryRecord.getVersion(record) + " is out of order in the snapshot");
+        }
+        memories.putRecord(namespace, record, memories.findRecord(namespace, MemoryRecord.copyId(record)));
+    }
+}

@@ -1,0 +1,38 @@
+package io.relaymem.engine.snapshot;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+
+/** Runs one submitter's tasks in order on a shared executor. After a failure, the later tasks are skipped. */
+final class TaskSequence {
+    private final Executor executor;
+    private final Deque<CompletableFuture<?>> pending = new ArrayDeque<>();
+    private CompletableFuture<?> last = CompletableFuture.allOf();
+
+    TaskSequence(Executor executor) {
+        this.executor = executor;
+    }
+
+    void submitTask(Runnable task) {
+        last = last.thenRunAsync(task, executor);
+        pending.addLast(last);
+    }
+
+    /** Waits for all but the last {@code remainingCount} tasks, and throws what any of them threw. */
+    void waitForTasks(int remainingCount) {
+        try {
+            while (pending.size() > remainingCount) {
+                pending.removeFirst().join();
+            }
+        } catch (CompletionException error) {
+            throw error.getCause() instanceof RuntimeException cause ? cause : error;
+        }
+    }
+
+    void waitIgnoringFailures() {
+        last.handle((_, _) -> true).join();
+    }
+}

@@ -1,0 +1,141 @@
+package io.relaymem.server.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.relaymem.api.ErrorCode;
+import io.relaymem.api.RequestException;
+import io.relaymem.api.parse.RequestErrors;
+import io.relaymem.consensus.request.CompactionOutcome;
+import io.relaymem.consensus.request.MigrationOutcome;
+import io.relaymem.consensus.request.StorageCommands;
+import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.request.Refusals;
+import io.relaymem.server.request.ReplicaGateway;
+import io.relaymem.server.status.StatusJson;
+import io.relaymem.server.status.StatusSource;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The operator endpoints that compact this node's files and read a backup from it. */
+final class StorageEndpoints {
+    /** The flag that skips the log entry through which the node first catches up, and so needs no quorum. */
+    private static final String LOCAL = "local";
+
+    private static final int MAX_CONCURRENT_READS = 8;
+    private static final int MAX_READ_REQUEST_BYTES = 256;
+    private static final String BINARY_HEADERS = "Content-Type: application/octet-stream\r\n";
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+
+    private final StatusSource statusSource;
+    private final ReplicaGateway replica;
+
+    // Confined to the replica's loop.
+    private int readCount;
+
+    StorageEndpoints(StatusSource statusSource, ReplicaGateway replica) {
+        this.statusSource = statusSource;
+        this.replica = replica;
+    }
+
+    Map<String, BiConsumer<HttpExchange, byte[]>> getPostHandlers() {
+        return Map.of(
+                "/v1/compact", (exchange, body) -> runCommand(exchange, body, StorageCommands::compactFiles),
+                "/v1/backup/begin", (exchange, body) -> runCommand(exchange, body, StorageCommands::beginBackup),
+                "/v1/backup/read", this::handleRead);
+    }
+
+    /** The digest check is a log entry, so once it is applied, so is every write acknowledged before the request. */
+    private void runCommand(
+            HttpExchange exchange, byte[] body, BiConsumer<StorageCommands, Consumer<CompactionOutcome>> command) {
+        boolean isLocal = OperatorEndpoints.parseFlags(body, Set.of(LOCAL)).contains(LOCAL);
+        Consumer<MigrationOutcome.@Nullable Checked> start = digests -> command.accept(
+                replica.getStorageCommands(),
+                outcome -> exchange.getLoop().execute(() -> sendOutcome(exchange, outcome, digests)));
+        replica.getLoop().execute(() -> {
+            if (isLocal) {
+                start.accept(null);
+                return;
+            }
+            replica.checkDigests(outcome -> {
+                if (outcome instanceof MigrationOutcome.Unavailable unavailable) {
+                    sendErrorLater(
+                            exchange, Refusals.getError(unavailable.refusal()).getCode(), unavailable.reason());
+                } else {
+                    start.accept((MigrationOutcome.Checked) outcome);
+                }
+            });
+        });
+    }
+
+    private void sendOutcome(
+            HttpExchange exchange, CompactionOutcome outcome, MigrationOutcome.@Nullable Checked digests) {
+        switch (outcome) {
+            case CompactionOutcome.Done done -> exchange.sendJson(200, renderResult(done, digests));
+            case CompactionOutcome.Failed(String reason) ->
+                exchange.sendError(new RequestException(ErrorCode.OVERLOADED, reason + "; see the node's log"));
+        }
+    }
+
+    private String renderResult(CompactionOutcome.Done done, MigrationOutcome.@Nullable Checked digests) {
+        NodeConfig config = statusSource.getConfig();
+        ObjectNode result = MAPPER.createObjectNode()
+                .put("node", config.nodeId())
+                .put("index", done.index())
+                .put("cluster_id", config.clusterId().toString())
+                .put("dimension", config.settings().dimension())
+                .put("max_memory_bytes", replica.getEngine().getStatistics().maxMemoryBytes())
+                // A string, because many JSON libraries round 64-bit integers.
+                .put("snapshot_id", Long.toString(done.snapshotId()))
+                .put("snapshot_bytes", done.snapshotBytes())
+                .put("snapshot_metadata", done.metadata());
+        if (digests != null) {
+            result.putRawValue("digests", new RawValue(StatusJson.renderDigests(digests)));
+        }
+        return result.toString();
+    }
+
+    private void handleRead(HttpExchange exchange, byte[] body) {
+        if (body.length > MAX_READ_REQUEST_BYTES) {
+            throw RequestErrors.createTooLarge("the request body", MAX_READ_REQUEST_BYTES, "bytes");
+        }
+        try {
+            JsonNode request = MAPPER.readTree(body);
+            long snapshotId = Long.parseLong(request.path("snapshot_id").asText());
+            long offset = Long.parseLong(request.path("offset").asText());
+            replica.getLoop().execute(() -> readChunk(exchange, snapshotId, offset));
+        } catch (IOException | NumberFormatException error) {
+            throw RequestErrors.createInvalid(
+                    "the request body must be a JSON object with the integers snapshot_id and offset");
+        }
+    }
+
+    private void readChunk(HttpExchange exchange, long snapshotId, long offset) {
+        if (readCount >= MAX_CONCURRENT_READS) {
+            sendErrorLater(exchange, ErrorCode.OVERLOADED, MAX_CONCURRENT_READS + " backup reads are in progress");
+            return;
+        }
+        readCount++;
+        replica.getStorageCommands().readBackup(snapshotId, offset, chunk -> {
+            readCount--;
+            if (chunk == null) {
+                sendErrorLater(
+                        exchange,
+                        ErrorCode.NOT_FOUND,
+                        "snapshot_id %d was replaced or has no offset %d; begin the backup again"
+                                .formatted(snapshotId, offset));
+            } else {
+                exchange.getLoop().execute(() -> exchange.sendBytes(BINARY_HEADERS, chunk));
+            }
+        });
+    }
+
+    private static void sendErrorLater(HttpExchange exchange, ErrorCode code, String message) {
+        exchange.getLoop().execute(() -> exchange.sendError(new RequestException(code, message)));
+    }
+}
