@@ -47,6 +47,7 @@ stop_clusters() {
 mkdir -p "$DIRECTORY"
 trap 'stop_clusters; rm -f "$DIRECTORY/backup"' EXIT
 measure_disk
+touch "$DIRECTORY/report.txt"
 "$RELAYMEM" cluster up --dir "$DIRECTORY/source" --nodes "$NODE_COUNT" --base-port "$BASE_PORT" --phase shadow \
   --max-memory "${MEGABYTES}m" >/dev/null
 "$RELAYMEM" bench --dir "$DIRECTORY/source" --workload "$BENCH_DIRECTORY/workloads/large-node.json" --rate "$RATE" \
