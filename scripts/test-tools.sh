@@ -2,10 +2,12 @@
 # The programs that the tests need. `.ci/run` installs the missing ones, and `./relaymem test` names them.
 
 declare -rA DEBIAN_PACKAGE_BY_PROGRAM=(
+  [chromium]=chromium
   [curl]=curl
   [mvn]=maven
   [node]=nodejs
   [npm]=npm
+  [promtool]=prometheus
   [redis-cli]=redis-tools
   [shellcheck]=shellcheck
 )

@@ -39,6 +39,10 @@ check_python() {
   (cd python && "$PYTHON_DIRECTORY/bin/python" -m mypy --no-error-summary)
 }
 
+check_javascript() {
+  node_modules/.bin/biome check --error-on-warnings
+}
+
 run_tests() {
   if [[ ${1:-} == --help || ${1:-} == -h ]]; then
     echo "Usage: relaymem test [MAVEN_OPTION]..."
@@ -52,6 +56,7 @@ run_tests() {
   install_javascript_tools
   check_shell_scripts
   check_python
+  check_javascript
   run_maven --quiet spotless:check
   # The linters run inside the compiler, which skips the classes that an earlier build left.
   rm -rf ./*/target/classes ./*/target/test-classes ./*/target/maven-status

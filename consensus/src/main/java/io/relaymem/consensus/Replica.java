@@ -263,7 +263,7 @@ public final class Replica {
     }
 
     public ReplicaProgress getProgress() {
-        return ProgressReports.createReport(state, peers, snapshots);
+        return ProgressReports.createReport(state, peers, snapshots, digests, views);
     }
 
     /** Returns the internal state, for inspection by the simulator. */

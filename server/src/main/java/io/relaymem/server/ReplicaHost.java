@@ -240,7 +240,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
             return new NodeReport(
                     config,
                     LOADING_VIEW,
-                    new ReplicaProgress(0, 0, 0, 0, 0, 0, List.of()),
+                    new ReplicaProgress(0, 0, 0, 0, 0, 0, 0, 0, List.of()),
                     new EngineStatistics(0, 0, 0, config.settings().maxMemoryBytes(), 0, 0, 0, 0),
                     true,
                     environment.getLoadProgress());

@@ -152,8 +152,8 @@ class HttpProtocolTest extends SingleNodeTestBase {
 
     @Test
     void servesTheStatusPageAndRequestMetrics() throws IOException {
-        assertThat(client.getPath("/").headers()).contains("text/html", "default-src 'self'");
-        assertThat(client.getPath("/status.js").body()).contains("/v1/status");
+        assertThat(client.getPath("/").headers()).contains("text/html", "default-src 'none'");
+        assertThat(client.getPath("/dashboard/main.js").body()).contains("/v1/status");
         client.postJson("/v1/forget", "{'namespace':'metrics','id':'m','request_id':'r','if_version':7}");
         assertThat(client.getPath("/metrics").body())
                 .contains(

@@ -1,5 +1,6 @@
 package io.relaymem.consensus.status;
 
+import io.relaymem.consensus.handoff.DigestTable;
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
@@ -17,7 +18,8 @@ import java.util.List;
 public final class ProgressReports {
     private ProgressReports() {}
 
-    public static ReplicaProgress createReport(ReplicaState state, PeerTable peers, Snapshots snapshots) {
+    public static ReplicaProgress createReport(
+            ReplicaState state, PeerTable peers, Snapshots snapshots, DigestTable digests, ViewPublisher views) {
         ReplicaContext context = state.getContext();
         List<ReplicaProgress.Peer> peerProgress = new ArrayList<>();
         for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
@@ -42,6 +44,8 @@ public final class ProgressReports {
                 logBytes,
                 snapshots.getDownloadedBytes(),
                 snapshots.getDownloadTotalBytes(),
+                digests.findKnownDifference(),
+                views.getPauseCount(),
                 peerProgress);
     }
 

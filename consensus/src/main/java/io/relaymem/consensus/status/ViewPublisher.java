@@ -30,6 +30,8 @@ public final class ViewPublisher {
     private final Function<Layer, Leader> leaders;
     private final Snapshots snapshots;
     private volatile ClusterView view;
+    private long publishedNanos;
+    private long pauseCount;
 
     public ViewPublisher(ReplicaState state, PeerTable peers, Function<Layer, Leader> leaders, Snapshots snapshots) {
         this.state = state;
@@ -37,7 +39,12 @@ public final class ViewPublisher {
         this.peers = peers;
         this.leaders = leaders;
         this.snapshots = snapshots;
-        this.view = deriveView(2, context.getNowNanos());
+        this.publishedNanos = context.getNowNanos();
+        this.view = deriveView(2, publishedNanos);
+    }
+
+    long getPauseCount() {
+        return pauseCount;
     }
 
     public ClusterView getView() {
@@ -46,6 +53,10 @@ public final class ViewPublisher {
 
     /** Publishes the current view, under a new version if its content changed or the previous one expired. */
     public ClusterView publishView(long nowNanos) {
+        if (nowNanos - publishedNanos > context.getTimeouts().getContactNanos()) {
+            pauseCount++;
+        }
+        publishedNanos = nowNanos;
         ClusterView previous = view;
         ClusterView next = deriveView(previous.version(), nowNanos);
         boolean isUnchanged =

@@ -9,6 +9,8 @@ import java.util.List;
  * @param logBytes the size of the entries that the node holds in memory
  * @param downloadedBytes the received part of the snapshot in transfer
  * @param downloadTotalBytes the size of the snapshot in transfer, or 0 if there is none
+ * @param digestDifferenceIndex the index of the digest check whose difference blocks a handoff, or 0
+ * @param pauseCount how often the replica did not run for longer than a view is valid
  */
 public record ReplicaProgress(
         long commitIndex,
@@ -17,6 +19,8 @@ public record ReplicaProgress(
         long logBytes,
         long downloadedBytes,
         long downloadTotalBytes,
+        long digestDifferenceIndex,
+        long pauseCount,
         List<Peer> peers) {
     /** The last report of another node. */
     public record Peer(int nodeId, boolean reachable, DiskStatus status, long appliedIndex) {}

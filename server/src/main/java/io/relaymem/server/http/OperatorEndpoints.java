@@ -14,12 +14,7 @@ import io.relaymem.server.request.ReplicaGateway;
 import io.relaymem.server.status.NodeMetrics;
 import io.relaymem.server.status.StatusJson;
 import io.relaymem.server.status.StatusSource;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -34,22 +29,19 @@ import org.slf4j.LoggerFactory;
 public final class OperatorEndpoints {
     private static final Logger LOGGER = LoggerFactory.getLogger(OperatorEndpoints.class);
     private static final String ACCEPT_DATA_LOSS = "accept_data_loss";
-    private static final String PAGE_POLICY = "Content-Security-Policy: default-src 'self'; frame-ancestors 'none'\r\n";
 
     private final StatusSource statusSource;
     private final ReplicaGateway replica;
     private final NodeMetrics metrics;
-    private final Set<String> staticPaths = new HashSet<>();
-    private final Map<String, Consumer<HttpExchange>> getHandlers = new HashMap<>();
+    private final Map<String, Consumer<HttpExchange>> staticHandlers = DashboardFiles.createHandlers();
+    private final Map<String, Consumer<HttpExchange>> getHandlers = new HashMap<>(staticHandlers);
     private final Map<String, BiConsumer<HttpExchange, byte[]>> postHandlers = new HashMap<>();
 
     public OperatorEndpoints(StatusSource statusSource, ReplicaGateway replica, NodeMetrics metrics) {
         this.statusSource = statusSource;
         this.replica = replica;
         this.metrics = metrics;
-        addResource("/", "index.html", "text/html");
-        addResource("/status.js", "status.js", "text/javascript");
-        addResource("/status.css", "status.css", "text/css");
+
         getHandlers.put("/v1/status", this::sendStatus);
         getHandlers.put("/health", this::sendHealth);
         getHandlers.put("/metrics", this::sendMetrics);
@@ -79,7 +71,7 @@ public final class OperatorEndpoints {
 
     /** Returns whether {@code path} is a file of the dashboard, which holds no data. */
     boolean isStaticResource(String path) {
-        return staticPaths.contains(path);
+        return staticHandlers.containsKey(path);
     }
 
     /** Handles a request to a {@code path} for which {@link #findMethod} is not null. */
@@ -148,16 +140,5 @@ public final class OperatorEndpoints {
 
     static Set<String> parseFlags(byte[] body, Set<String> allowedNames) {
         return body.length == 0 ? Set.of() : JsonRequestParser.parseFlags(body, allowedNames);
-    }
-
-    private void addResource(String path, String resourceName, String mediaType) {
-        String headers = "Content-Type: " + mediaType + "; charset=utf-8\r\n" + PAGE_POLICY;
-        try (InputStream input = OperatorEndpoints.class.getResourceAsStream(resourceName)) {
-            String content = new String(Objects.requireNonNull(input).readAllBytes(), StandardCharsets.UTF_8);
-            staticPaths.add(path);
-            getHandlers.put(path, exchange -> exchange.sendResponse(200, headers, content));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

@@ -14,6 +14,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.parse.RequestKind;
 import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.engine.EngineStatistics;
 import io.relaymem.server.request.ClientBudget;
@@ -49,6 +50,7 @@ public final class NodeMetrics {
         List<MetricSnapshot> metrics = new ArrayList<>();
         metrics.addAll(createViewMetrics(report.view()));
         metrics.addAll(createProgressMetrics(report.progress()));
+        metrics.addAll(createFaultMetrics(report));
         metrics.addAll(createMemoryMetrics(report.engine()));
         metrics.addAll(createRequestMetrics());
         metrics.addAll(createEventMetrics());
@@ -83,6 +85,24 @@ public final class NodeMetrics {
                 createGauge("snapshot_index", "Index of the latest snapshot", progress.snapshotIndex()),
                 createGauge("log_bytes", "Size of the log in memory", progress.logBytes()),
                 createGauge("reachable_peers", "Peers with a recent report", reachableCount));
+    }
+
+    private static List<MetricSnapshot> createFaultMetrics(NodeReport report) {
+        ClusterView.Layers layers = report.view().layers();
+        ReplicaProgress progress = report.progress();
+        return List.of(
+                createGauge(
+                        "nodes", "Nodes of the cluster", report.config().nodes().size()),
+                createStateGauge(
+                        "disk_status",
+                        "1 for the lower disk status of the two layers",
+                        DiskStatus.min(layers.legacyStatus(), layers.raftStatus())),
+                createGauge(
+                        "digests_differ",
+                        "1 if the latest digest check found a difference",
+                        progress.digestDifferenceIndex() == 0 ? 0 : 1),
+                createCounter("pauses", "Times that the replica did not run for longer than a view is valid", (double)
+                        progress.pauseCount()));
     }
 
     private static List<MetricSnapshot> createMemoryMetrics(EngineStatistics engine) {

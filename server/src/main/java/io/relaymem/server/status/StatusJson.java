@@ -33,6 +33,8 @@ public final class StatusJson {
         status.put("cluster_id", report.config().clusterId().toString())
                 .put("snapshot_index", report.progress().snapshotIndex())
                 .put("log_bytes", report.progress().logBytes());
+        long differenceIndex = report.progress().digestDifferenceIndex();
+        status.put("digest_difference_index", differenceIndex == 0 ? null : Long.valueOf(differenceIndex));
         putRecovery(status.putObject("recovery"), report);
         putAddresses(status.putArray("nodes"), report.config().nodes());
         ArrayNode peers = status.putArray("peers");

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /** Writes the self-contained report: a page that draws the JSON embedded in it. */
 final class HtmlReport {
-    private static final String PLACEHOLDER = "REPORT_DATA";
+    private static final String PLACEHOLDER = "\"REPORT_DATA\"";
 
     private HtmlReport() {}
 

@@ -1,0 +1,143 @@
+# Prometheus alert rules. They expect the job "relaymem" and a "cluster" label on each target; see docs/monitoring.md.
+groups:
+  # S1: a paused lease holder resumes
+  - name: relaymem-paused-leader
+    rules:
+      - alert: RelaymemNodePaused
+        expr: increase(relaymem_pauses_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The node did not run for longer than its view was valid.
+
+      - alert: RelaymemTwoWriteAuthorities
+        expr: sum by (cluster) (relaymem_accepts_writes) > 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Two nodes claim to accept writes.
+
+      - alert: RelaymemLegacyLeaderAfterFence
+        expr: >-
+          relaymem_accepts_writes == 1
+          and on (cluster, instance) relaymem_owner{owner="legacy"} == 1
+          and on (cluster) relaymem_owner{owner="raft"} == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: A lease holder claims writes although Raft owns them.
+
+      - alert: RelaymemDigestsDiffer
+        expr: max by (cluster) (relaymem_digests_differ) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: The latest digest check found different states.
+
+  # S2: health and the write path name different leaders
+  - name: relaymem-one-view
+    rules:
+      - alert: RelaymemLeaderDisagreement
+        expr: max by (cluster) (relaymem_leader > 0) != min by (cluster) (relaymem_leader > 0)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The nodes name different leaders.
+
+      - alert: RelaymemWritesRefusedDespiteLeader
+        expr: >-
+          sum by (cluster) (rate(relaymem_errors_total{code="NO_LEADER"}[1m])) > 0
+          and max by (cluster) (relaymem_accepts_writes) == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: Writes get NO_LEADER although a node accepts writes.
+
+  # S3: followers fall behind
+  - name: relaymem-lag
+    rules:
+      - alert: RelaymemFollowerLagging
+        expr: relaymem_lag_entries > 16384
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: The node is so far behind that it refuses recalls.
+
+      - alert: RelaymemRecallsRefusedAsBehind
+        expr: sum by (cluster, instance) (rate(relaymem_errors_total{code="REPLICA_BEHIND"}[1m])) > 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: Recalls get REPLICA_BEHIND.
+
+  # Availability
+  - name: relaymem-availability
+    rules:
+      - alert: RelaymemNoLeader
+        expr: count by (cluster) (up{job="relaymem"}) unless max by (cluster) (relaymem_accepts_writes) == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: No node accepts writes.
+
+      - alert: RelaymemNodeDown
+        expr: max by (cluster, instance) (up{job="relaymem"}) == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: The node does not answer scrapes.
+
+      - alert: RelaymemNoFaultTolerance
+        expr: >-
+          sum by (cluster) (relaymem_disk_status{disk_status="current"})
+          <= floor(max by (cluster) (relaymem_nodes) / 2) + 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: The current nodes are at most a bare majority.
+
+      - alert: RelaymemRecoveryStalled
+        expr: max by (cluster, instance) (relaymem_disk_status{disk_status="current"}) == 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: The node has not rejoined its cluster.
+
+      - alert: RelaymemHandoffStalled
+        expr: >-
+          max by (cluster) (relaymem_phase{phase="sealing"}) == 1
+          unless max by (cluster) (relaymem_owner{owner="raft"}) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The handoff has begun, but its fence has not committed.
+
+  # Capacity
+  - name: relaymem-capacity
+    rules:
+      - alert: RelaymemMemoryNearlyFull
+        expr: max by (cluster) (relaymem_memory_logical_bytes / relaymem_memory_max_bytes) > 0.9
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The memories take more than 90% of max-memory.
+
+      - alert: RelaymemOverloaded
+        expr: sum by (cluster, instance) (rate(relaymem_errors_total{code="OVERLOADED"}[1m])) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Requests get OVERLOADED.
+
+      - alert: RelaymemSlowRequests
+        expr: >-
+          histogram_quantile(0.99, sum by (cluster, le) (rate(relaymem_request_duration_seconds_bucket[1m]))) > 0.016
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: More than 1% of the requests take over 16 ms.
+
+      - alert: RelaymemSlowDisk
+        expr: rate(relaymem_wal_sync_seconds_total[1m]) / rate(relaymem_wal_syncs_total[1m]) > 0.01
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: An fsync takes more than 10 ms on average.

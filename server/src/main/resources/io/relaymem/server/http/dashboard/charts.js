@@ -1,0 +1,90 @@
+// Plots this node's request rate and latency over the last minute.
+
+import { createBadge, createElement, createSvgElement, setContent } from "./dom.js";
+import { parseHistograms, summarizeInterval } from "./metrics.js";
+
+const WINDOW_SECONDS = 60;
+const COLOR_BY_SERIES = { recalls: "primary", writes: "secondary" };
+const AREA = { left: 52, right: 496, top: 10, bottom: 130 };
+
+let previousReading = null;
+let samples = [];
+
+export function updateCharts(metricsText) {
+  const reading = { seconds: performance.now() / 1000, ...parseHistograms(metricsText) };
+  if (previousReading !== null) {
+    const elapsedSeconds = reading.seconds - previousReading.seconds;
+    samples = samples.filter((sample) => reading.seconds - sample.seconds <= WINDOW_SECONDS);
+    samples.push({
+      seconds: reading.seconds,
+      recalls: summarizeInterval(previousReading.recalls, reading.recalls, elapsedSeconds),
+      writes: summarizeInterval(previousReading.writes, reading.writes, elapsedSeconds),
+    });
+  }
+  previousReading = reading;
+  renderChart("rate-chart", "rate");
+  renderChart("latency-chart", "p99Ms");
+}
+
+function renderChart(id, measure) {
+  const allSeries = Object.entries(COLOR_BY_SERIES).map(([name, color]) => ({
+    name,
+    color,
+    points: samples.map((sample) => ({
+      ageSeconds: previousReading.seconds - sample.seconds,
+      value: sample[name][measure],
+    })),
+  }));
+  const maximum = roundUpAxisLimit(
+    Math.max(1, ...allSeries.flatMap(({ points }) => points.map(({ value }) => value ?? 0))),
+  );
+  const badges = allSeries.map(({ name, color, points }) =>
+    createBadge(`${name} ${formatValue(points.at(-1)?.value)}`, color),
+  );
+  const paths = allSeries.map(({ color, points }) =>
+    createSvgElement("path", { "data-color": color, d: formatPath(points, maximum) }),
+  );
+  setContent(
+    id,
+    createElement("p", { class: "legend" }, ...badges),
+    createSvgElement("svg", { viewBox: "0 0 500 150", "aria-hidden": "true" }, ...createAxes(maximum), ...paths),
+  );
+}
+
+function roundUpAxisLimit(value) {
+  const magnitude = 10 ** Math.floor(Math.log10(value));
+  return magnitude * [1, 2, 4, 6, 10].find((factor) => factor * magnitude >= value);
+}
+
+function computeY(fraction) {
+  return AREA.bottom - fraction * (AREA.bottom - AREA.top);
+}
+
+function createAxes(maximum) {
+  const createLabel = (x, y, anchor, text) => createSvgElement("text", { x, y, "text-anchor": anchor }, text);
+  return [
+    ...[0, 0.5, 1].flatMap((fraction) => [
+      createSvgElement("line", { x1: AREA.left, x2: AREA.right, y1: computeY(fraction), y2: computeY(fraction) }),
+      createLabel(AREA.left - 6, computeY(fraction) + 4, "end", formatValue(fraction * maximum)),
+    ]),
+    createLabel(AREA.left, AREA.bottom + 16, "start", `${WINDOW_SECONDS} s ago`),
+    createLabel(AREA.right, AREA.bottom + 16, "end", "now"),
+  ];
+}
+
+/** A point without a value interrupts the line. The segment of length 0 makes an isolated point visible. */
+function formatPath(points, maximum) {
+  return points
+    .map(({ ageSeconds, value }, index) => {
+      if (value === null) {
+        return "";
+      }
+      const position = `${AREA.right - (ageSeconds / WINDOW_SECONDS) * (AREA.right - AREA.left)},${computeY(value / maximum)}`;
+      return index === 0 || points[index - 1].value === null ? `M${position}h0` : `L${position}`;
+    })
+    .join("");
+}
+
+function formatValue(value) {
+  return value?.toLocaleString("en-US", { maximumSignificantDigits: 3 }) ?? "-";
+}

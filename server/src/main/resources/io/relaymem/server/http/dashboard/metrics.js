@@ -1,0 +1,34 @@
+// Derives rates and percentiles from two readings of the latency histogram in /metrics.
+
+const BUCKET_LINE = /^relaymem_request_duration_seconds_bucket\{operation="([^"]+)",le="([^"]+)"\} (\S+)$/gm;
+const WRITE_OPERATIONS = new Set(["remember", "update", "forget", "forget-all", "batch"]);
+
+/** Returns, for recalls and for writes, a map from each upper bound in ms to its cumulative count. */
+export function parseHistograms(metricsText) {
+  const histograms = { recalls: new Map(), writes: new Map() };
+  for (const [, operation, bound, count] of metricsText.matchAll(BUCKET_LINE)) {
+    const histogram = WRITE_OPERATIONS.has(operation) ? histograms.writes : histograms.recalls;
+    const boundMs = bound === "+Inf" ? Infinity : 1000 * Number(bound);
+    histogram.set(boundMs, (histogram.get(boundMs) ?? 0) + Number(count));
+  }
+  return histograms;
+}
+
+/** Summarizes the requests between two readings. Both values are null if a restart has reset the counts. */
+export function summarizeInterval(earlier, later, seconds) {
+  const buckets = [...later].map(([boundMs, count]) => ({ boundMs, count: count - earlier.get(boundMs) }));
+  if (buckets.some((bucket) => bucket.count < 0)) {
+    return { rate: null, p99Ms: null };
+  }
+  const totalCount = buckets.at(-1).count;
+  return { rate: totalCount / seconds, p99Ms: totalCount === 0 ? null : interpolateRank(buckets, 0.99 * totalCount) };
+}
+
+/** Interpolates within the bucket, as Prometheus does. The unbounded bucket yields its lower bound. */
+function interpolateRank(buckets, rank) {
+  const index = buckets.findIndex((bucket) => bucket.count >= rank);
+  const upper = buckets[index];
+  const lower = buckets[index - 1] ?? { boundMs: 0, count: 0 };
+  const fraction = (rank - lower.count) / (upper.count - lower.count);
+  return upper.boundMs === Infinity ? lower.boundMs : lower.boundMs + fraction * (upper.boundMs - lower.boundMs);
+}
