@@ -30,6 +30,12 @@ final class NodeFootprint {
                 "-XX:ActiveProcessorCount=1",
                 "-XX:-UseTransparentHugePages",
                 // Returns the compiler's scratch memory to the kernel.
-                "-XX:TrimNativeHeapInterval=5000");
+                "-XX:TrimNativeHeapInterval=5000",
+                // Every node compiles the same code. With unused branches pruned and less inlining, that takes half the
+                // CPU.
+                "-XX:PerMethodTrapLimit=100",
+                "-XX:PerBytecodeTrapLimit=4",
+                "-XX:FreqInlineSize=35",
+                "-XX:InlineSmallCode=500");
     }
 }

@@ -31,11 +31,11 @@ public final class FleetRouter implements AutoCloseable {
         FleetMap map = fileReader.getInitialMap();
         clusterIndexBySlot = map.buildSlotTable();
         ownIndex = map.clusters().indexOf(map.findCluster(config.clusterName()).orElseThrow());
-        transport = new LookupTransport(config.getNode(config.nodeId()), onFatalError);
+        transport = new LookupTransport(config.getNode(config.nodeId()), this::reloadAddresses, onFatalError);
         clusters = IntStream.range(0, map.clusters().size())
                 .mapToObj(index -> new RemoteCluster(index, map.clusters().get(index), transport))
                 .toList();
-        transport.start(viewSource, this::dispatchReply, this::reloadAddresses);
+        transport.start(viewSource, this::dispatchReply);
     }
 
     /** A request without a namespace is for the cluster that receives it. */

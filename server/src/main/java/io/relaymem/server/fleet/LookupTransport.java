@@ -14,12 +14,13 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The socket and the threads of a {@link FleetRouter}. They keep DNS and file access off the event loops. */
 final class LookupTransport implements RemoteCluster.Environment, AutoCloseable {
-    private static final long RELOAD_INTERVAL_SECONDS = 2;
+    private static final long MIN_RELOAD_INTERVAL_SECONDS = 2;
 
     private final RoleSocket socket;
     private final WorkerPool receiver;
@@ -29,15 +30,18 @@ final class LookupTransport implements RemoteCluster.Environment, AutoCloseable 
     /** The latest query for each node whose host name is being resolved. */
     private final Map<FleetNode, RoleDatagram> unsentQueries = new ConcurrentHashMap<>();
 
-    LookupTransport(NodeAddress address, Consumer<Throwable> onFatalError) {
+    private final Runnable reloadTask;
+    private final AtomicBoolean reloadedRecently = new AtomicBoolean();
+
+    /** {@code reloadTask} rereads the addresses. It runs only while there are lookups. */
+    LookupTransport(NodeAddress address, Runnable reloadTask, Consumer<Throwable> onFatalError) {
+        this.reloadTask = reloadTask;
         socket = new RoleSocket(Sockets.resolveAddress(address.host(), address.peerPort()));
         receiver = new WorkerPool("fleet-receiver", 1, onFatalError);
     }
 
-    void start(Supplier<ClusterView> viewSource, Consumer<RoleDatagram> replyHandler, Runnable reloadTask) {
+    void start(Supplier<ClusterView> viewSource, Consumer<RoleDatagram> replyHandler) {
         receiver.execute(() -> socket.receiveDatagrams(viewSource, replyHandler));
-        var _ = timer.scheduleWithFixedDelay(
-                reloadTask, RELOAD_INTERVAL_SECONDS, RELOAD_INTERVAL_SECONDS, TimeUnit.SECONDS);
     }
 
     @Override
@@ -47,6 +51,10 @@ final class LookupTransport implements RemoteCluster.Environment, AutoCloseable 
 
     @Override
     public void scheduleAttempt(Runnable task) {
+        if (!reloadedRecently.getAndSet(true)) {
+            timer.execute(reloadTask);
+            var _ = timer.schedule(() -> reloadedRecently.set(false), MIN_RELOAD_INTERVAL_SECONDS, TimeUnit.SECONDS);
+        }
         var _ = timer.schedule(task, RemoteCluster.ATTEMPT_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
 
