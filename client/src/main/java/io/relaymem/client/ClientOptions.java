@@ -9,7 +9,7 @@ import java.time.Duration;
  * @param timeout the time allowed for a request, including all retries
  * @param connectionsPerNode the number of TCP connections to each node
  * @param pipelineDepth the maximum number of unanswered requests on one connection
- * @param maxPendingRequests the number of unfinished requests beyond which new ones fail with {@code OVERLOADED}
+ * @param maxPendingRequests the unfinished requests per cluster beyond which new ones fail with {@code OVERLOADED}
  * @param credentials the token and the TLS settings
  */
 public record ClientOptions(

@@ -195,10 +195,27 @@ class RelaymemClientTest {
     }
 
     @Test
-    void routesEachNamespaceToTheClusterOfItsSlot() {
+    void aSilentClusterDoesNotTakeThePendingRequestsOfAnother() {
+        assignNamespaceAToSecondNode();
+        second.setReply(WRITTEN);
+        reconnectClient(OPTIONS.withMaxPendingRequests(1));
+        CompletableFuture<WriteResult> unanswered = client.writeAsync("b", Change.forget("m1"));
+
+        assertThatThrownBy(() -> client.write("b", Change.forget("m1"))).hasMessageContaining("maxPendingRequests=1");
+        assertThat(client.write("a", Change.forget("m1"))).isEqualTo(WRITE_RESULT);
+        assertThat(client.write("a", Change.forget("m2"))).isEqualTo(WRITE_RESULT);
+        assertThat(unanswered).isNotDone();
+    }
+
+    private void assignNamespaceAToSecondNode() {
         int slot = HashSlots.computeSlot(new byte[] {'a'});
         second.nodeTable = "a %s@0 master - 0 0 1 connected 0-%d %d-16383\nb %s@0 master - 0 0 1 connected %d\n"
                 .formatted(first.getAddress(), slot - 1, slot + 1, second.getAddress(), slot);
+    }
+
+    @Test
+    void routesEachNamespaceToTheClusterOfItsSlot() {
+        assignNamespaceAToSecondNode();
         first.setReply(NO_MEMORIES);
         second.setReply(NO_MEMORIES);
         reconnectClient(OPTIONS);

@@ -11,6 +11,7 @@ final class Call {
     /** A hash slot of the cluster that must answer. */
     final int routingSlot;
 
+    final ClusterQuota quota;
     final Callback callback;
     final long deadlineNanos;
     final boolean write;
@@ -35,9 +36,10 @@ final class Call {
     @Nullable
     Call next;
 
-    Call(Request request, int routingSlot, Callback callback, long deadlineNanos) {
+    Call(Request request, int routingSlot, ClusterQuota quota, Callback callback, long deadlineNanos) {
         this.request = request;
         this.routingSlot = routingSlot;
+        this.quota = quota;
         this.callback = callback;
         this.deadlineNanos = deadlineNanos;
         write = request instanceof WriteRequest;

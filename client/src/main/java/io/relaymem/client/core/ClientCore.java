@@ -90,14 +90,15 @@ public final class ClientCore {
 
     /** Starts {@code request} on the cluster that owns {@code routingSlot}. */
     public void submitRequest(Request request, int routingSlot, Callback callback) {
+        ClusterQuota quota = routersBySlot[routingSlot].getQuota();
         if (closed) {
             callback.onFailed(ErrorCode.INVALID_ARGUMENT, "the client is closed");
-        } else if (pendingCalls.getCount() >= options.maxPendingRequests()) {
+        } else if (quota.pendingCount >= options.maxPendingRequests()) {
             callback.onFailed(ErrorCode.OVERLOADED, queueFullMessage);
         } else {
-            Call call = new Call(request, routingSlot, callback, getNowNanos() + timeoutNanos);
+            Call call = new Call(request, routingSlot, quota, callback, getNowNanos() + timeoutNanos);
             pendingCalls.addCall(call);
-            retries.getBudget().recordRequest();
+            quota.retryBudget.recordRequest();
             routeCall(call);
         }
     }
@@ -210,7 +211,7 @@ public final class ClientCore {
     }
 
     private void retryWithinBudget(Call call, Refusal refusal) {
-        if (!retries.getBudget().tryAcquireToken()) {
+        if (!call.quota.retryBudget.tryAcquireToken()) {
             pendingCalls.failCall(
                     call, refusal.code(), "the retry budget is exhausted; last error: " + refusal.message());
         } else if (refusal.code() == ErrorCode.OVERLOADED) {

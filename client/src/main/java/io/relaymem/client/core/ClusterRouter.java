@@ -22,6 +22,7 @@ final class ClusterRouter {
 
     private final ClientCore core;
     private final List<Node> nodes = new ArrayList<>();
+    private final ClusterQuota quota = new ClusterQuota();
     private final HedgePolicy hedgePolicy = new HedgePolicy();
     private final ArrayDeque<Call> leaderQueue = new ArrayDeque<>();
     private final ArrayDeque<Call> anyNodeQueue = new ArrayDeque<>();
@@ -41,6 +42,10 @@ final class ClusterRouter {
         }
         nodes.add(node);
         return node;
+    }
+
+    ClusterQuota getQuota() {
+        return quota;
     }
 
     HedgePolicy getHedgePolicy() {

@@ -31,6 +31,7 @@ final class PendingCalls {
         }
         newest = call;
         count++;
+        call.quota.pendingCount++;
     }
 
     /** Returns false if {@code call} had already finished. */
@@ -52,6 +53,7 @@ final class PendingCalls {
         call.previous = null;
         call.next = null;
         count--;
+        call.quota.pendingCount--;
         return true;
     }
 

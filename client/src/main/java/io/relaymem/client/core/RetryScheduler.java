@@ -16,17 +16,12 @@ final class RetryScheduler {
     /** A call in backoff. */
     private record DelayedCall(Call call, long dueNanos) {}
 
-    private final Budget budget = new Budget(0.1, 4096);
     private final PriorityQueue<DelayedCall> delayedCalls =
             new PriorityQueue<>((a, b) -> Long.signum(a.dueNanos() - b.dueNanos()));
     private final Consumer<Call> sender;
 
     RetryScheduler(Consumer<Call> sender) {
         this.sender = sender;
-    }
-
-    Budget getBudget() {
-        return budget;
     }
 
     /** Retries at once the first few times, and then with backoff. */
