@@ -1,7 +1,7 @@
 package io.relaymem.engine;
 
-import static io.relaymem.engine.offheap.NativeMemory.copyBytes;
 import static io.relaymem.engine.offheap.NativeMemory.copyToArray;
+import static io.relaymem.engine.offheap.NativeMemory.copyToArrayWithPadding;
 import static io.relaymem.engine.offheap.NativeMemory.readBytes;
 
 /** A range of the engine's native memory. It is valid until the next call on the {@link MemoryView} that returned it. */
@@ -19,9 +19,9 @@ public final class ByteView {
         copyToArray(address, target, offset, length);
     }
 
-    /** Copies to native memory, which must have room for {@link #getLength} bytes. */
-    public void copyToAddress(long nativeAddress) {
-        copyBytes(address, nativeAddress, length);
+    /** Like {@link #copyTo}, but may also overwrite the 16 bytes from {@code offset}, which is faster for a short range. */
+    public void copyWithPadding(byte[] target, int offset) {
+        copyToArrayWithPadding(address, target, offset, length);
     }
 
     public byte[] toByteArray() {

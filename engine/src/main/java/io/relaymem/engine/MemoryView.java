@@ -26,6 +26,11 @@ public final class MemoryView {
         return bytes.setRange(MemoryRecord.getTextAddress(record), MemoryRecord.getTextLength(record));
     }
 
+    /** Returns at least the total length of all fields. */
+    public int getStoredBytes() {
+        return MemoryRecord.getImageLength(record);
+    }
+
     public int getTagCount() {
         return MemoryRecord.getTagCount(record);
     }

@@ -24,7 +24,7 @@ public final class Allocator implements AutoCloseable {
     static final int ADDRESS_BITS = 48;
 
     /** This many bytes after any block are readable, so that a block can be prefetched before its size is known. */
-    static final int READABLE_TAIL_BYTES = 640;
+    static final int READABLE_TAIL_BYTES = 768;
 
     private static final int HEADER_BYTES = 4;
     private static final int FOOTER_DISTANCE = 8;

@@ -106,7 +106,11 @@ public final class HashIndex {
 
     /** Adds an item whose key is absent. */
     public void addItem(long table, long item) {
-        long hash = hashItem(item);
+        addItem(table, item, hashItem(item));
+    }
+
+    /** Adds an item whose key is absent and has the {@link #hashKey} {@code hash}. */
+    public void addItem(long table, long item, long hash) {
         if (getLong(table) == NULL) {
             putLong(table, allocateSegment(MIN_SEGMENT_SLOTS, 0));
         }

@@ -107,9 +107,20 @@ public final class NativeMemory {
         UnsafeApi.copyMemory(null, source, target, BYTE_ARRAY_OFFSET + offset, length);
     }
 
-    /** Fills {@code target} with float32 values. */
-    public static void copyFloats(long source, float[] target) {
-        UnsafeApi.copyMemory(null, source, target, FLOAT_ARRAY_OFFSET, (long) target.length * Float.BYTES);
+    /** Copies at least 16 bytes if the target has room, which needs no call. The source may end sooner. */
+    public static void copyToArrayWithPadding(long source, byte[] target, int offset, int length) {
+        if (length <= 2 * Long.BYTES && offset >= 0 && offset <= target.length - 2 * Long.BYTES) {
+            UnsafeApi.putLong(target, BYTE_ARRAY_OFFSET + offset, getLong(source));
+            UnsafeApi.putLong(target, BYTE_ARRAY_OFFSET + offset + Long.BYTES, getLong(source + Long.BYTES));
+        } else {
+            copyToArray(source, target, offset, length);
+        }
+    }
+
+    /** Copies {@code count} float32 values to the start of {@code target}. */
+    public static void copyFloats(long source, float[] target, int count) {
+        Objects.checkFromIndexSize(0, count, target.length);
+        UnsafeApi.copyMemory(null, source, target, FLOAT_ARRAY_OFFSET, (long) count * Float.BYTES);
     }
 
     public static byte[] readBytes(long address, int length) {

@@ -35,11 +35,28 @@ public final class Prefetcher {
     /** Queues a non-empty range, or the start and the last line of a long one. */
     public void addRange(long address, int length) {
         // The loop's length does not depend on the alignment, so its exit is predictable for a fixed length.
-        long end = address + Math.min(length, MAX_RANGE_BYTES);
-        for (long line = address; line < end; line += LINE_BYTES) {
-            addLine(line);
+        int lineCount = (Math.min(length, MAX_RANGE_BYTES) + LINE_BYTES - 1) / LINE_BYTES;
+        long[] queue = addresses;
+        int index = size;
+        if (index + lineCount < CAPACITY) {
+            for (long line = address; line != address + (long) lineCount * LINE_BYTES; line += LINE_BYTES) {
+                queue[index++] = line;
+            }
+            queue[index] = address + length - 1;
+            size = index + 1;
         }
-        addLine(address + length - 1);
+    }
+
+    /** Loads four consecutive lines at once, in few enough instructions that consecutive calls overlap. */
+    public void loadFourLines(long address) {
+        checksum += sumFourLines(address);
+    }
+
+    private static int sumFourLines(long address) {
+        return getUnsignedByte(address)
+                + getUnsignedByte(address + LINE_BYTES)
+                + getUnsignedByte(address + 2 * LINE_BYTES)
+                + getUnsignedByte(address + 3 * LINE_BYTES);
     }
 
     /** Loads the queued lines and empties the queue. */
@@ -52,11 +69,11 @@ public final class Prefetcher {
         size = 0;
     }
 
-    /** Loads a long range at once. */
+    /** Loads a range at once, rounded up to four lines. */
     public void loadRange(long address, int length) {
         int sum = 0;
-        for (int offset = 0; offset < length; offset += LINE_BYTES) {
-            sum += getUnsignedByte(address + offset);
+        for (long line = address; line < address + length; line += 4 * LINE_BYTES) {
+            sum += sumFourLines(line);
         }
         checksum += sum;
     }

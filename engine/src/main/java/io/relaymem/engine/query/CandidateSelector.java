@@ -33,7 +33,7 @@ final class CandidateSelector {
     private final UpperBounds poolEstimates = new UpperBounds(MAX_SLOT_COUNT);
 
     private final long[] poolEntries = new long[MAX_SLOT_COUNT];
-    private final int[] indexes = new int[MAX_SLOT_COUNT];
+    private final int[] indexes = new int[MAX_SLOT_COUNT + UpperBounds.INDEX_PADDING];
     private final long[] blocks = new long[MAX_SLOT_COUNT / LANE_COUNT];
     private final Prefetcher prefetcher = new Prefetcher();
 

@@ -46,9 +46,7 @@ public final class MemoryRecord {
 
     static final int ID = BODY + MemoryBody.HEADER_BYTES;
 
-    /** The prefix of a typical record that a reply needs. Prefetching it does not wait for the lengths. */
-    private static final int TYPICAL_REPLY_BYTES = 5 * Prefetcher.LINE_BYTES;
-
+    /** Prefetching this much does not have to wait for the lengths in the header. */
     private static final int TYPICAL_RECORD_BYTES = 9 * Prefetcher.LINE_BYTES;
 
     private MemoryRecord() {}
@@ -189,12 +187,26 @@ public final class MemoryRecord {
 
     /** Loads the records' headers, ids and tags, and the start of their texts. */
     public static void prefetchReplyFields(LongArrayList records, Prefetcher prefetcher) {
-        prefetchPrefixes(records, TYPICAL_REPLY_BYTES, prefetcher);
+        long[] elements = records.elements();
+        for (int i = 0; i < records.size(); i++) {
+            prefetcher.loadFourLines(elements[i]);
+            prefetcher.loadFourLines(elements[i] + 4 * Prefetcher.LINE_BYTES);
+        }
     }
 
     /** Loads whole records, or the start of large ones. */
     public static void prefetchRecords(LongArrayList records, Prefetcher prefetcher) {
-        prefetchPrefixes(records, TYPICAL_RECORD_BYTES, prefetcher);
+        long[] elements = records.elements();
+        // One line of each record first starts all page walks together.
+        for (int i = 0; i < records.size(); i++) {
+            prefetcher.addLine(elements[i]);
+        }
+        prefetcher.loadLines();
+        for (int i = 0; i < records.size(); i++) {
+            prefetcher.loadFourLines(elements[i]);
+            prefetcher.loadFourLines(elements[i] + 4 * Prefetcher.LINE_BYTES);
+            prefetcher.loadFourLines(elements[i] + 8 * Prefetcher.LINE_BYTES);
+        }
     }
 
     static void prefetchCreation(Allocator allocator, int bodyLength, Prefetcher prefetcher) {
@@ -244,13 +256,6 @@ public final class MemoryRecord {
         if (referenceCount == 0) {
             allocator.free(record);
         }
-    }
-
-    private static void prefetchPrefixes(LongArrayList records, int length, Prefetcher prefetcher) {
-        for (int i = 0; i < records.size(); i++) {
-            prefetcher.addRange(records.getLong(i), length);
-        }
-        prefetcher.loadLines();
     }
 
     private static long getBodyEnd(long record) {

@@ -5,6 +5,7 @@ import static io.relaymem.engine.offheap.NativeMemory.NULL;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.ByteLog;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,7 @@ public final class MemoryStore {
     private final RecordIndexes indexes;
     private final Reclaimer reclaimer;
     private final ByteLog deletions;
-    private volatile long appliedIndex;
+    private final AtomicLong appliedIndex = new AtomicLong();
     private volatile boolean closed;
     private @Nullable StoreCapture capture;
     private int captureId;
@@ -56,7 +57,7 @@ public final class MemoryStore {
     }
 
     public long getAppliedIndex() {
-        return appliedIndex;
+        return appliedIndex.get();
     }
 
     /** A reader must check this after it takes a read lock, unless it holds a pin. */
@@ -113,7 +114,7 @@ public final class MemoryStore {
 
     public long createNamespace(byte[] name) {
         long namespace = namespaces.addNamespace(name, captureId);
-        namespaces.getChanges().publishChange(namespace, /* isCreation= */ true, appliedIndex);
+        namespaces.getChanges().publishChange(namespace, /* isCreation= */ true, getAppliedIndex());
         namespaceCount++;
         logicalBytes += Namespace.getLogicalBytes(namespace);
         return namespace;
@@ -164,7 +165,7 @@ public final class MemoryStore {
 
     /** Makes all changes since the last call visible atomically, as the state at {@code index}. */
     public void publishIndex(long index) {
-        appliedIndex = index;
+        appliedIndex.setRelease(index);
         namespaces.unlockShards();
     }
 
@@ -180,7 +181,7 @@ public final class MemoryStore {
 
     /** Captures the state at the applied index in constant time. One capture can be open at a time. */
     public StoreCapture beginCapture() {
-        capture = new StoreCapture(this, ++captureId, appliedIndex);
+        capture = new StoreCapture(this, ++captureId, getAppliedIndex());
         return capture;
     }
 
@@ -248,7 +249,7 @@ public final class MemoryStore {
         namespaces.removeNamespace(namespace);
         indexes.expiries().removeNamespace(namespace);
         Namespace.markDropped(namespace);
-        namespaces.getChanges().publishChange(namespace, /* isCreation= */ false, appliedIndex);
+        namespaces.getChanges().publishChange(namespace, /* isCreation= */ false, getAppliedIndex());
         namespaceCount--;
         digest -= Namespace.getDigest(namespace);
         logicalBytes -= Namespace.getLogicalBytes(namespace);

@@ -67,7 +67,8 @@ public final class RequestIdTable {
         long entry = entries.appendEntry(RequestIdEntry.BYTES);
         RequestIdEntry.setRequest(entry, command, timestampMs);
         RequestIdEntry.setResult(entry, command, status, epoch, index, count);
-        indexEntry(entry);
+        keys.addItem(table, entry, hashKey(command.requestKey()));
+        addToTotals(entry);
     }
 
     /** Evicts a few entries that are past the retention, if the table is full or exceeds a tenth of max-memory. */
@@ -132,7 +133,11 @@ public final class RequestIdTable {
     }
 
     private void indexEntry(long entry) {
-        keys.addItem(table, entry);
+keys.addItem(table, entry);
+addToTotals(entry);
+}
+
+private void addToTotals(long entry) {
         digest += RequestIdEntry.computeDigest(entry);
         if (entryCount++ == 0) {
             oldestTimestampMs = RequestIdEntry.getTimestampMs(entry);

@@ -14,6 +14,9 @@ import static io.relaymem.engine.vector.VectorBlock.CODE_BITS;
  * the error bound shrinks as a bfloat16, and four more bits of each component.
  */
 public final class FineCodes {
+    /** A remainder of half a coarse unit still rounds to 7. */
+    static final float UNITS_PER_COARSE_UNIT = 14.98f;
+
     private static final int RECORD = 0;
     private static final int ERROR_REDUCTION = 6;
     private static final int CODES = 8;
@@ -35,7 +38,10 @@ public final class FineCodes {
 
     /** Returns a tighter upper bound of the score than {@code coarseBound}, which is that of {@code column}. */
     public static float refineBound(long entry, long column, QueryWeights query, float coarseBound) {
-        float product = computeProduct(entry + CODES, query) * VectorBlock.getScale(column) * query.getUnit();
+        float product = computeProduct(entry + CODES, query)
+                * VectorBlock.getScale(column)
+                * query.getUnit()
+                * (1 / UNITS_PER_COARSE_UNIT);
         return coarseBound + (product - getErrorReduction(entry) * query.getErrorFactor());
     }
 
@@ -61,14 +67,14 @@ public final class FineCodes {
     private static int computeProduct(long codesAddress, QueryWeights query) {
         int product = 0;
         long address = codesAddress;
-        for (QueryWeights.Group group : query.getGroups()) {
+        long end = address + (long) query.getGroupCount() * Long.BYTES;
+        for (long i = 0; address != end; i += QueryWeights.FINE_WEIGHTS_PER_GROUP) {
             long codes = getLong(address);
-            long[] weights = group.fineWeights;
-            long sum = weights[4]
-                    + (codes & CODE_MASK) * weights[0]
-                    + ((codes >>> CODE_BITS) & CODE_MASK) * weights[1]
-                    + ((codes >>> (2 * CODE_BITS)) & CODE_MASK) * weights[2]
-                    + ((codes >>> (3 * CODE_BITS)) & CODE_MASK) * weights[3];
+            long sum = query.getFineWeight(i + 4)
+                    + (codes & CODE_MASK) * query.getFineWeight(i)
+                    + ((codes >>> CODE_BITS) & CODE_MASK) * query.getFineWeight(i + 1)
+                    + ((codes >>> (2 * CODE_BITS)) & CODE_MASK) * query.getFineWeight(i + 2)
+                    + ((codes >>> (3 * CODE_BITS)) & CODE_MASK) * query.getFineWeight(i + 3);
             product += (int) (sum >> (Long.SIZE - Short.SIZE));
             address += Long.BYTES;
         }

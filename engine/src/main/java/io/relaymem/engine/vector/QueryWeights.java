@@ -4,8 +4,6 @@ import static io.relaymem.engine.vector.VectorBlock.CODE_BITS;
 import static io.relaymem.engine.vector.VectorBlock.CODE_OFFSET;
 import static io.relaymem.engine.vector.VectorBlock.GROUP_SIZE;
 
-import java.util.Arrays;
-
 /**
  * A query's {@link Projection}, with the residual rounded to integer weights and arranged for both passes of a search.
  * One thread reuses an instance.
@@ -20,25 +18,24 @@ public final class QueryWeights {
     /** Rounding adds at most 2, and a group's code values have a norm of at most 32, so their product fits 16 bits. */
     private static final double MAX_GROUP_NORM = 1020;
 
-    /** Exceeds the relative error of the float32 operations on the residuals' product and its error bound. */
-    private static final double FLOAT_ERROR = 1e-5;
-
     /** Keeps the unit a normal float32 if the residual is zero or nearly so. */
-    private static final double MIN_SQUARED_NORM = 0x1p-60;
+    private static final float MIN_SQUARED_NORM = 0x1p-60f;
 
     private static final int CODES_PER_SHORT = Short.SIZE / CODE_BITS;
 
-    /** The weights of 16 components. */
-    static final class Group {
-        /** For each of two rows and four shifts, the multipliers of a word's halves; then the initial sums. */
-        final int[] coarseWeights = new int[2 * CODES_PER_SHORT + 1];
+    static final int COARSE_WEIGHTS_PER_GROUP = 2 * CODES_PER_SHORT + 1;
+    static final int FINE_WEIGHTS_PER_GROUP = CODES_PER_SHORT + 1;
 
-        /** For each shift, four weights in descending 16-bit positions; then the initial sum. */
-        final long[] fineWeights = new long[CODES_PER_SHORT + 1];
-    }
+    /** For each group: for each of two rows and four shifts, the multipliers of a word's halves; then the initial sums. */
+    private final int[] coarseWeights;
 
+    /** For each group: for each shift, four weights in descending 16-bit positions; then the initial sum. */
+    private final long[] fineWeights;
+
+    private final int[] laneSums = new int[VectorBlock.LANE_COUNT];
+    private final VectorMath math = new VectorMath();
     private final Projection projection;
-    private final Group[] groups;
+    private final int groupCount;
     private final int[] weights;
     private float coefficient;
     private float unit;
@@ -46,28 +43,42 @@ public final class QueryWeights {
 
     QueryWeights(int dimension) {
         projection = new Projection(dimension);
-        groups = new Group[VectorBlock.getGroupCount(dimension)];
-        weights = new int[groups.length * GROUP_SIZE];
-        Arrays.setAll(groups, _ -> new Group());
+        groupCount = VectorBlock.getGroupCount(dimension);
+        weights = new int[groupCount * GROUP_SIZE];
+        coarseWeights = new int[groupCount * COARSE_WEIGHTS_PER_GROUP];
+        fineWeights = new long[groupCount * FINE_WEIGHTS_PER_GROUP];
     }
 
     void setVector(float[] vector, long axisAddress) {
         projection.projectVector(vector, axisAddress);
-        double[] residual = projection.getResidual();
-        double exactUnit = findMaxGroupNorm(residual) / MAX_GROUP_NORM;
-        double roundingError = exactUnit * roundWeights(residual, 1 / exactUnit);
+        float[] residual = projection.getResidual();
+        unit = (float) (findMaxGroupNorm(residual) / MAX_GROUP_NORM);
+        double roundingError = math.roundValues(residual, 1 / unit, weights) * unit;
         double norm = projection.getResidualNorm();
-        coefficient = (float) projection.getCoefficient();
-        unit = (float) exactUnit;
-        errorFactor = Math.nextUp((float) Math.max(norm, (roundingError + FLOAT_ERROR * norm) / ROUNDING_ALLOWANCE));
-        for (int group = 0; group < groups.length; group++) {
-            arrangeCoarseWeights(group * GROUP_SIZE, groups[group].coarseWeights);
-            arrangeFineWeights(group * GROUP_SIZE, groups[group].fineWeights);
+        coefficient = projection.getCoefficient();
+        errorFactor = Math.nextUp(
+                (float) Math.max(norm, (roundingError + Projection.FLOAT_ERROR * norm) / ROUNDING_ALLOWANCE));
+        for (int group = 0; group < groupCount; group++) {
+            arrangeCoarseWeights(group * GROUP_SIZE, group * COARSE_WEIGHTS_PER_GROUP);
+            arrangeFineWeights(group * GROUP_SIZE, group * FINE_WEIGHTS_PER_GROUP);
         }
     }
 
-    Group[] getGroups() {
-        return groups;
+    /** Returns this thread's accumulators for the first pass. */
+    int[] getLaneSums() {
+        return laneSums;
+    }
+
+    int getGroupCount() {
+        return groupCount;
+    }
+
+    int getCoarseWeight(long index) {
+        return UncheckedArrays.getInt(coarseWeights, index);
+    }
+
+    long getFineWeight(long index) {
+        return UncheckedArrays.getLong(fineWeights, index);
     }
 
     float getCoefficient() {
@@ -84,10 +95,10 @@ public final class QueryWeights {
         return errorFactor;
     }
 
-    private static double findMaxGroupNorm(double[] residual) {
-        double maxSquares = MIN_SQUARED_NORM;
+    private static double findMaxGroupNorm(float[] residual) {
+        float maxSquares = MIN_SQUARED_NORM;
         for (int first = 0; first < residual.length; first += GROUP_SIZE) {
-            double squares = 0;
+            float squares = 0;
             for (int i = 0; i < GROUP_SIZE; i++) {
                 squares += residual[first + i] * residual[first + i];
             }
@@ -96,19 +107,7 @@ public final class QueryWeights {
         return Math.sqrt(maxSquares);
     }
 
-    /** Returns the norm of the rounding error. */
-    private double roundWeights(double[] residual, double multiplier) {
-        double squaredError = 0;
-        for (int i = 0; i < residual.length; i++) {
-            double exact = residual[i] * multiplier;
-            int weight = VectorQuantizer.roundToInt(exact);
-            weights[i] = weight;
-            squaredError += (exact - weight) * (exact - weight);
-        }
-        return Math.sqrt(squaredError);
-    }
-
-    private void arrangeCoarseWeights(int first, int[] target) {
+    private void arrangeCoarseWeights(int first, int offset) {
         int lowSum = 0;
         int highSum = 0;
         for (int row = 0; row < 2; row++) {
@@ -117,7 +116,7 @@ public final class QueryWeights {
             for (int j = 0; j < CODES_PER_SHORT; j++) {
                 int low = weights[first + 2 * row * CODES_PER_SHORT + j];
                 int high = weights[first + (2 * row + 1) * CODES_PER_SHORT + j];
-                target[row * CODES_PER_SHORT + j] =
+                coarseWeights[offset + row * CODES_PER_SHORT + j] =
                         packHalves(low - (previousLow << CODE_BITS), high - (previousHigh << CODE_BITS));
                 previousLow = low;
                 previousHigh = high;
@@ -125,21 +124,22 @@ public final class QueryWeights {
                 highSum += high;
             }
         }
-        target[2 * CODES_PER_SHORT] = packHalves(0x8000 - CODE_OFFSET * lowSum, 0x8000 - CODE_OFFSET * highSum);
+        coarseWeights[offset + 2 * CODES_PER_SHORT] =
+                packHalves(0x8000 - CODE_OFFSET * lowSum, 0x8000 - CODE_OFFSET * highSum);
     }
 
-    private void arrangeFineWeights(int first, long[] target) {
+    private void arrangeFineWeights(int first, int offset) {
         long sum = 0;
         for (int j = 0; j < CODES_PER_SHORT; j++) {
             long packed = 0;
             for (int i = 0; i < GROUP_SIZE; i += CODES_PER_SHORT) {
                 packed = (packed << Short.SIZE) + weights[first + i + j];
             }
-            target[j] = packed;
+            fineWeights[offset + j] = packed;
             sum += packed;
         }
         // The constant makes the shift that extracts the highest 16 bits round to nearest.
-        target[CODES_PER_SHORT] = (1L << 47) - CODE_OFFSET * 0x0001_0001_0001_0001L * sum;
+        fineWeights[offset + CODES_PER_SHORT] = (1L << 47) - CODE_OFFSET * 0x0001_0001_0001_0001L * sum;
     }
 
     private static int packHalves(int low, int high) {

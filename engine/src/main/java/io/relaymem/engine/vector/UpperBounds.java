@@ -9,6 +9,9 @@ public final class UpperBounds {
     /** A threshold that every bound reaches unless it is {@link VectorBlock#EXCLUDED}. */
     public static final float MIN_THRESHOLD = -1.5f;
 
+    /** The number of elements that {@link #collectAtLeast} may overwrite after its result. */
+    public static final int INDEX_PADDING = 4;
+
     private static final float MAX_THRESHOLD = 1.5f;
     private static final int MAX_BISECTION_STEPS = 20;
 
@@ -62,9 +65,16 @@ public final class UpperBounds {
     public int collectAtLeast(float threshold, int[] indexes) {
         int count = 0;
         for (int offset = 0; offset < size; offset += Long.SIZE) {
-            for (long mask = compareValues(offset, threshold); mask != 0; mask &= mask - 1) {
-                indexes[count++] = offset + Long.numberOfTrailingZeros(mask);
-            }
+            long mask = compareValues(offset, threshold);
+            int position = count;
+            count += Long.bitCount(mask);
+            // Nearly every mask takes one iteration, so the exit is predictable.
+            do {
+                for (int i = 0; i < INDEX_PADDING; i++) {
+                    indexes[position++] = offset + Long.numberOfTrailingZeros(mask);
+                    mask &= mask - 1;
+                }
+            } while (mask != 0);
         }
         return count;
     }
@@ -80,8 +90,8 @@ public final class UpperBounds {
     /** Returns one bit for each of 64 values, which is set if the value reaches {@code threshold}. */
     private long compareValues(int offset, float threshold) {
         long mask = 0;
-        for (int i = 0; i < Long.SIZE; i += VectorBlock.FLOATS.length()) {
-            long lanes = FloatVector.fromArray(VectorBlock.FLOATS, values, offset + i)
+        for (int i = 0; i < Long.SIZE; i += Species.FLOATS.length()) {
+            long lanes = FloatVector.fromArray(Species.FLOATS, values, offset + i)
                     .compare(VectorOperators.GE, threshold)
                     .toLong();
             mask |= lanes << i;

@@ -3,6 +3,9 @@ package io.relaymem.engine.vector;
 import static io.relaymem.engine.offheap.NativeMemory.ADDRESS_SPACE;
 import static io.relaymem.engine.offheap.NativeMemory.getInt;
 import static io.relaymem.engine.offheap.NativeMemory.putInt;
+import static io.relaymem.engine.vector.Species.FLOATS;
+import static io.relaymem.engine.vector.Species.INTS;
+import static io.relaymem.engine.vector.Species.SHORTS;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static jdk.incubator.vector.VectorOperators.I2F;
 import static jdk.incubator.vector.VectorOperators.LSHL;
@@ -11,7 +14,6 @@ import static jdk.incubator.vector.VectorOperators.LSHR;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.ShortVector;
-import jdk.incubator.vector.VectorSpecies;
 
 /**
  * The coarse codes of 16 unit vectors, and the first pass of a search, which computes an upper bound of each score.
@@ -31,10 +33,6 @@ public final class VectorBlock {
     /** The upper bound of a lane that is not a candidate. */
     public static final float EXCLUDED = Float.NEGATIVE_INFINITY;
 
-    static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED.length() > LANE_COUNT
-            ? FloatVector.SPECIES_512
-            : FloatVector.SPECIES_PREFERRED;
-
     static final int CODE_BITS = 4;
 
     /** A code is its value plus this offset. */
@@ -44,9 +42,6 @@ public final class VectorBlock {
     static final int GROUP_SIZE = Long.SIZE / CODE_BITS;
 
     static final int BFLOAT16_MASK = 0xFFFF0000;
-
-    private static final VectorSpecies<Integer> INTS = FLOATS.withLanes(int.class);
-    private static final VectorSpecies<Short> SHORTS = FLOATS.withLanes(short.class);
 
     private static final long ROW_BYTES = (long) LANE_COUNT * Integer.BYTES;
     private static final long FACTOR_ROW = 0;
@@ -90,7 +85,7 @@ public final class VectorBlock {
         return Math.ceilDiv(dimension, GROUP_SIZE);
     }
 
-    /** Returns the value of one unit of a fine code. A unit of a coarse code is 16 times as much. */
+    /** Returns the value of one unit of a coarse code. */
     static float getScale(long column) {
         return Float.intBitsToFloat(getInt(column + FACTOR_ROW) & BFLOAT16_MASK);
     }
@@ -117,48 +112,57 @@ public final class VectorBlock {
     }
 
     /**
-     * Multiplies in 16-bit lanes, two for each vector, as {@link QueryWeights} describes. No helper method takes or returns
-     * a vector, and no vector that a loop carries is the receiver of a call: either would allocate an object.
+     * Multiplies in 16-bit lanes, two for each vector, as {@link QueryWeights} describes.
      */
     private static void computeLaneBounds(long column, QueryWeights query, float[] bounds, int offset) {
-        QueryWeights.Group[] groups = query.getGroups();
+        int groupCount = query.getGroupCount();
         // The halves of a word are unsigned sums with an offset of 2^15 each.
-        IntVector wordSums = IntVector.broadcast(INTS, -groups.length << Short.SIZE);
-        IntVector highSums = IntVector.zero(INTS);
+        int[] products = query.getLaneSums();
+        IntVector.broadcast(INTS, -groupCount << Short.SIZE).intoArray(products, 0);
         long row = column + CODE_ROWS;
-        for (QueryWeights.Group group : groups) {
+        long end = row + groupCount * GROUP_BYTES;
+        for (long i = 0; row != end; i += QueryWeights.COARSE_WEIGHTS_PER_GROUP) {
             ShortVector first = ShortVector.fromMemorySegment(SHORTS, ADDRESS_SPACE, row, LITTLE_ENDIAN);
             ShortVector second = ShortVector.fromMemorySegment(SHORTS, ADDRESS_SPACE, row + ROW_BYTES, LITTLE_ENDIAN);
-            int[] weights = group.coarseWeights;
-            IntVector sums = IntVector.broadcast(INTS, weights[8])
+            IntVector sums = IntVector.broadcast(INTS, query.getCoarseWeight(i + 8))
                     .reinterpretAsShorts()
-                    .add(first.mul(IntVector.broadcast(INTS, weights[0]).reinterpretAsShorts()))
+                    .add(first.mul(
+                            IntVector.broadcast(INTS, query.getCoarseWeight(i)).reinterpretAsShorts()))
                     .add(first.lanewise(LSHR, 4)
-                            .mul(IntVector.broadcast(INTS, weights[1]).reinterpretAsShorts()))
+                            .mul(IntVector.broadcast(INTS, query.getCoarseWeight(i + 1))
+                                    .reinterpretAsShorts()))
                     .add(first.lanewise(LSHR, 8)
-                            .mul(IntVector.broadcast(INTS, weights[2]).reinterpretAsShorts()))
+                            .mul(IntVector.broadcast(INTS, query.getCoarseWeight(i + 2))
+                                    .reinterpretAsShorts()))
                     .add(first.lanewise(LSHR, 12)
-                            .mul(IntVector.broadcast(INTS, weights[3]).reinterpretAsShorts()))
-                    .add(second.mul(IntVector.broadcast(INTS, weights[4]).reinterpretAsShorts()))
+                            .mul(IntVector.broadcast(INTS, query.getCoarseWeight(i + 3))
+                                    .reinterpretAsShorts()))
+                    .add(second.mul(IntVector.broadcast(INTS, query.getCoarseWeight(i + 4))
+                            .reinterpretAsShorts()))
                     .add(second.lanewise(LSHR, 4)
-                            .mul(IntVector.broadcast(INTS, weights[5]).reinterpretAsShorts()))
+                            .mul(IntVector.broadcast(INTS, query.getCoarseWeight(i + 5))
+                                    .reinterpretAsShorts()))
                     .add(second.lanewise(LSHR, 8)
-                            .mul(IntVector.broadcast(INTS, weights[6]).reinterpretAsShorts()))
+                            .mul(IntVector.broadcast(INTS, query.getCoarseWeight(i + 6))
+                                    .reinterpretAsShorts()))
                     .add(second.lanewise(LSHR, 12)
-                            .mul(IntVector.broadcast(INTS, weights[7]).reinterpretAsShorts()))
+                            .mul(IntVector.broadcast(INTS, query.getCoarseWeight(i + 7))
+                                    .reinterpretAsShorts()))
                     .reinterpretAsInts();
-            wordSums = sums.add(wordSums);
-            highSums = sums.lanewise(LSHR, Short.SIZE).add(highSums);
+            sums.and(0xFFFF)
+                    .add(sums.lanewise(LSHR, Short.SIZE))
+                    .add(IntVector.fromArray(INTS, products, 0))
+                    .intoArray(products, 0);
             row += GROUP_BYTES;
         }
-        IntVector products =
-                IntVector.broadcast(INTS, 1 - (1 << Short.SIZE)).mul(highSums).add(wordSums);
         IntVector factors = IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, column + FACTOR_ROW, LITTLE_ENDIAN);
-        FloatVector scales = factors.and(BFLOAT16_MASK).reinterpretAsFloats().mul(query.getUnit() * (1 << CODE_BITS));
+        FloatVector scales = factors.and(BFLOAT16_MASK).reinterpretAsFloats().mul(query.getUnit());
         FloatVector errors =
                 factors.lanewise(LSHL, Short.SIZE).reinterpretAsFloats().mul(query.getErrorFactor());
-        FloatVector residualBounds =
-                scales.mul(products.convert(I2F, 0)).add(errors).add(ROUNDING_MARGIN);
+        FloatVector residualBounds = scales.mul(
+                        IntVector.fromArray(INTS, products, 0).convert(I2F, 0))
+                .add(errors)
+                .add(ROUNDING_MARGIN);
         FloatVector.fromMemorySegment(FLOATS, ADDRESS_SPACE, column + COEFFICIENT_ROW, LITTLE_ENDIAN)
                 .mul(query.getCoefficient())
                 .add(residualBounds)

@@ -12,6 +12,7 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * One thread's reusable space for encoding a reply. Encoders write to an array, which has none of the per-call checks
@@ -79,14 +80,37 @@ public final class ReplyBuffer extends OutputStream {
         }
     }
 
-    /** Computes up to eight digits in the bytes of one word. A loop over the digits would mispredict its exit. */
-    private void writeDigits(long value, int minDigitCount) {
-        long halves = (value / 10_000) | ((value % 10_000) << 32);
-        // Each multiplication and shift divides every lane, first by 100 and then by 10.
+    /**
+     * Returns the eight decimal digits of {@code value}, which is below 10^8, as bytes from 0 to 9 in little-endian order.
+     * A loop over the digits would mispredict its exit.
+     */
+    public static long computeDigits(long value) {
+        // Each multiplication and shift divides every lane: by 10,000, by 100 and by 10.
+        long high = (value * 109_951_163) >>> 40;
+        long halves = high | ((value - 10_000 * high) << 32);
         long hundreds = ((halves * 10_486) >>> 20) & 0x0000_007F_0000_007FL;
         long pairs = hundreds | ((halves - 100 * hundreds) << 16);
         long tens = ((pairs * 103) >>> 10) & 0x000F_000F_000F_000FL;
-        long digits = tens | ((pairs - 10 * tens) << 8);
+        return tens | ((pairs - 10 * tens) << 8);
+    }
+
+    /** Returns the index at which the caller may write {@code maxBytes} to {@link #getArray}, before {@link #commitRange}. */
+    public int reserveRange(int maxBytes) {
+        reserveBytes(maxBytes);
+        return Objects.checkFromIndexSize(position, maxBytes, ARRAY_BYTES);
+    }
+
+    public byte[] getArray() {
+        return array;
+    }
+
+    /** Appends the reserved range up to the array index {@code end}. */
+    public void commitRange(int end) {
+        position = end;
+    }
+
+    private void writeDigits(long value, int minDigitCount) {
+        long digits = computeDigits(value);
         int zeroCount = Math.min(Long.numberOfTrailingZeros(digits) / Byte.SIZE, Long.BYTES - minDigitCount);
         reserveBytes(Long.BYTES);
         WORD.set(array, position, (digits | 0x3030_3030_3030_3030L) >>> (zeroCount * Byte.SIZE));

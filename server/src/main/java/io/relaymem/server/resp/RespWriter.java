@@ -1,6 +1,5 @@
 package io.relaymem.server.resp;
 
-import io.relaymem.engine.ByteView;
 import io.relaymem.server.reply.ReplyBuffer;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +21,6 @@ record RespWriter(ReplyBuffer buffer, boolean resp3) {
 
     void writeBulkHeader(int length) {
         writeNumberLine('$', length);
-    }
-
-    void writeBulk(ByteView bytes) {
-        writeBulkHeader(bytes.getLength());
-        buffer.writeView(bytes);
-        buffer.writeLineEnd();
     }
 
     void writeBulk(byte @Nullable [] bytes) {
