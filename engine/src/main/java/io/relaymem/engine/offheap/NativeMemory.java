@@ -117,10 +117,9 @@ public final class NativeMemory {
         }
     }
 
-    /** Copies {@code count} float32 values to the start of {@code target}. */
-    public static void copyFloats(long source, float[] target, int count) {
-        Objects.checkFromIndexSize(0, count, target.length);
-        UnsafeApi.copyMemory(null, source, target, FLOAT_ARRAY_OFFSET, (long) count * Float.BYTES);
+    /** Fills {@code target} with float32 values. */
+    public static void copyFloats(long source, float[] target) {
+        UnsafeApi.copyMemory(null, source, target, FLOAT_ARRAY_OFFSET, (long) target.length * Float.BYTES);
     }
 
     public static byte[] readBytes(long address, int length) {

@@ -14,8 +14,7 @@ import static io.relaymem.engine.vector.VectorBlock.CODE_BITS;
  * the error bound shrinks as a bfloat16, and four more bits of each component.
  */
 public final class FineCodes {
-    /** A remainder of half a coarse unit still rounds to 7. */
-    static final float UNITS_PER_COARSE_UNIT = 14.98f;
+    
 
     private static final int RECORD = 0;
     private static final int ERROR_REDUCTION = 6;
@@ -41,7 +40,7 @@ public final class FineCodes {
         float product = computeProduct(entry + CODES, query)
                 * VectorBlock.getScale(column)
                 * query.getUnit()
-                * (1 / UNITS_PER_COARSE_UNIT);
+                ;
         return coarseBound + (product - getErrorReduction(entry) * query.getErrorFactor());
     }
 

@@ -7,55 +7,50 @@ import static io.relaymem.engine.offheap.NativeMemory.copyFloats;
  * residual orthogonal to c. One thread reuses an instance.
  */
 final class Projection {
-    /** Exceeds the relative error of all float32 operations on a residual. */
-    static final double FLOAT_ERROR = 1e-5;
-
-    /** Keeps a scale and its inverse normal float32 values if the residual is zero or nearly so. */
-    private static final float MIN_MAGNITUDE = 0x1p-30f;
-
-    private final VectorMath math = new VectorMath();
-    private final int dimension;
     private final float[] axis;
-    private final float[] residual;
+    private final double[] residual;
     private double coefficient;
     private double residualNorm;
-    private float maxMagnitude;
 
     Projection(int dimension) {
-        this.dimension = dimension;
-        axis = VectorMath.createArray(dimension);
-        residual = VectorMath.createArray(dimension);
+        axis = new float[dimension];
+        residual = new double[VectorBlock.getGroupCount(dimension) * VectorBlock.GROUP_SIZE];
     }
 
-    /** Projects the padded {@code vector} on the float32 vector at {@code axisAddress}. Neither needs to be normalized. */
+    /** Projects {@code vector} on the float32 vector at {@code axisAddress}. Neither needs to be normalized. */
     void projectVector(float[] vector, long axisAddress) {
-        copyFloats(axisAddress, axis, dimension);
-        math.multiplyVectors(vector, vector);
-        double vectorFactor = 1 / Math.sqrt(math.getSquaredNorm());
-        math.multiplyVectors(axis, vector);
-        double axisFactor = math.getProduct() * vectorFactor / math.getSquaredNorm();
-        maxMagnitude = math.combineVectors(vector, vectorFactor, axis, -axisFactor, residual) + MIN_MAGNITUDE;
-        coefficient = axisFactor * Math.sqrt(math.getSquaredNorm());
+        copyFloats(axisAddress, axis);
+        double vectorSquares = 0;
+        double axisSquares = 0;
+        double product = 0;
+        for (int i = 0; i < axis.length; i++) {
+            double component = vector[i];
+            double axisComponent = axis[i];
+            vectorSquares += component * component;
+            axisSquares += axisComponent * axisComponent;
+            product += component * axisComponent;
+        }
+        double vectorFactor = 1 / Math.sqrt(vectorSquares);
+        double axisFactor = product * vectorFactor / axisSquares;
+        coefficient = axisFactor * Math.sqrt(axisSquares);
+        for (int i = 0; i < axis.length; i++) {
+            residual[i] = vector[i] * vectorFactor - axis[i] * axisFactor;
+        }
         // The added term exceeds the cancellation error at the largest dimension.
         residualNorm = Math.sqrt(1 - coefficient * coefficient + 1e-11);
     }
 
-    float getCoefficient() {
-        return (float) coefficient;
+    double getCoefficient() {
+        return coefficient;
     }
 
-    /** Returns the padded residual, which the caller may overwrite. */
-    float[] getResidual() {
+    /** Returns the residual, padded with zeros to whole groups. */
+    double[] getResidual() {
         return residual;
     }
 
     /** Returns a tight upper bound of the residual's norm. */
     double getResidualNorm() {
         return residualNorm;
-    }
-
-    /** Returns a positive upper bound of the magnitudes of the residual's components. */
-    float getMaxMagnitude() {
-        return maxMagnitude;
     }
 }

@@ -7,55 +7,66 @@ public final class QueryVector {
     /** Scores are integers in units of 1e-7, so that vectors with the same direction tie. */
     public static final double SCORE_SCALE = 1e7;
 
-    /** Exceeds the effect of the order of additions on a scaled score, at the largest dimension. */
-    private static final double MAX_ORDER_ERROR = 1e-4;
-
-    private final VectorMath math = new VectorMath();
-    private final int dimension;
-    private final float[] components;
+    private final double[] components;
     private final float[] stored;
     private final QueryWeights weights;
-    private double scoreFactor;
+    private float[] original = {};
 
     public QueryVector(int dimension) {
-        this.dimension = dimension;
-        components = VectorMath.createArray(dimension);
-        stored = VectorMath.createArray(dimension);
+        components = new double[dimension];
+        stored = new float[dimension];
         weights = new QueryWeights(dimension);
     }
 
     public int getDimension() {
-        return dimension;
+        return components.length;
     }
 
+    /** Normalizes {@code vector}. In double precision, the square of a float32 neither overflows nor underflows. */
     public void setVector(float[] vector) {
-        System.arraycopy(vector, 0, components, 0, dimension);
-        math.multiplyVectors(components, components);
-        scoreFactor = SCORE_SCALE / Math.sqrt(math.getSquaredNorm());
+        original = vector;
+        double squaredNorm = 0;
+        for (float component : vector) {
+            squaredNorm += (double) component * component;
+        }
+        double inverseNorm = 1 / Math.sqrt(squaredNorm);
+        for (int i = 0; i < vector.length; i++) {
+            components[i] = vector[i] * inverseNorm;
+        }
     }
 
     /** Returns the reused weights for codes that are relative to the float32 vector at {@code axisAddress}. */
     public QueryWeights computeWeights(long axisAddress) {
-        weights.setVector(components, axisAddress);
+        weights.setVector(original, axisAddress);
         return weights;
     }
 
     /**
-     * Returns the cosine similarity with the float32 vector at {@code address}, times {@link #SCORE_SCALE}. Every CPU
-     * computes the same score: if the order of additions could decide the rounding, a fixed order is used.
+     * Returns the cosine similarity with the float32 vector at {@code address}, times {@link #SCORE_SCALE}. The order of
+     * operations is fixed, so every CPU computes the same score.
      */
     public int computeScore(long address) {
-        copyFloats(address, stored, dimension);
-        math.multiplyVectors(stored, components);
-        double score = math.getProduct() * scoreFactor / Math.sqrt(math.getSquaredNorm());
-        double rounded = Math.rint(score);
-        return (int) (Math.abs(score - rounded) < 0.5 - MAX_ORDER_ERROR ? rounded : Math.rint(computeScoreInOrder()));
-    }
-
-    private double computeScoreInOrder() {
-        math.multiplyVectorsInOrder(components, components);
-        double squaredQueryNorm = math.getSquaredNorm();
-        math.multiplyVectorsInOrder(stored, components);
-        return math.getProduct() / Math.sqrt(squaredQueryNorm * math.getSquaredNorm()) * SCORE_SCALE;
+        double[] query = components;
+        float[] vector = stored;
+        copyFloats(address, vector);
+        double evenProduct = 0;
+        double oddProduct = 0;
+        double evenSquares = 0;
+        double oddSquares = 0;
+        int i = 0;
+        for (; i < query.length - 1; i += 2) {
+            double even = vector[i];
+            double odd = vector[i + 1];
+            evenProduct += even * query[i];
+            oddProduct += odd * query[i + 1];
+            evenSquares += even * even;
+            oddSquares += odd * odd;
+        }
+        if (i < query.length) {
+            double last = vector[i];
+            evenProduct += last * query[i];
+            evenSquares += last * last;
+        }
+        return (int) Math.rint((evenProduct + oddProduct) / Math.sqrt(evenSquares + oddSquares) * SCORE_SCALE);
     }
 }

@@ -8,58 +8,60 @@ import static io.relaymem.engine.vector.VectorBlock.GROUP_SIZE;
  * A query's {@link Projection}, with the residual rounded to integer weights and arranged for both passes of a search.
  * One thread reuses an instance.
  *
- * <p>The first pass does not mask the four codes of a 16-bit value w. Code j equals {@code (w >> 4j) - 16 * (w >> (4j +
- * 4))}, so it multiplies {@code w >> 4j} by {@code weight[j] - 16 * weight[j - 1]}, which is exact modulo 2^16.
+ * <p>Both passes mask the codes to one in every 16 bits, and multiply them by weights that are packed in the opposite
+ * order. The top 16 bits of the result then hold the sum of the matching products, or one less if the lower bits borrow.
  */
 public final class QueryWeights {
     /** The share of a decoded vector's norm that its error bound reserves for the rounding of the weights. */
     static final double ROUNDING_ALLOWANCE = 0.002;
 
-    /** Rounding adds at most 2, and a group's code values have a norm of at most 32, so their product fits 16 bits. */
-    private static final double MAX_GROUP_NORM = 1020;
+    /** Rounding adds at most 2, and 8 codes or 16 code values have a norm below 43, so their product fits 16 bits. */
+private static final double MAX_GROUP_NORM = 760;
 
-    /** Keeps the unit a normal float32 if the residual is zero or nearly so. */
-    private static final float MIN_SQUARED_NORM = 0x1p-60f;
+    /** Exceeds the relative error of the float32 operations on the residuals' product and its error bound. */
+private static final double FLOAT_ERROR = 1e-5;
+
+/** Keeps the unit a normal float32 if the residual is zero or nearly so. */
+    private static final double MIN_SQUARED_NORM = 0x1p-60;
 
     private static final int CODES_PER_SHORT = Short.SIZE / CODE_BITS;
 
-    static final int COARSE_WEIGHTS_PER_GROUP = 2 * CODES_PER_SHORT + 1;
     static final int FINE_WEIGHTS_PER_GROUP = CODES_PER_SHORT + 1;
 
-    /** For each group: for each of two rows and four shifts, the multipliers of a word's halves; then the initial sums. */
+    /** For each row and shift, two weights in descending 16-bit positions. */
     private final int[] coarseWeights;
 
     /** For each group: for each shift, four weights in descending 16-bit positions; then the initial sum. */
     private final long[] fineWeights;
 
     private final int[] laneSums = new int[VectorBlock.LANE_COUNT];
-    private final VectorMath math = new VectorMath();
     private final Projection projection;
     private final int groupCount;
     private final int[] weights;
     private float coefficient;
     private float unit;
+private int initialSum;
     private float errorFactor;
 
     QueryWeights(int dimension) {
         projection = new Projection(dimension);
         groupCount = VectorBlock.getGroupCount(dimension);
         weights = new int[groupCount * GROUP_SIZE];
-        coarseWeights = new int[groupCount * COARSE_WEIGHTS_PER_GROUP];
+        coarseWeights = new int[weights.length / 2];
         fineWeights = new long[groupCount * FINE_WEIGHTS_PER_GROUP];
     }
 
     void setVector(float[] vector, long axisAddress) {
         projection.projectVector(vector, axisAddress);
-        float[] residual = projection.getResidual();
+        double[] residual = projection.getResidual();
         unit = (float) (findMaxGroupNorm(residual) / MAX_GROUP_NORM);
-        double roundingError = math.roundValues(residual, 1 / unit, weights) * unit;
+        double roundingError = roundWeights(residual, 1.0 / unit) * unit;
         double norm = projection.getResidualNorm();
-        coefficient = projection.getCoefficient();
+        coefficient = (float) projection.getCoefficient();
         errorFactor = Math.nextUp(
-                (float) Math.max(norm, (roundingError + Projection.FLOAT_ERROR * norm) / ROUNDING_ALLOWANCE));
-        for (int group = 0; group < groupCount; group++) {
-            arrangeCoarseWeights(group * GROUP_SIZE, group * COARSE_WEIGHTS_PER_GROUP);
+                (float) Math.max(norm, (roundingError + FLOAT_ERROR * norm) / ROUNDING_ALLOWANCE));
+        arrangeCoarseWeights();
+for (int group = 0; group < groupCount; group++) {
             arrangeFineWeights(group * GROUP_SIZE, group * FINE_WEIGHTS_PER_GROUP);
         }
     }
@@ -73,7 +75,12 @@ public final class QueryWeights {
         return groupCount;
     }
 
-    int getCoarseWeight(long index) {
+    /** Returns what cancels the codes' offsets in the first pass, plus one for each row that may borrow. */
+int getInitialSum() {
+return initialSum;
+}
+
+int getCoarseWeight(long index) {
         return UncheckedArrays.getInt(coarseWeights, index);
     }
 
@@ -95,10 +102,10 @@ public final class QueryWeights {
         return errorFactor;
     }
 
-    private static double findMaxGroupNorm(float[] residual) {
-        float maxSquares = MIN_SQUARED_NORM;
+    private static double findMaxGroupNorm(double[] residual) {
+double maxSquares = MIN_SQUARED_NORM;
         for (int first = 0; first < residual.length; first += GROUP_SIZE) {
-            float squares = 0;
+            double squares = 0;
             for (int i = 0; i < GROUP_SIZE; i++) {
                 squares += residual[first + i] * residual[first + i];
             }
@@ -107,25 +114,27 @@ public final class QueryWeights {
         return Math.sqrt(maxSquares);
     }
 
-    private void arrangeCoarseWeights(int first, int offset) {
-        int lowSum = 0;
-        int highSum = 0;
-        for (int row = 0; row < 2; row++) {
-            int previousLow = 0;
-            int previousHigh = 0;
-            for (int j = 0; j < CODES_PER_SHORT; j++) {
-                int low = weights[first + 2 * row * CODES_PER_SHORT + j];
-                int high = weights[first + (2 * row + 1) * CODES_PER_SHORT + j];
-                coarseWeights[offset + row * CODES_PER_SHORT + j] =
-                        packHalves(low - (previousLow << CODE_BITS), high - (previousHigh << CODE_BITS));
-                previousLow = low;
-                previousHigh = high;
-                lowSum += low;
-                highSum += high;
-            }
+    /** Returns the norm of the rounding error. */
+    private double roundWeights(double[] residual, double multiplier) {
+        int[] rounded = weights;
+        double squaredError = 0;
+        for (int i = 0; i < residual.length; i++) {
+            double exact = residual[i] * multiplier;
+            rounded[i] = VectorQuantizer.roundToInt(exact);
+            double error = exact - Math.rint(exact);
+            squaredError += error * error;
         }
-        coarseWeights[offset + 2 * CODES_PER_SHORT] =
-                packHalves(0x8000 - CODE_OFFSET * lowSum, 0x8000 - CODE_OFFSET * highSum);
+        return Math.sqrt(squaredError);
+    }
+
+    private void arrangeCoarseWeights() {
+        int sum = 0;
+        for (int i = 0; i < coarseWeights.length; i++) {
+            int component = i + (i & -CODES_PER_SHORT);
+            coarseWeights[i] = (weights[component] << Short.SIZE) + weights[component + CODES_PER_SHORT];
+            sum += weights[component] + weights[component + CODES_PER_SHORT];
+        }
+        initialSum = coarseWeights.length / CODES_PER_SHORT - CODE_OFFSET * sum;
     }
 
     private void arrangeFineWeights(int first, int offset) {
@@ -142,7 +151,5 @@ public final class QueryWeights {
         fineWeights[offset + CODES_PER_SHORT] = (1L << 47) - CODE_OFFSET * 0x0001_0001_0001_0001L * sum;
     }
 
-    private static int packHalves(int low, int high) {
-        return (low & 0xFFFF) | (high << Short.SIZE);
-    }
+    
 }

@@ -16,13 +16,7 @@ final class Species {
             ? FloatVector.SPECIES_512
             : FloatVector.SPECIES_PREFERRED;
     static final VectorSpecies<Integer> INTS = FLOATS.withLanes(int.class);
-    static final VectorSpecies<Short> SHORTS = FLOATS.withLanes(short.class);
-    static final VectorSpecies<Double> DOUBLES = FLOATS.withLanes(double.class);
-
-    // These have as many lanes as DOUBLES.
-    static final VectorSpecies<Float> HALF_FLOATS =
-            FLOATS.withShape(VectorShape.forBitSize(FLOATS.vectorBitSize() / 2));
-    static final VectorSpecies<Integer> HALF_INTS = HALF_FLOATS.withLanes(int.class);
+    
 
     private Species() {}
 }

@@ -5,8 +5,8 @@ import static io.relaymem.engine.offheap.NativeMemory.getInt;
 import static io.relaymem.engine.offheap.NativeMemory.putInt;
 import static io.relaymem.engine.vector.Species.FLOATS;
 import static io.relaymem.engine.vector.Species.INTS;
-import static io.relaymem.engine.vector.Species.SHORTS;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.I2F;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
@@ -43,7 +43,8 @@ public final class VectorBlock {
 
     static final int BFLOAT16_MASK = 0xFFFF0000;
 
-    private static final long ROW_BYTES = (long) LANE_COUNT * Integer.BYTES;
+    private static final int CODE_PAIR_MASK = 0x000F_000F;
+private static final long ROW_BYTES = (long) LANE_COUNT * Integer.BYTES;
     private static final long FACTOR_ROW = 0;
     private static final long COEFFICIENT_ROW = ROW_BYTES;
     private static final long CODE_ROWS = 2 * ROW_BYTES;
@@ -77,7 +78,8 @@ public final class VectorBlock {
     /** Writes an upper bound of each lane's cosine similarity to {@code bounds} at {@code offset}. */
     public static void computeUpperBounds(long block, QueryWeights query, float[] bounds, int offset) {
         for (int lane = 0; lane < LANE_COUNT; lane += INTS.length()) {
-            computeLaneBounds(getColumn(block, lane), query, bounds, offset + lane);
+            computeProducts(getColumn(block, lane), query);
+computeLaneBounds(getColumn(block, lane), query, bounds, offset + lane);
         }
     }
 
@@ -85,7 +87,7 @@ public final class VectorBlock {
         return Math.ceilDiv(dimension, GROUP_SIZE);
     }
 
-    /** Returns the value of one unit of a coarse code. */
+    /** Returns the value of one unit of a fine code. A unit of a coarse code is 16 times as much. */
     static float getScale(long column) {
         return Float.intBitsToFloat(getInt(column + FACTOR_ROW) & BFLOAT16_MASK);
     }
@@ -111,56 +113,31 @@ public final class VectorBlock {
         putInt(row + ROW_BYTES, (int) (codes >>> Integer.SIZE));
     }
 
-    /**
-     * Multiplies in 16-bit lanes, two for each vector, as {@link QueryWeights} describes.
-     */
-    private static void computeLaneBounds(long column, QueryWeights query, float[] bounds, int offset) {
-        int groupCount = query.getGroupCount();
-        // The halves of a word are unsigned sums with an offset of 2^15 each.
-        int[] products = query.getLaneSums();
-        IntVector.broadcast(INTS, -groupCount << Short.SIZE).intoArray(products, 0);
-        long row = column + CODE_ROWS;
-        long end = row + groupCount * GROUP_BYTES;
-        for (long i = 0; row != end; i += QueryWeights.COARSE_WEIGHTS_PER_GROUP) {
-            ShortVector first = ShortVector.fromMemorySegment(SHORTS, ADDRESS_SPACE, row, LITTLE_ENDIAN);
-            ShortVector second = ShortVector.fromMemorySegment(SHORTS, ADDRESS_SPACE, row + ROW_BYTES, LITTLE_ENDIAN);
-            IntVector sums = IntVector.broadcast(INTS, query.getCoarseWeight(i + 8))
-                    .reinterpretAsShorts()
-                    .add(first.mul(
-                            IntVector.broadcast(INTS, query.getCoarseWeight(i)).reinterpretAsShorts()))
-                    .add(first.lanewise(LSHR, 4)
-                            .mul(IntVector.broadcast(INTS, query.getCoarseWeight(i + 1))
-                                    .reinterpretAsShorts()))
-                    .add(first.lanewise(LSHR, 8)
-                            .mul(IntVector.broadcast(INTS, query.getCoarseWeight(i + 2))
-                                    .reinterpretAsShorts()))
-                    .add(first.lanewise(LSHR, 12)
-                            .mul(IntVector.broadcast(INTS, query.getCoarseWeight(i + 3))
-                                    .reinterpretAsShorts()))
-                    .add(second.mul(IntVector.broadcast(INTS, query.getCoarseWeight(i + 4))
-                            .reinterpretAsShorts()))
-                    .add(second.lanewise(LSHR, 4)
-                            .mul(IntVector.broadcast(INTS, query.getCoarseWeight(i + 5))
-                                    .reinterpretAsShorts()))
-                    .add(second.lanewise(LSHR, 8)
-                            .mul(IntVector.broadcast(INTS, query.getCoarseWeight(i + 6))
-                                    .reinterpretAsShorts()))
-                    .add(second.lanewise(LSHR, 12)
-                            .mul(IntVector.broadcast(INTS, query.getCoarseWeight(i + 7))
-                                    .reinterpretAsShorts()))
-                    .reinterpretAsInts();
-            sums.and(0xFFFF)
-                    .add(sums.lanewise(LSHR, Short.SIZE))
-                    .add(IntVector.fromArray(INTS, products, 0))
-                    .intoArray(products, 0);
-            row += GROUP_BYTES;
+    /** Multiplies two codes by two weights at a time, as {@link QueryWeights} describes, and sums into the query's lane sums. */
+    private static void computeProducts(long column, QueryWeights query) {
+        int[] sums = query.getLaneSums();
+        IntVector mask = IntVector.broadcast(INTS, CODE_PAIR_MASK);
+        IntVector.broadcast(INTS, query.getInitialSum()).intoArray(sums, 0);
+        long end = column + CODE_ROWS + query.getGroupCount() * GROUP_BYTES;
+        for (long row = column + CODE_ROWS, i = 0; row != end; row += ROW_BYTES, i += 4) {
+            IntVector words = IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, row, LITTLE_ENDIAN);
+            words.and(mask).mul(query.getCoarseWeight(i))
+                    .add(words.lanewise(LSHR, CODE_BITS).and(mask).mul(query.getCoarseWeight(i + 1)))
+                    .add(words.lanewise(LSHR, 2 * CODE_BITS).and(mask).mul(query.getCoarseWeight(i + 2)))
+                    .add(words.lanewise(LSHR, 3 * CODE_BITS).and(mask).mul(query.getCoarseWeight(i + 3)))
+                    .lanewise(ASHR, Short.SIZE)
+                    .add(IntVector.fromArray(INTS, sums, 0))
+                    .intoArray(sums, 0);
         }
+    }
+
+    private static void computeLaneBounds(long column, QueryWeights query, float[] bounds, int offset) {
         IntVector factors = IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, column + FACTOR_ROW, LITTLE_ENDIAN);
-        FloatVector scales = factors.and(BFLOAT16_MASK).reinterpretAsFloats().mul(query.getUnit());
+        FloatVector scales = factors.and(BFLOAT16_MASK).reinterpretAsFloats().mul(query.getUnit() * (1 << CODE_BITS));
         FloatVector errors =
                 factors.lanewise(LSHL, Short.SIZE).reinterpretAsFloats().mul(query.getErrorFactor());
         FloatVector residualBounds = scales.mul(
-                        IntVector.fromArray(INTS, products, 0).convert(I2F, 0))
+                        IntVector.fromArray(INTS, query.getLaneSums(), 0).convert(I2F, 0))
                 .add(errors)
                 .add(ROUNDING_MARGIN);
         FloatVector.fromMemorySegment(FLOATS, ADDRESS_SPACE, column + COEFFICIENT_ROW, LITTLE_ENDIAN)
