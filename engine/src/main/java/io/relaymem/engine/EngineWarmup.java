@@ -36,7 +36,9 @@ public final class EngineWarmup implements RecallSink {
         try (MemoryEngine engine = new MemoryEngine(EngineOptions.of(dimension, Long.MAX_VALUE))) {
             for (int index = 1; index <= WORK_BUDGET / Math.max(dimension, Limits.DEFAULT_DIMENSION); index++) {
                 byte[] command = WriteCodec.encode(warmup.createWrite(index));
-                engine.applyWrite(1, index, 0, ByteBuffer.wrap(command), 0, command.length);
+                ByteBuffer buffer = ByteBuffer.wrap(command);
+engine.prefetchWrite(buffer, 0, command.length);
+engine.applyWrite(1, index, 0, buffer, 0, command.length);
                 engine.recall(warmup.createSearch(), warmup);
             }
         }

@@ -17,7 +17,7 @@ import java.util.BitSet;
  * released by records of one size serves records of any other size.
  *
  * <p>A block's address is 8-byte aligned and follows a 4-byte header with its size and two flags. A free block holds
- * its list links and ends with a copy of its size. A chunk ends with a header of size 0, followed by the chunk's size.
+ * its list links and ends with a copy of its size. A chunk starts with its size, and ends with a header of size 0 and its size again.
  */
 public final class Allocator implements AutoCloseable {
     /** Every address fits in this many bits, so that tables can pack other data beside it. */
@@ -37,13 +37,13 @@ public final class Allocator implements AutoCloseable {
     private static final int CHUNK_PREFIX_BYTES = 8;
     private static final int CHUNK_OVERHEAD_BYTES = 16 + READABLE_TAIL_BYTES;
     private static final int MIN_CHUNK_BYTES = 4 << 10;
-    private static final int COMPACTION_TARGET_BYTES = 1 << 20;
-    private static final int MAX_CHUNK_BYTES = 32 << 20;
+    private static final int LARGE_BLOCK_BYTES = 128 << 10;
+    private static final int MAX_CHUNK_BYTES = 16 << 20;
 
     /** Each power of two is divided into 2^5 size classes. */
     private static final int SUBCLASS_BITS = 5;
 
-    private final boolean allowsHugePages;
+    private final SpareChunk spareChunk = new SpareChunk();
     private final LongArrayList chunks = new LongArrayList();
     private final BitSet nonEmptyClasses = new BitSet();
     private long[] freeLists = new long[0];
@@ -54,10 +54,7 @@ public final class Allocator implements AutoCloseable {
     /** The next block that compaction visits. It is allocated, or null between chunks. */
     private long compactionCursor;
 
-    /** Huge pages make cache misses cheaper, but the first access to one can take milliseconds in a virtual machine. */
-    public Allocator(boolean allowsHugePages) {
-        this.allowsHugePages = allowsHugePages;
-    }
+    
 
     /** Returns the address of at least {@code byteCount} uninitialized bytes. */
     public long allocate(int byteCount) {
@@ -138,11 +135,23 @@ public final class Allocator implements AutoCloseable {
         }
     }
 
-    /** Returns whether over a tenth of the memory is free, but no large block is. */
-    public boolean isFragmented() {
-        int targetBytes = (int) Math.min(COMPACTION_TARGET_BYTES, reservedBytes / 64);
+    /** Returns whether over a 16th of the memory is free, but its large blocks have no room for {@code byteCount} bytes. */
+    public boolean isFragmented(int byteCount) {
         long freeBytes = reservedBytes - allocatedBytes - (long) chunks.size() * CHUNK_OVERHEAD_BYTES;
-        return freeBytes > reservedBytes / 10 && nonEmptyClasses.length() <= getSizeClass(targetBytes);
+        if (freeBytes <= reservedBytes / 16) {
+            return false;
+        }
+        int missingBytes = byteCount;
+        int sizeClass = getSizeClass((int) Math.min(LARGE_BLOCK_BYTES, reservedBytes / 128));
+        for (; (sizeClass = nonEmptyClasses.nextSetBit(sizeClass)) >= 0; sizeClass++) {
+            for (long block = freeLists[sizeClass]; block != NULL; block = getLong(block + NEXT_LINK)) {
+                missingBytes -= getBlockSize(block);
+                if (missingBytes < 0) {
+                    return false;
+                }
+            }
+        }
+        return true;
     }
 
     /** Visits the next allocated block, cycling through all chunks. Returns it if a gap precedes it, otherwise null. */
@@ -171,7 +180,7 @@ public final class Allocator implements AutoCloseable {
         return moved;
     }
 
-    /** Returns the size of all chunks. The unused end of the newest chunk is not resident. */
+    /** Returns the size of all chunks. One more may be spare. */
     public long getReservedBytes() {
         return reservedBytes;
     }
@@ -201,7 +210,8 @@ public final class Allocator implements AutoCloseable {
     /** Frees every block. */
     @Override
     public void close() {
-        chunks.forEach(SystemMemory::freeChunk);
+        spareChunk.discardChunk();
+chunks.forEach((long chunk) -> SystemMemory.freeChunk(chunk, getInt(chunk)));
         chunks.clear();
         nonEmptyClasses.clear();
         freeLists = new long[0];
@@ -215,13 +225,12 @@ public final class Allocator implements AutoCloseable {
     }
 
     private long addChunk(int blockSize) {
-        long minBytes = Math.max(
-                (long) blockSize + CHUNK_OVERHEAD_BYTES,
-                Math.clamp(reservedBytes / 8, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES));
-        int chunkBytes = Math.toIntExact(Long.highestOneBit(minBytes - 1) << 1);
-        long chunk = SystemMemory.allocateChunk(chunkBytes, allowsHugePages);
+        int chunkBytes = getNextChunkBytes(blockSize);
+        long chunk = spareChunk.takeChunk(chunkBytes);
+        putInt(chunk, chunkBytes);
         chunks.add(chunk);
         reservedBytes += chunkBytes;
+        spareChunk.prepareChunk(getNextChunkBytes(0));
         if ((chunk + chunkBytes) >>> ADDRESS_BITS != 0) {
             throw new IllegalStateException("native address " + chunk + " exceeds " + ADDRESS_BITS + " bits");
         }
@@ -234,6 +243,13 @@ public final class Allocator implements AutoCloseable {
         return block;
     }
 
+    /** Chunks reach the size of a huge page soon, and then stay below a 64th of the total, as they are resident at once. */
+    private int getNextChunkBytes(int blockSize) {
+        long growthBytes = Math.max(reservedBytes / 128, Math.min(reservedBytes / 8, SystemMemory.HUGE_PAGE_BYTES));
+        long minBytes = Math.max((long) blockSize + CHUNK_OVERHEAD_BYTES, Math.clamp(growthBytes, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES));
+        return Math.toIntExact(Long.highestOneBit(minBytes - 1) << 1);
+    }
+
     /** The newest chunk is kept, so that usage near a chunk boundary does not map and unmap repeatedly. */
     private boolean releaseChunkIfEmpty(long freeStart, long freeEnd) {
         long chunk = freeStart - CHUNK_PREFIX_BYTES;
@@ -243,7 +259,7 @@ public final class Allocator implements AutoCloseable {
         }
         chunks.rem(chunk);
         reservedBytes -= chunkBytes;
-        SystemMemory.freeChunk(chunk);
+        SystemMemory.freeChunk(chunk, chunkBytes);
         return true;
     }
 

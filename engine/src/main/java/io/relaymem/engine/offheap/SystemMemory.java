@@ -13,21 +13,24 @@ import java.lang.invoke.MethodHandle;
  * once, and would need a handshake with every thread to free it.
  */
 final class SystemMemory {
-    private static final int HUGE_PAGE_BYTES = 2 << 20;
+    static final int HUGE_PAGE_BYTES = 2 << 20;
 
     private static final int MIN_ALIGNMENT = 16;
-    private static final int MADV_HUGEPAGE = 14;
+    private static final int MADV_DONTNEED = 4;
+private static final int MADV_HUGEPAGE = 14;
     private static final MethodHandle ALIGNED_ALLOC =
             linkFunction("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
     private static final MethodHandle FREE = linkFunction("free", FunctionDescriptor.ofVoid(JAVA_LONG));
     private static final MethodHandle MADVISE =
             linkFunction("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
 
-    private SystemMemory() {}
+    private static final MethodHandle MEMSET = linkFunction("memset", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_INT, JAVA_LONG));
+
+private SystemMemory() {}
 
     /** Allocates uninitialized memory. {@code byteCount} is a power of two. */
-    static long allocateChunk(long byteCount, boolean allowsHugePages) {
-        boolean usesHugePages = allowsHugePages && byteCount >= HUGE_PAGE_BYTES;
+    static long allocateChunk(long byteCount) {
+        boolean usesHugePages = byteCount >= HUGE_PAGE_BYTES;
         long address;
         try {
             address = (long)
@@ -44,8 +47,21 @@ final class SystemMemory {
         return address;
     }
 
-    static void freeChunk(long address) {
+    /** Makes a new chunk resident. In native code, the page faults do not delay a garbage collection. */
+    static void touchChunk(long address, long byteCount) {
         try {
+            MEMSET.invokeExact(address, 0, byteCount);
+        } catch (Throwable cause) {
+            throw new IllegalStateException("memset of address " + address + " failed", cause);
+        }
+    }
+
+    static void freeChunk(long address, long byteCount) {
+        try {
+            if (byteCount >= HUGE_PAGE_BYTES) {
+                // The C library may keep a freed range resident.
+                MADVISE.invokeExact(address, byteCount, MADV_DONTNEED);
+            }
             FREE.invokeExact(address);
         } catch (Throwable cause) {
             throw new IllegalStateException("free of address " + address + " failed", cause);

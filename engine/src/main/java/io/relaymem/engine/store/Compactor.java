@@ -13,7 +13,7 @@ final class Compactor {
     /** The cost of moving a record, relative to that of skipping one. */
     private static final int MOVE_COST = 16;
 
-    private static final int MIN_BUDGET = 32 * MOVE_COST;
+    private static final int MIN_BUDGET = 4 * MOVE_COST;
     private static final int MAX_BUDGET = 8_192 * MOVE_COST;
 
     private final Allocator recordAllocator;
@@ -28,8 +28,8 @@ final class Compactor {
 
     /** Does work in proportion to the {@code byteCount} about to be written. The caller holds no record's address. */
     void compactForWrite(int byteCount) {
-        for (int budget = Math.min(MAX_BUDGET, MIN_BUDGET + byteCount);
-                budget > 0 && recordAllocator.isFragmented();
+        for (int budget = Math.min(MAX_BUDGET, MIN_BUDGET + byteCount / 2);
+                budget > 0 && recordAllocator.isFragmented(byteCount);
                 budget--) {
             long record = recordAllocator.advanceCompaction();
             if (record != NULL && MemoryRecord.getNamespace(record) != NULL) {

@@ -8,13 +8,13 @@ import io.relaymem.engine.offheap.Allocator;
 
 /** The whole replicated state, and the allocators that hold it. Loading a snapshot replaces the instance. */
 public final class EngineState implements AutoCloseable {
-    private final Allocator indexAllocator = new Allocator(/* allowsHugePages= */ true);
+    private final Allocator indexAllocator = new Allocator();
 
     /** It holds nothing but records, so that the {@link Compactor} can move any of its blocks. */
-    private final Allocator recordAllocator = new Allocator(/* allowsHugePages= */ true);
+    private final Allocator recordAllocator = new Allocator();
 
-    /** The request-id table grows for minutes under steady load, so its page faults must stay short. */
-    private final Allocator requestIdAllocator = new Allocator(/* allowsHugePages= */ false);
+    /** Its blocks have few sizes and leave in order, so they are kept apart from the long-lived indexes. */
+    private final Allocator requestIdAllocator = new Allocator();
 
     private final CommandQueue commands = new CommandQueue(this);
     private final int dimension;

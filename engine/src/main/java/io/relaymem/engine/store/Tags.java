@@ -47,7 +47,8 @@ public final class Tags {
 
     /** Returns an upper estimate of the probability that a signature of {@code tagCount} tags matches another tag. */
     public static double estimateFalsePositiveRate(double tagCount) {
-        return Math.pow(Math.min(1, tagCount * BITS_PER_TAG / Integer.SIZE), BITS_PER_TAG);
+        double bitRate = Math.min(1, tagCount * BITS_PER_TAG / Integer.SIZE);
+return bitRate * bitRate * bitRate;
     }
 
     public static boolean containsAll(long record, List<byte[]> tags) {

@@ -78,7 +78,7 @@ private static final long ROW_BYTES = (long) LANE_COUNT * Integer.BYTES;
     /** Writes an upper bound of each lane's cosine similarity to {@code bounds} at {@code offset}. */
     public static void computeUpperBounds(long block, QueryWeights query, float[] bounds, int offset) {
         for (int lane = 0; lane < LANE_COUNT; lane += INTS.length()) {
-            computeProducts(getColumn(block, lane), query);
+            computeLaneSums(getColumn(block, lane), query);
 computeLaneBounds(getColumn(block, lane), query, bounds, offset + lane);
         }
     }
@@ -114,7 +114,7 @@ computeLaneBounds(getColumn(block, lane), query, bounds, offset + lane);
     }
 
     /** Multiplies two codes by two weights at a time, as {@link QueryWeights} describes, and sums into the query's lane sums. */
-    private static void computeProducts(long column, QueryWeights query) {
+    private static void computeLaneSums(long column, QueryWeights query) {
         int[] sums = query.getLaneSums();
         IntVector mask = IntVector.broadcast(INTS, CODE_PAIR_MASK);
         IntVector.broadcast(INTS, query.getInitialSum()).intoArray(sums, 0);

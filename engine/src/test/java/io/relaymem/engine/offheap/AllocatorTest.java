@@ -25,7 +25,7 @@ final class AllocatorTest {
     private final Map<Long, byte[]> contentsByAddress = new HashMap<>();
 
     @AutoClose
-    private final Allocator allocator = new Allocator(/* allowsHugePages= */ false);
+    private final Allocator allocator = new Allocator();
 
     @Test
     void reusesMemoryAfterChurnInSizesAndReleasesEmptyChunks() {
@@ -57,7 +57,7 @@ final class AllocatorTest {
     }
 
     private void compactBlocks() {
-        while (allocator.isFragmented()) {
+        while (allocator.isFragmented(0)) {
             long block = allocator.advanceCompaction();
             if (block != NULL) {
                 registerBlock(allocator.slideBlock(block), contentsByAddress.remove(block));

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /** Iteration during growth, which snapshots rely on and which only tables of more than 800 items exercise. */
 final class HashIndexTest {
     @AutoClose
-    private final Allocator allocator = new Allocator(/* allowsHugePages= */ false);
+    private final Allocator allocator = new Allocator();
 
     private final HashIndex index = new HashIndex(allocator, StableHash.HASHER, 0, _ -> Long.BYTES);
     private final long table = allocator.allocateZeroed(HashIndex.HEADER_BYTES);

@@ -21,7 +21,7 @@ final class ErrorBoundTest {
     private final SplittableRandom random = new SplittableRandom(1);
 
     @AutoClose
-    private final Allocator allocator = new Allocator(/* allowsHugePages= */ false);
+    private final Allocator allocator = new Allocator();
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 5, 64, 257, 4096})
