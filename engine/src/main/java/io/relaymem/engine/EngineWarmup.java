@@ -37,8 +37,8 @@ public final class EngineWarmup implements RecallSink {
             for (int index = 1; index <= WORK_BUDGET / Math.max(dimension, Limits.DEFAULT_DIMENSION); index++) {
                 byte[] command = WriteCodec.encode(warmup.createWrite(index));
                 ByteBuffer buffer = ByteBuffer.wrap(command);
-engine.prefetchWrite(buffer, 0, command.length);
-engine.applyWrite(1, index, 0, buffer, 0, command.length);
+                engine.prefetchWrite(buffer, 0, command.length);
+                engine.applyWrite(1, index, 0, buffer, 0, command.length);
                 engine.recall(warmup.createSearch(), warmup);
             }
         }

@@ -37,7 +37,11 @@ public final class Allocator implements AutoCloseable {
     private static final int CHUNK_PREFIX_BYTES = 8;
     private static final int CHUNK_OVERHEAD_BYTES = 16 + READABLE_TAIL_BYTES;
     private static final int MIN_CHUNK_BYTES = 4 << 10;
-    private static final int LARGE_BLOCK_BYTES = 128 << 10;
+
+    // Compaction aims for blocks of the size of a write, within these limits. The upper one exceeds every record.
+    private static final int MIN_LARGE_BLOCK_BYTES = 8 << 10;
+    private static final int MAX_LARGE_BLOCK_BYTES = 120 << 10;
+
     private static final int MAX_CHUNK_BYTES = 16 << 20;
 
     /** Each power of two is divided into 2^5 size classes. */
@@ -53,8 +57,6 @@ public final class Allocator implements AutoCloseable {
 
     /** The next block that compaction visits. It is allocated, or null between chunks. */
     private long compactionCursor;
-
-    
 
     /** Returns the address of at least {@code byteCount} uninitialized bytes. */
     public long allocate(int byteCount) {
@@ -141,8 +143,9 @@ public final class Allocator implements AutoCloseable {
         if (freeBytes <= reservedBytes / 16) {
             return false;
         }
-        int missingBytes = byteCount;
-        int sizeClass = getSizeClass((int) Math.min(LARGE_BLOCK_BYTES, reservedBytes / 128));
+        long missingBytes = Math.min(byteCount, freeBytes / 4);
+        int largeBlockBytes = Math.clamp(byteCount, MIN_LARGE_BLOCK_BYTES, MAX_LARGE_BLOCK_BYTES);
+        int sizeClass = getSizeClass((int) Math.min(largeBlockBytes, reservedBytes / 64)) + 1;
         for (; (sizeClass = nonEmptyClasses.nextSetBit(sizeClass)) >= 0; sizeClass++) {
             for (long block = freeLists[sizeClass]; block != NULL; block = getLong(block + NEXT_LINK)) {
                 missingBytes -= getBlockSize(block);
@@ -211,7 +214,7 @@ public final class Allocator implements AutoCloseable {
     @Override
     public void close() {
         spareChunk.discardChunk();
-chunks.forEach((long chunk) -> SystemMemory.freeChunk(chunk, getInt(chunk)));
+        chunks.forEach((long chunk) -> SystemMemory.freeChunk(chunk, getInt(chunk)));
         chunks.clear();
         nonEmptyClasses.clear();
         freeLists = new long[0];
@@ -246,7 +249,8 @@ chunks.forEach((long chunk) -> SystemMemory.freeChunk(chunk, getInt(chunk)));
     /** Chunks reach the size of a huge page soon, and then stay below a 64th of the total, as they are resident at once. */
     private int getNextChunkBytes(int blockSize) {
         long growthBytes = Math.max(reservedBytes / 128, Math.min(reservedBytes / 8, SystemMemory.HUGE_PAGE_BYTES));
-        long minBytes = Math.max((long) blockSize + CHUNK_OVERHEAD_BYTES, Math.clamp(growthBytes, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES));
+        long minBytes = Math.max(
+                (long) blockSize + CHUNK_OVERHEAD_BYTES, Math.clamp(growthBytes, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES));
         return Math.toIntExact(Long.highestOneBit(minBytes - 1) << 1);
     }
 

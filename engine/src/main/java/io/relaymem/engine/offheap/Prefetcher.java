@@ -1,5 +1,6 @@
 package io.relaymem.engine.offheap;
 
+import static io.relaymem.engine.offheap.NativeMemory.getInt;
 import static io.relaymem.engine.offheap.NativeMemory.getUnsignedByte;
 
 /**
@@ -47,34 +48,42 @@ public final class Prefetcher {
         }
     }
 
-    /** Loads four consecutive lines at once, in few enough instructions that consecutive calls overlap. */
-    public void loadFourLines(long address) {
-        checksum += sumFourLines(address);
-    }
-
-    private static int sumFourLines(long address) {
-        return getUnsignedByte(address)
-                + getUnsignedByte(address + LINE_BYTES)
-                + getUnsignedByte(address + 2 * LINE_BYTES)
-                + getUnsignedByte(address + 3 * LINE_BYTES);
-    }
-
     /** Loads the queued lines and empties the queue. */
     public void loadLines() {
+        long[] queue = addresses;
+        int count = Math.min(size, queue.length);
         int sum = 0;
-        for (int i = 0; i < size; i++) {
-            sum += getUnsignedByte(addresses[i]);
+        for (int i = 0; i < count; i++) {
+            sum += getUnsignedByte(queue[i]);
         }
         checksum += sum;
         size = 0;
     }
 
-    /** Loads a range at once, rounded up to four lines. */
+    /** Loads 512 bytes at once, in few enough instructions that consecutive calls overlap. */
+    public void loadEightLines(long address) {
+        checksum += sumFourLines(address) + sumFourLines(address + 4 * LINE_BYTES);
+    }
+
+    /** Like {@link #loadEightLines}, for 768 bytes. */
+    public void loadTwelveLines(long address) {
+        checksum +=
+                sumFourLines(address) + sumFourLines(address + 4 * LINE_BYTES) + sumFourLines(address + 8 * LINE_BYTES);
+    }
+
+    /** Loads a range at once, rounded up to eight lines. */
     public void loadRange(long address, int length) {
         int sum = 0;
-        for (long line = address; line < address + length; line += 4 * LINE_BYTES) {
-            sum += sumFourLines(line);
+        for (long line = address; line < address + length; line += 8 * LINE_BYTES) {
+            sum += sumFourLines(line) + sumFourLines(line + 4 * LINE_BYTES);
         }
         checksum += sum;
+    }
+
+    private static int sumFourLines(long address) {
+        return getInt(address)
+                + getInt(address + LINE_BYTES)
+                + getInt(address + 2 * LINE_BYTES)
+                + getInt(address + 3 * LINE_BYTES);
     }
 }

@@ -1,10 +1,10 @@
 package io.relaymem.engine.offheap;
 
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An allocator's next chunk, which a background thread makes resident. In a virtual machine, the first access to a huge
@@ -15,8 +15,8 @@ final class SpareChunk {
     private static final int MIN_BYTES = 256 << 10;
 
     /** Its thread starts with the first task. */
-    private static final Executor EXECUTOR =
-            Executors.newSingleThreadExecutor(Thread.ofPlatform().name("engine-memory").daemon().factory());
+    private static final Executor EXECUTOR = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("engine-memory").daemon().factory());
 
     private @Nullable CompletableFuture<Long> address;
     private int byteCount;

@@ -17,16 +17,17 @@ final class SystemMemory {
 
     private static final int MIN_ALIGNMENT = 16;
     private static final int MADV_DONTNEED = 4;
-private static final int MADV_HUGEPAGE = 14;
+    private static final int MADV_HUGEPAGE = 14;
     private static final MethodHandle ALIGNED_ALLOC =
             linkFunction("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
     private static final MethodHandle FREE = linkFunction("free", FunctionDescriptor.ofVoid(JAVA_LONG));
     private static final MethodHandle MADVISE =
             linkFunction("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
 
-    private static final MethodHandle MEMSET = linkFunction("memset", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_INT, JAVA_LONG));
+    private static final MethodHandle MEMSET =
+            linkFunction("memset", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_INT, JAVA_LONG));
 
-private SystemMemory() {}
+    private SystemMemory() {}
 
     /** Allocates uninitialized memory. {@code byteCount} is a power of two. */
     static long allocateChunk(long byteCount) {

@@ -34,6 +34,7 @@ final class CandidateSelector {
 
     private final long[] poolEntries = new long[MAX_SLOT_COUNT];
     private final int[] indexes = new int[MAX_SLOT_COUNT + UpperBounds.INDEX_PADDING];
+    private final int[] sums = new int[MAX_SLOT_COUNT];
     private final long[] blocks = new long[MAX_SLOT_COUNT / LANE_COUNT];
     private final Prefetcher prefetcher = new Prefetcher();
 
@@ -49,12 +50,10 @@ final class CandidateSelector {
             if (tagSignature != 0) {
                 range.vectors.prefetchSignatures(range.namespace, range.startSlot + i * LANE_COUNT, prefetcher);
             }
-            prefetcher.loadRange(blocks[i], range.vectors.getBlockBytes());
         }
         prefetcher.loadLines();
-        for (int i = 0; i < blockCount; i++) {
-            VectorBlock.computeUpperBounds(blocks[i], range.query, bounds, i * LANE_COUNT);
-        }
+        loadBlocks(blockCount, range.vectors.getBlockBytes());
+        VectorBlock.computeUpperBounds(blocks, blockCount, range.query, sums, bounds);
         if (tagSignature != 0) {
             range.vectors.excludeMismatches(range.namespace, range.startSlot, range.slotCount, tagSignature, bounds);
         }
@@ -85,6 +84,17 @@ final class CandidateSelector {
         return threshold;
     }
 
+    /** Loads each run of adjacent blocks in one loop. */
+    private void loadBlocks(int blockCount, int blockBytes) {
+        int first = 0;
+        for (int i = 1; i <= blockCount; i++) {
+            if (i == blockCount || blocks[i] != blocks[i - 1] + blockBytes) {
+                prefetcher.loadRange(blocks[first], (i - first) * blockBytes);
+                first = i;
+            }
+        }
+    }
+
     /** Moves the first {@code count} slots of {@link #indexes} to the pool. */
     private void refineSlots(SlotRange range, int count) {
         int poolSize = poolBounds.getSize();
@@ -105,7 +115,7 @@ final class CandidateSelector {
 
     private void refineSlot(QueryWeights query, int index, int poolIndex) {
         long entry = poolEntries[poolIndex];
-        long column = VectorBlock.getColumn(blocks[index / LANE_COUNT], index % LANE_COUNT);
+        long column = VectorBlock.getColumn(blocks, index);
         float bound = FineCodes.refineBound(entry, column, query, coarseBounds.getValues()[index]);
         coarseBounds.getValues()[index] = VectorBlock.EXCLUDED;
         poolBounds.getValues()[poolIndex] = bound;

@@ -189,8 +189,7 @@ public final class MemoryRecord {
     public static void prefetchReplyFields(LongArrayList records, Prefetcher prefetcher) {
         long[] elements = records.elements();
         for (int i = 0; i < records.size(); i++) {
-            prefetcher.loadFourLines(elements[i]);
-            prefetcher.loadFourLines(elements[i] + 4 * Prefetcher.LINE_BYTES);
+            prefetcher.loadEightLines(elements[i]);
         }
     }
 
@@ -203,9 +202,7 @@ public final class MemoryRecord {
         }
         prefetcher.loadLines();
         for (int i = 0; i < records.size(); i++) {
-            prefetcher.loadFourLines(elements[i]);
-            prefetcher.loadFourLines(elements[i] + 4 * Prefetcher.LINE_BYTES);
-            prefetcher.loadFourLines(elements[i] + 8 * Prefetcher.LINE_BYTES);
+            prefetcher.loadTwelveLines(elements[i]);
         }
     }
 

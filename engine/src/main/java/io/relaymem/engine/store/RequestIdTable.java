@@ -133,11 +133,11 @@ public final class RequestIdTable {
     }
 
     private void indexEntry(long entry) {
-keys.addItem(table, entry);
-addToTotals(entry);
-}
+        keys.addItem(table, entry);
+        addToTotals(entry);
+    }
 
-private void addToTotals(long entry) {
+    private void addToTotals(long entry) {
         digest += RequestIdEntry.computeDigest(entry);
         if (entryCount++ == 0) {
             oldestTimestampMs = RequestIdEntry.getTimestampMs(entry);

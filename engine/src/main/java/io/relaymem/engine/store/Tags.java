@@ -48,7 +48,7 @@ public final class Tags {
     /** Returns an upper estimate of the probability that a signature of {@code tagCount} tags matches another tag. */
     public static double estimateFalsePositiveRate(double tagCount) {
         double bitRate = Math.min(1, tagCount * BITS_PER_TAG / Integer.SIZE);
-return bitRate * bitRate * bitRate;
+        return bitRate * bitRate * bitRate;
     }
 
     public static boolean containsAll(long record, List<byte[]> tags) {

@@ -14,7 +14,6 @@ import static io.relaymem.engine.vector.VectorBlock.CODE_BITS;
  * the error bound shrinks as a bfloat16, and four more bits of each component.
  */
 public final class FineCodes {
-    
 
     private static final int RECORD = 0;
     private static final int ERROR_REDUCTION = 6;
@@ -37,10 +36,7 @@ public final class FineCodes {
 
     /** Returns a tighter upper bound of the score than {@code coarseBound}, which is that of {@code column}. */
     public static float refineBound(long entry, long column, QueryWeights query, float coarseBound) {
-        float product = computeProduct(entry + CODES, query)
-                * VectorBlock.getScale(column)
-                * query.getUnit()
-                ;
+        float product = computeProduct(entry + CODES, query) * VectorBlock.getScale(column) * query.getUnit();
         return coarseBound + (product - getErrorReduction(entry) * query.getErrorFactor());
     }
 

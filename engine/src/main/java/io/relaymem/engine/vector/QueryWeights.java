@@ -16,12 +16,12 @@ public final class QueryWeights {
     static final double ROUNDING_ALLOWANCE = 0.002;
 
     /** Rounding adds at most 2, and 8 codes or 16 code values have a norm below 43, so their product fits 16 bits. */
-private static final double MAX_GROUP_NORM = 760;
+    private static final double MAX_GROUP_NORM = 760;
 
     /** Exceeds the relative error of the float32 operations on the residuals' product and its error bound. */
-private static final double FLOAT_ERROR = 1e-5;
+    private static final double FLOAT_ERROR = 1e-5;
 
-/** Keeps the unit a normal float32 if the residual is zero or nearly so. */
+    /** Keeps the unit a normal float32 if the residual is zero or nearly so. */
     private static final double MIN_SQUARED_NORM = 0x1p-60;
 
     private static final int CODES_PER_SHORT = Short.SIZE / CODE_BITS;
@@ -34,13 +34,12 @@ private static final double FLOAT_ERROR = 1e-5;
     /** For each group: for each shift, four weights in descending 16-bit positions; then the initial sum. */
     private final long[] fineWeights;
 
-    private final int[] laneSums = new int[VectorBlock.LANE_COUNT];
     private final Projection projection;
     private final int groupCount;
     private final int[] weights;
     private float coefficient;
     private float unit;
-private int initialSum;
+    private int initialSum;
     private float errorFactor;
 
     QueryWeights(int dimension) {
@@ -58,17 +57,11 @@ private int initialSum;
         double roundingError = roundWeights(residual, 1.0 / unit) * unit;
         double norm = projection.getResidualNorm();
         coefficient = (float) projection.getCoefficient();
-        errorFactor = Math.nextUp(
-                (float) Math.max(norm, (roundingError + FLOAT_ERROR * norm) / ROUNDING_ALLOWANCE));
+        errorFactor = Math.nextUp((float) Math.max(norm, (roundingError + FLOAT_ERROR * norm) / ROUNDING_ALLOWANCE));
         arrangeCoarseWeights();
-for (int group = 0; group < groupCount; group++) {
+        for (int group = 0; group < groupCount; group++) {
             arrangeFineWeights(group * GROUP_SIZE, group * FINE_WEIGHTS_PER_GROUP);
         }
-    }
-
-    /** Returns this thread's accumulators for the first pass. */
-    int[] getLaneSums() {
-        return laneSums;
     }
 
     int getGroupCount() {
@@ -76,12 +69,12 @@ for (int group = 0; group < groupCount; group++) {
     }
 
     /** Returns what cancels the codes' offsets in the first pass, plus one for each row that may borrow. */
-int getInitialSum() {
-return initialSum;
-}
+    int getInitialSum() {
+        return initialSum;
+    }
 
-int getCoarseWeight(long index) {
-        return UncheckedArrays.getInt(coarseWeights, index);
+    int[] getCoarseWeights() {
+        return coarseWeights;
     }
 
     long getFineWeight(long index) {
@@ -103,7 +96,7 @@ int getCoarseWeight(long index) {
     }
 
     private static double findMaxGroupNorm(double[] residual) {
-double maxSquares = MIN_SQUARED_NORM;
+        double maxSquares = MIN_SQUARED_NORM;
         for (int first = 0; first < residual.length; first += GROUP_SIZE) {
             double squares = 0;
             for (int i = 0; i < GROUP_SIZE; i++) {
@@ -150,6 +143,4 @@ double maxSquares = MIN_SQUARED_NORM;
         // The constant makes the shift that extracts the highest 16 bits round to nearest.
         fineWeights[offset + CODES_PER_SHORT] = (1L << 47) - CODE_OFFSET * 0x0001_0001_0001_0001L * sum;
     }
-
-    
 }

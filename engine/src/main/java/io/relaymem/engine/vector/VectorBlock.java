@@ -11,9 +11,9 @@ import static jdk.incubator.vector.VectorOperators.I2F;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 
+import java.util.Arrays;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.ShortVector;
 
 /**
  * The coarse codes of 16 unit vectors, and the first pass of a search, which computes an upper bound of each score.
@@ -28,7 +28,8 @@ import jdk.incubator.vector.ShortVector;
  * two terms. If vectors are near-duplicates of the axis, both factors are small, so the bound still separates them.
  */
 public final class VectorBlock {
-    public static final int LANE_COUNT = 16;
+    private static final int LANE_BITS = 4;
+    public static final int LANE_COUNT = 1 << LANE_BITS;
 
     /** The upper bound of a lane that is not a candidate. */
     public static final float EXCLUDED = Float.NEGATIVE_INFINITY;
@@ -44,7 +45,7 @@ public final class VectorBlock {
     static final int BFLOAT16_MASK = 0xFFFF0000;
 
     private static final int CODE_PAIR_MASK = 0x000F_000F;
-private static final long ROW_BYTES = (long) LANE_COUNT * Integer.BYTES;
+    private static final long ROW_BYTES = (long) LANE_COUNT * Integer.BYTES;
     private static final long FACTOR_ROW = 0;
     private static final long COEFFICIENT_ROW = ROW_BYTES;
     private static final long CODE_ROWS = 2 * ROW_BYTES;
@@ -64,6 +65,11 @@ private static final long ROW_BYTES = (long) LANE_COUNT * Integer.BYTES;
         return block + (long) lane * Integer.BYTES;
     }
 
+    /** Returns the column of lane {@code index}, counted through {@code blocks}. */
+    public static long getColumn(long[] blocks, int index) {
+        return getColumn(blocks[index >>> LANE_BITS], index & (LANE_COUNT - 1));
+    }
+
     public static void copyColumn(long source, long target, int dimension) {
         for (long offset = 0; offset < getByteCount(dimension); offset += ROW_BYTES) {
             putInt(target + offset, getInt(source + offset));
@@ -75,12 +81,14 @@ private static final long ROW_BYTES = (long) LANE_COUNT * Integer.BYTES;
         putFactors(column, 0, EXCLUDED);
     }
 
-    /** Writes an upper bound of each lane's cosine similarity to {@code bounds} at {@code offset}. */
-    public static void computeUpperBounds(long block, QueryWeights query, float[] bounds, int offset) {
-        for (int lane = 0; lane < LANE_COUNT; lane += INTS.length()) {
-            computeLaneSums(getColumn(block, lane), query);
-computeLaneBounds(getColumn(block, lane), query, bounds, offset + lane);
+    /** Writes an upper bound of the cosine similarity of each lane of the first {@code blockCount} blocks. */
+    public static void computeUpperBounds(
+            long[] blocks, int blockCount, QueryWeights query, int[] sums, float[] bounds) {
+        Arrays.fill(sums, 0, blockCount * LANE_COUNT, query.getInitialSum());
+        for (int row = 0; row < 2 * query.getGroupCount(); row++) {
+            computeLaneSums(blocks, blockCount * LANE_COUNT, query.getCoarseWeights(), row, sums);
         }
+        computeLaneBounds(blocks, blockCount * LANE_COUNT, query, sums, bounds);
     }
 
     static int getGroupCount(int dimension) {
@@ -113,36 +121,45 @@ computeLaneBounds(getColumn(block, lane), query, bounds, offset + lane);
         putInt(row + ROW_BYTES, (int) (codes >>> Integer.SIZE));
     }
 
-    /** Multiplies two codes by two weights at a time, as {@link QueryWeights} describes, and sums into the query's lane sums. */
-    private static void computeLaneSums(long column, QueryWeights query) {
-        int[] sums = query.getLaneSums();
+    /** Adds one row's products, as {@link QueryWeights} describes. Going row by row keeps the weights in registers. */
+    private static void computeLaneSums(long[] blocks, int laneCount, int[] weights, int row, int[] sums) {
         IntVector mask = IntVector.broadcast(INTS, CODE_PAIR_MASK);
-        IntVector.broadcast(INTS, query.getInitialSum()).intoArray(sums, 0);
-        long end = column + CODE_ROWS + query.getGroupCount() * GROUP_BYTES;
-        for (long row = column + CODE_ROWS, i = 0; row != end; row += ROW_BYTES, i += 4) {
-            IntVector words = IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, row, LITTLE_ENDIAN);
-            words.and(mask).mul(query.getCoarseWeight(i))
-                    .add(words.lanewise(LSHR, CODE_BITS).and(mask).mul(query.getCoarseWeight(i + 1)))
-                    .add(words.lanewise(LSHR, 2 * CODE_BITS).and(mask).mul(query.getCoarseWeight(i + 2)))
-                    .add(words.lanewise(LSHR, 3 * CODE_BITS).and(mask).mul(query.getCoarseWeight(i + 3)))
+        IntVector weights0 = IntVector.broadcast(INTS, weights[4 * row]);
+        IntVector weights1 = IntVector.broadcast(INTS, weights[4 * row + 1]);
+        IntVector weights2 = IntVector.broadcast(INTS, weights[4 * row + 2]);
+        IntVector weights3 = IntVector.broadcast(INTS, weights[4 * row + 3]);
+        long rowOffset = CODE_ROWS + row * ROW_BYTES;
+        for (int i = 0; i < laneCount; i += INTS.length()) {
+            long address = getColumn(blocks, i) + rowOffset;
+            IntVector words = IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, address, LITTLE_ENDIAN);
+            words.and(mask)
+                    .mul(weights0)
+                    .add(words.lanewise(LSHR, CODE_BITS).and(mask).mul(weights1))
+                    .add(words.lanewise(LSHR, 2 * CODE_BITS).and(mask).mul(weights2))
+                    .add(words.lanewise(LSHR, 3 * CODE_BITS).and(mask).mul(weights3))
                     .lanewise(ASHR, Short.SIZE)
-                    .add(IntVector.fromArray(INTS, sums, 0))
-                    .intoArray(sums, 0);
+                    .add(IntVector.fromArray(INTS, sums, i))
+                    .intoArray(sums, i);
         }
     }
 
-    private static void computeLaneBounds(long column, QueryWeights query, float[] bounds, int offset) {
-        IntVector factors = IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, column + FACTOR_ROW, LITTLE_ENDIAN);
-        FloatVector scales = factors.and(BFLOAT16_MASK).reinterpretAsFloats().mul(query.getUnit() * (1 << CODE_BITS));
-        FloatVector errors =
-                factors.lanewise(LSHL, Short.SIZE).reinterpretAsFloats().mul(query.getErrorFactor());
-        FloatVector residualBounds = scales.mul(
-                        IntVector.fromArray(INTS, query.getLaneSums(), 0).convert(I2F, 0))
-                .add(errors)
-                .add(ROUNDING_MARGIN);
-        FloatVector.fromMemorySegment(FLOATS, ADDRESS_SPACE, column + COEFFICIENT_ROW, LITTLE_ENDIAN)
-                .mul(query.getCoefficient())
-                .add(residualBounds)
-                .intoArray(bounds, offset);
+    private static void computeLaneBounds(
+            long[] blocks, int laneCount, QueryWeights query, int[] sums, float[] bounds) {
+        FloatVector unit = FloatVector.broadcast(FLOATS, query.getUnit() * (1 << CODE_BITS));
+        FloatVector errorFactor = FloatVector.broadcast(FLOATS, query.getErrorFactor());
+        FloatVector coefficient = FloatVector.broadcast(FLOATS, query.getCoefficient());
+        for (int i = 0; i < laneCount; i += INTS.length()) {
+            long column = getColumn(blocks, i);
+            IntVector factors = IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, column + FACTOR_ROW, LITTLE_ENDIAN);
+            FloatVector scales =
+                    factors.and(BFLOAT16_MASK).reinterpretAsFloats().mul(unit);
+            FloatVector errors =
+                    factors.lanewise(LSHL, Short.SIZE).reinterpretAsFloats().mul(errorFactor);
+            FloatVector products = scales.mul(IntVector.fromArray(INTS, sums, i).convert(I2F, 0));
+            FloatVector.fromMemorySegment(FLOATS, ADDRESS_SPACE, column + COEFFICIENT_ROW, LITTLE_ENDIAN)
+                    .mul(coefficient)
+                    .add(products.add(errors).add(ROUNDING_MARGIN))
+                    .intoArray(bounds, i);
+        }
     }
 }

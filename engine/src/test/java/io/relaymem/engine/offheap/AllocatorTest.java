@@ -48,7 +48,7 @@ final class AllocatorTest {
     private int allocateBlock(int length) {
         byte[] content = new byte[length];
         random.nextBytes(content);
-        compactBlocks();
+        compactBlocks(length);
         long address = allocator.allocate(length);
         copyFromArray(content, 0, address, length);
         contents.add(content);
@@ -56,8 +56,8 @@ final class AllocatorTest {
         return length;
     }
 
-    private void compactBlocks() {
-        while (allocator.isFragmented(0)) {
+    private void compactBlocks(int length) {
+        while (allocator.isFragmented(length)) {
             long block = allocator.advanceCompaction();
             if (block != NULL) {
                 registerBlock(allocator.slideBlock(block), contentsByAddress.remove(block));

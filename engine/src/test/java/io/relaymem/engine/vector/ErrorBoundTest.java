@@ -40,7 +40,7 @@ final class ErrorBoundTest {
         }
     }
 
-    /** The Cauchy-Schwarz inequality is an equality here, for the fine or the coarse codes. Only the rounding allowance remains. */
+    /** The Cauchy-Schwarz inequality is an equality here, for the fine or the coarse codes. Only the rounding allowance of 0.002 and the rows' borrows remain. */
     @ParameterizedTest
     @ValueSource(floats = {0.49f, 7.49f})
     void boundIsTightForQueryAlongQuantizationError(float error) {
@@ -58,7 +58,7 @@ final class ErrorBoundTest {
         }
         Slack slack = computeSlack(axis, vector, query);
 
-        assertThat(error < 1 ? slack.fine : slack.coarse).isBetween(0.0, 0.0025 + 0.0005 * error);
+        assertThat(error < 1 ? slack.fine : slack.coarse).isBetween(0.0, 0.003 + 0.0005 * error);
     }
 
     /** The codes are exact and all weights round down, so only the error factor of the weights covers the score. */
@@ -101,7 +101,7 @@ final class ErrorBoundTest {
         query.setVector(queryComponents);
         QueryWeights weights = query.computeWeights(axisAddress);
         float[] bounds = new float[LANE_COUNT];
-        VectorBlock.computeUpperBounds(block, weights, bounds, 0);
+        VectorBlock.computeUpperBounds(new long[] {block}, 1, weights, new int[LANE_COUNT], bounds);
         double score = query.computeScore(vectorAddress) / QueryVector.SCORE_SCALE;
         Slack slack =
                 new Slack(bounds[lane] - score, FineCodes.refineBound(entry, column, weights, bounds[lane]) - score);

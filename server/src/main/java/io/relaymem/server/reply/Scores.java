@@ -7,16 +7,16 @@ public final class Scores {
 
     private Scores() {}
 
-    /** Returns the number of bytes that {@link #writeScore} writes. */
-    public static int countBytes(double score) {
-        return DECIMAL_COUNT + (score < 0 ? 3 : 2);
+    /** Returns the magnitude of {@code score} in units of 1e-7. */
+    public static int scaleMagnitude(double score) {
+        return (int) (Math.abs(score) * SCALE + 0.5);
     }
 
     public static void writeScore(ReplyBuffer buffer, double score) {
         if (score < 0) {
             buffer.write('-');
         }
-        long scaled = Math.round(Math.abs(score) * SCALE);
+        long scaled = scaleMagnitude(score);
         buffer.writeDecimal(scaled / SCALE, 1);
         buffer.write('.');
         buffer.writeDecimal(scaled % SCALE, DECIMAL_COUNT);

@@ -3,6 +3,7 @@ package io.relaymem.server.resp;
 import io.relaymem.engine.ByteView;
 import io.relaymem.engine.MemoryView;
 import io.relaymem.server.reply.ReplyBuffer;
+import io.relaymem.server.reply.Scores;
 import org.agrona.UnsafeApi;
 
 /**
@@ -22,7 +23,6 @@ final class RespMemoryEncoder {
     private static final long RESP3_NULL = '_' | (LINE_END << 8);
     private static final long ASCII_ZEROS = 0x3030_3030_3030_3030L;
     private static final long WORD_RADIX = 100_000_000;
-    private static final double SCORE_SCALE = 1e7;
 
     /** The digits and line end of each small number, after one byte for the marker. */
     private static final long[] SHORT_LINES = new long[512];
@@ -65,10 +65,10 @@ final class RespMemoryEncoder {
                 : putText(array, index, nullLine);
     }
 
-    /** The engine's scores are multiples of 1e-7 from -1 to 1, so eight digits in fixed point are exact. */
+    /** Stores one digit, the decimal point and seven decimals. */
     private static int putScore(byte[] array, int start, double score) {
         int index = score < 0 ? putText(array, putLength(array, start, '$', 10), '-') : putLength(array, start, '$', 9);
-        long digits = ReplyBuffer.computeDigits((int) (Math.abs(score) * SCORE_SCALE + 0.5)) | ASCII_ZEROS;
+        long digits = ReplyBuffer.computeDigits(Scores.scaleMagnitude(score)) | ASCII_ZEROS;
         storeWord(array, index, (digits & 0xFF) | ('.' << Byte.SIZE));
         storeWord(array, index + 2, digits >>> Byte.SIZE);
         return putText(array, index + 9, LINE_END);

@@ -27,7 +27,7 @@ final class EngineMixBenchmark {
     private static final Duration PHASE_DURATION = Duration.ofSeconds(Integer.getInteger("seconds", 4));
 
     /** A longer sample is discarded, because the thread was probably descheduled. */
-    private static final long MAX_SAMPLE_NANOS = Long.getLong("maxSampleMicros", 600) * 1_000;
+    private static final long MAX_SAMPLE_NANOS = Long.getLong("maxSampleMicros", 300) * 1_000;
 
     private final MixRequests requests = new MixRequests();
     private final MemoryEngine[] engines = new MemoryEngine[NODE_COUNT];
