@@ -22,6 +22,10 @@ public final class Shard {
         lock.unlockRead();
     }
 
+    boolean tryLockRead() {
+        return lock.tryLockRead();
+    }
+
     void lockWrite() {
         lock.lockWrite();
     }
