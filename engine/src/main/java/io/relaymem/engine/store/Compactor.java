@@ -29,8 +29,8 @@ final class Compactor {
     /** Does work in proportion to the {@code byteCount} about to be written. The caller holds no record's address. */
     void compactForWrite(int byteCount) {
         // The second limit keeps a large write from cycling through a small store whose gaps cannot merge.
-long maxBudget = Math.min(MAX_BUDGET, recordAllocator.getAllocatedBytes() / 256);
-for (long budget = MIN_BUDGET + Math.min(maxBudget, byteCount / 2);
+        long maxBudget = Math.min(MAX_BUDGET, recordAllocator.getAllocatedBytes() / 256);
+        for (long budget = MIN_BUDGET + Math.min(maxBudget, byteCount / 2);
                 budget > 0 && recordAllocator.isFragmented(byteCount);
                 budget--) {
             long record = recordAllocator.advanceCompaction();
