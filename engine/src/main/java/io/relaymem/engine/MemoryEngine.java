@@ -8,7 +8,6 @@ import io.relaymem.engine.snapshot.SnapshotLoader;
 import io.relaymem.engine.snapshot.SnapshotPlanner;
 import io.relaymem.engine.store.EngineState;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -112,14 +111,6 @@ public final class MemoryEngine implements AutoCloseable {
      */
     public void recall(RecallRequest request, RecallSink sink) {
         RecallExecutor.getForCurrentThread().executeRecall(state, request, sink);
-    }
-
-    /**
-     * Loads into the CPU cache what the next few calls of {@link #recall} on this thread read first, so that they share
-     * their waits for memory. This is optional and changes no result.
-     */
-    public void prefetchRecalls(List<RecallRequest> requests) {
-        RecallExecutor.getForCurrentThread().prefetchRecalls(state.getMemories(), requests);
     }
 
     /** Returns whether the recall may scan for so long that it should not run on a thread that serves other requests. */

@@ -5,7 +5,6 @@ import static io.relaymem.engine.offheap.NativeMemory.NULL;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.RequestException;
-import io.relaymem.engine.offheap.Prefetcher;
 import io.relaymem.engine.query.CountScan;
 import io.relaymem.engine.query.GetScan;
 import io.relaymem.engine.query.ListScan;
@@ -17,10 +16,8 @@ import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.NamespaceTable;
 import io.relaymem.engine.store.Pin;
-import io.relaymem.engine.store.RecallPrefetch;
 import io.relaymem.engine.store.Shard;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.List;
 
 /**
  * Runs one thread's recalls, and owns their reusable buffers. A short recall runs entirely under its shard's read lock.
@@ -38,7 +35,6 @@ final class RecallExecutor {
     private final GetScan getScan = new GetScan();
     private final ListScan listScan = new ListScan();
     private final SearchScan searchScan = new SearchScan();
-    private final Prefetcher prefetcher = new Prefetcher();
     private final MemoryView view = new MemoryView();
 
     static RecallExecutor getForCurrentThread() {
@@ -65,10 +61,6 @@ final class RecallExecutor {
         } finally {
             shard.unlockRead();
         }
-    }
-
-    void prefetchRecalls(MemoryStore memories, List<RecallRequest> requests) {
-        RecallPrefetch.prefetchRecalls(memories, requests, prefetcher);
     }
 
     void executeRecall(EngineState state, RecallRequest request, RecallSink sink) {

@@ -49,7 +49,6 @@ final class EngineDriver implements AutoCloseable {
     }
 
     RecallResult recall(RecallRequest request) {
-        engine.prefetchRecalls(List.of(Requests.createGet("n0", "m1"), request, Requests.createList("n1", 1, null)));
         return RecallResult.recall(engine, request);
     }
 

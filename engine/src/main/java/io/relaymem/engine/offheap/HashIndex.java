@@ -80,16 +80,8 @@ public final class HashIndex {
         prefetcher.addLine(getDirectoryEntry(table, hash));
     }
 
-    /** Queues the first slot at which {@code hash} is probed. */
-    public static void prefetchLookup(long table, long hash, Prefetcher prefetcher) {
-        long segment = getSegment(table, hash);
-        if (segment != NULL) {
-            prefetcher.addLine(getSlotAddress(segment, hash));
-        }
-    }
-
-    /** Queues the slots that an insertion or removal of {@code hash} probes, and their segment's item count. */
-    public static void prefetchChange(long table, long hash, Prefetcher prefetcher) {
+    /** Queues the slots at which {@code hash} is probed, and their segment's item count. */
+    public static void prefetchSlots(long table, long hash, Prefetcher prefetcher) {
         long segment = getSegment(table, hash);
         if (segment != NULL) {
             prefetcher.addLine(getAddress(segment));

@@ -11,18 +11,22 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decodes commands ahead of their application, and loads the memory that they will access. Only the writer thread uses the queue.
+ * Decodes commands ahead of their application, and loads the memory that they will access. A write has a chain of about
+ * six dependent cache misses; running each {@link WritePrefetch.Stage} for all queued commands overlaps their chains.
+ * Only the writer thread uses the queue.
  */
 public final class CommandQueue {
     /** The lines of one stage of this many commands fit the {@link Prefetcher}, and those of all stages the L2 cache. */
     public static final int CAPACITY = 16;
+
+    private static final WritePrefetch.Stage[] STAGES = WritePrefetch.Stage.values();
 
     private record QueuedCommand(
             ByteBuffer buffer, int offset, @Nullable Command command) {}
 
     private final EngineState state;
     private final Queue<QueuedCommand> commands = new ArrayDeque<>();
-    private final List<StagedPrefetch> pendingPrefetches = new ArrayList<>();
+    private final List<WritePrefetch> pendingPrefetches = new ArrayList<>();
     private final Prefetcher prefetcher = new Prefetcher();
 
     CommandQueue(EngineState state) {
@@ -45,8 +49,7 @@ public final class CommandQueue {
     @SuppressWarnings("ReferenceEquality") // A command is identified by its location, not by the buffer's content.
     public @Nullable Command takeCommand(ByteBuffer buffer, int offset, int length) {
         if (!pendingPrefetches.isEmpty()) {
-            StagedPrefetch.runStages(pendingPrefetches, prefetcher);
-            pendingPrefetches.clear();
+            runPrefetches();
         }
         QueuedCommand next = commands.poll();
         if (next != null && next.buffer == buffer && next.offset == offset) {
@@ -58,5 +61,15 @@ public final class CommandQueue {
 
     private @Nullable Command decodeCommand(ByteBuffer buffer, int offset, int length) {
         return Command.decode(new UnsafeBuffer(buffer, offset, length), state.getDimension());
+    }
+
+    private void runPrefetches() {
+        for (WritePrefetch.Stage stage : STAGES) {
+            for (int i = 0; i < pendingPrefetches.size(); i++) {
+                pendingPrefetches.get(i).runStage(stage, prefetcher);
+            }
+            prefetcher.loadLines();
+        }
+        pendingPrefetches.clear();
     }
 }

@@ -49,8 +49,6 @@ public final class MemoryRecord {
     /** Prefetching this much does not have to wait for the lengths in the header. */
     private static final int TYPICAL_RECORD_BYTES = 9 * Prefetcher.LINE_BYTES;
 
-    private static final int TYPICAL_REPLY_BYTES = 7 * Prefetcher.LINE_BYTES;
-
     private MemoryRecord() {}
 
     /** Allocates a record with one reference. */
@@ -193,11 +191,6 @@ public final class MemoryRecord {
         for (int i = 0; i < records.size(); i++) {
             prefetcher.loadEightLines(elements[i]);
         }
-    }
-
-    /** Queues a record's header, id and tags, and the start of its text. */
-    static void prefetchReplyFields(long record, Prefetcher prefetcher) {
-        prefetcher.addRange(record, TYPICAL_REPLY_BYTES);
     }
 
     /** Loads whole records, or the start of large ones. */

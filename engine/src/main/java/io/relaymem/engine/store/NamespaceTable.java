@@ -109,7 +109,7 @@ public final class NamespaceTable {
         }
     }
 
-    static int getShardIndex(long nameHash) {
+    private static int getShardIndex(long nameHash) {
         return (int) (nameHash >>> SHARD_HASH_SHIFT) & (SHARD_COUNT - 1);
     }
 }

@@ -22,10 +22,6 @@ public final class Shard {
         lock.unlockRead();
     }
 
-    boolean tryLockRead() {
-        return lock.tryLockRead();
-    }
-
     void lockWrite() {
         lock.lockWrite();
     }

@@ -17,14 +17,13 @@ final class ShardLock {
     private final AtomicInteger state = new AtomicInteger();
 
     void lockRead() {
-        for (long attempt = 0; !tryLockRead(); attempt++) {
+        for (long attempt = 0; ; attempt++) {
+            int current = state.get();
+            if (current >= 0 && state.compareAndSet(current, current + 1)) {
+                return;
+            }
             backOff(attempt);
         }
-    }
-
-    boolean tryLockRead() {
-        int current = state.get();
-        return current >= 0 && state.compareAndSet(current, current + 1);
     }
 
     void unlockRead() {

@@ -23,9 +23,6 @@ public final class VersionIndex {
     /** The position before the first entry and after the last. */
     public static final long NO_POSITION = -1;
 
-    /** A list by one of 20 tags reads about this many pages. */
-    public static final int PREFETCHED_PAGE_COUNT = 3;
-
     static final int HEADER_BYTES = 12;
 
     private static final int DIRECTORY = 0;
@@ -124,27 +121,13 @@ public final class VersionIndex {
         return getLastPositionOfPage(namespace, pageIndex - 1);
     }
 
-    /** Loads the page of {@code position} and the pages before it, {@link #PREFETCHED_PAGE_COUNT} in all. */
-    public static void prefetchBackwards(long namespace, long position, Prefetcher prefetcher) {
+    /** Loads the page of {@code position} and the pages before it, {@code pageCount} in all. */
+    public static void prefetchBackwards(long namespace, long position, int pageCount, Prefetcher prefetcher) {
         int lastPageIndex = getPageIndex(position);
-        for (int pageIndex = getFirstPrefetchedPage(lastPageIndex); pageIndex <= lastPageIndex; pageIndex++) {
+        for (int pageIndex = Math.max(0, lastPageIndex - pageCount + 1); pageIndex <= lastPageIndex; pageIndex++) {
             prefetchPage(getPage(namespace, pageIndex), prefetcher);
         }
         prefetcher.loadLines();
-    }
-
-    /** Queues the descriptors that {@link #prefetchLastPages} reads, of a namespace that is not empty. */
-    static void prefetchLastDescriptors(long namespace, Prefetcher prefetcher) {
-        long first = getPage(namespace, getFirstPrefetchedPage(getPageCount(namespace) - 1));
-        prefetcher.addRange(first, (int) (getPage(namespace, getPageCount(namespace)) - first));
-    }
-
-    /** Queues the pages at which a list starts. */
-    static void prefetchLastPages(long namespace, Prefetcher prefetcher) {
-        int pageCount = getPageCount(namespace);
-        for (int pageIndex = getFirstPrefetchedPage(pageCount - 1); pageIndex < pageCount; pageIndex++) {
-            prefetchPage(getPage(namespace, pageIndex), prefetcher);
-        }
     }
 
     /** Queues the page descriptors of a namespace that is not empty. */
@@ -288,10 +271,6 @@ public final class VersionIndex {
 
     private static long getLastPositionOfPage(long namespace, int pageIndex) {
         return pageIndex < 0 ? NO_POSITION : toPosition(pageIndex, getEntryCount(getPage(namespace, pageIndex)) - 1);
-    }
-
-    private static int getFirstPrefetchedPage(int lastPageIndex) {
-        return Math.max(0, lastPageIndex - PREFETCHED_PAGE_COUNT + 1);
     }
 
     private static void prefetchPage(long page, Prefetcher prefetcher) {

@@ -8,35 +8,53 @@ import io.relaymem.engine.format.Mutation;
 import io.relaymem.engine.offheap.HashIndex;
 import io.relaymem.engine.offheap.Prefetcher;
 
-/** Loads what applying one command will access. Of a batch, only the first operation is followed. */
-final class WritePrefetch extends StagedPrefetch {
+/**
+ * Follows the pointers that applying one command will follow, one level in each stage, and changes nothing. A stage
+ * reads only what earlier stages queued. Of a batch, only the first operation is followed.
+ */
+final class WritePrefetch {
+    /** The stages, in order. They are named after what they queue on the path to the stored record. */
+    enum Stage {
+        NAMESPACE_SLOT,
+        NAMESPACE,
+        DIRECTORIES,
+        ID_SLOT,
+        RECORD,
+        INDEX_ENTRIES
+    }
 
     private final EngineState state;
+    private final MemoryStore memories;
     private final long requestKeyHash;
+    private final long nameHash;
     private final long idHash;
 
     /** 0 for a forget. */
     private final int insertedBodyLength;
 
     private final boolean insertsVector;
+    private long namespace;
     private long record;
 
     WritePrefetch(EngineState state, Command command) {
-        super(state.getMemories(), state.getMemories().getNamespaces().hashName(command.namespace()));
         Mutation mutation = command.mutations().getFirst();
         this.state = state;
+        memories = state.getMemories();
         requestKeyHash = state.getRequestIds().hashKey(command.requestKey());
+        nameHash = memories.getNamespaces().hashName(command.namespace());
         idHash = memories.hashId(MemoryBody.decodeId(mutation.body()));
         insertedBodyLength =
                 mutation.kind() == Mutation.Kind.FORGET ? 0 : mutation.body().capacity();
         insertsVector = MemoryBody.hasVector(mutation.body());
     }
 
-    @Override
-    void queueLines(Stage stage, Prefetcher prefetcher) {
+    void runStage(Stage stage, Prefetcher prefetcher) {
+        if (namespace == NULL && stage.compareTo(Stage.NAMESPACE) > 0) {
+            return;
+        }
         switch (stage) {
-            case NAMESPACE_SLOT -> queueAllocation(prefetcher);
-            case NAMESPACE -> HashIndex.prefetchChange(state.getRequestIds().getTable(), requestKeyHash, prefetcher);
+            case NAMESPACE_SLOT -> queueNamespaceSlot(prefetcher);
+            case NAMESPACE -> queueNamespace(prefetcher);
             case DIRECTORIES -> queueDirectories(prefetcher);
             case ID_SLOT -> queueIdSlot(prefetcher);
             case RECORD -> queueRecord(prefetcher);
@@ -44,10 +62,19 @@ final class WritePrefetch extends StagedPrefetch {
         }
     }
 
-    private void queueAllocation(Prefetcher prefetcher) {
+    private void queueNamespaceSlot(Prefetcher prefetcher) {
+        HashIndex.prefetchSlots(memories.getNamespaces().getTableByHash(nameHash), nameHash, prefetcher);
         HashIndex.prefetchDirectory(state.getRequestIds().getTable(), requestKeyHash, prefetcher);
         if (insertedBodyLength > 0) {
             MemoryRecord.prefetchCreation(state.getRecordAllocator(), insertedBodyLength, prefetcher);
+        }
+    }
+
+    private void queueNamespace(Prefetcher prefetcher) {
+        HashIndex.prefetchSlots(state.getRequestIds().getTable(), requestKeyHash, prefetcher);
+        namespace = HashIndex.findProbableItem(memories.getNamespaces().getTableByHash(nameHash), nameHash);
+        if (namespace != NULL) {
+            Namespace.prefetchFields(namespace, prefetcher);
         }
     }
 
@@ -58,7 +85,7 @@ final class WritePrefetch extends StagedPrefetch {
     }
 
     private void queueIdSlot(Prefetcher prefetcher) {
-        HashIndex.prefetchChange(Namespace.getIdTable(namespace), idHash, prefetcher);
+        HashIndex.prefetchSlots(Namespace.getIdTable(namespace), idHash, prefetcher);
         if (insertedBodyLength > 0) {
             VersionIndex.prefetchAppend(namespace, prefetcher);
         }

@@ -1,6 +1,5 @@
 package io.relaymem.server.resp;
 
-import com.google.common.collect.Lists;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.engine.EngineOptions;
@@ -25,7 +24,6 @@ final class EngineMixBenchmark {
     private static final int NODE_COUNT = 5;
     private static final int WRITES_PER_ROUND = Integer.getInteger("batch", 15);
     private static final int RECALLS_PER_ROUND = WRITES_PER_ROUND * 250 / 30;
-    private static final int RECALL_BATCH_SIZE = 16;
     private static final Duration PHASE_DURATION = Duration.ofSeconds(Integer.getInteger("seconds", 4));
 
     /** A longer sample is discarded, because the thread was probably descheduled. */
@@ -84,13 +82,13 @@ final class EngineMixBenchmark {
                     .add(requests.nextRecall(namespace));
         }
         for (int node = 0; node < NODE_COUNT; node++) {
-            MemoryEngine engine = engines[node];
             overwriteOtherData();
             long startNanos = System.nanoTime();
-            applyWrites(engine, offsets);
+            applyWrites(engines[node], offsets);
             recordSample("Write", System.nanoTime() - startNanos, WRITES_PER_ROUND);
-            Lists.partition(recallsByNode.getOrDefault(node, List.of()), RECALL_BATCH_SIZE)
-                    .forEach(batch -> executeRecalls(engine, batch));
+            for (RecallRequest recall : recallsByNode.getOrDefault(node, List.of())) {
+                executeRecall(engines[node], recall);
+            }
         }
     }
 
@@ -115,13 +113,6 @@ final class EngineMixBenchmark {
         }
     }
 
-    private void executeRecalls(MemoryEngine engine, List<RecallRequest> batch) {
-        long startNanos = System.nanoTime();
-        engine.prefetchRecalls(batch);
-        recordSample("RecallPrefetch", System.nanoTime() - startNanos, batch.size());
-        batch.forEach(recall -> executeRecall(engine, recall));
-    }
-
     private void executeRecall(MemoryEngine engine, RecallRequest recall) {
         long startNanos = System.nanoTime();
         boolean isExpensive = engine.isExpensive(recall);
@@ -141,10 +132,7 @@ final class EngineMixBenchmark {
 
     private void recordSample(String name, long elapsedNanos, int operationCount) {
         if (elapsedNanos < MAX_SAMPLE_NANOS) {
-            LongSummaryStatistics statistics = samples.computeIfAbsent(name, _ -> new LongSummaryStatistics());
-            for (int i = 0; i < operationCount; i++) {
-                statistics.accept(elapsedNanos / operationCount);
-            }
+            samples.computeIfAbsent(name, _ -> new LongSummaryStatistics()).accept(elapsedNanos / operationCount);
         }
     }
 }
