@@ -1,0 +1,117 @@
+package io.relaymem.engine.query;
+
+import io.relaymem.engine.offheap.NativeMemory;
+import io.relaymem.engine.store.MemoryRecord;
+import java.util.Arrays;
+import java.util.HexFormat;
+
+/**
+ * A position in a copy of a record's metadata. Stored metadata is valid JSON without white space, and only quotes,
+ * backslashes and control characters are escaped, so the cursor compares values in place and validates nothing. A
+ * general parser takes two to four times as long on typical metadata; see journal/filters.md.
+ */
+final class JsonCursor {
+    private static final String ESCAPE_LETTERS = "\"\\/bfnrt";
+    private static final String ESCAPED_CHARACTERS = "\"\\/\b\f\n\r\t";
+    private static final int UNICODE_ESCAPE_LENGTH = 6;
+
+    private byte[] json = {};
+    private int position;
+
+    /** Moves to the start of the metadata of {@code record}, and returns false if it has none. */
+    boolean loadMetadata(long record) {
+        int length = MemoryRecord.getMetadataLength(record);
+        if (length > json.length) {
+            json = new byte[2 * length];
+        }
+        NativeMemory.copyToArray(MemoryRecord.getMetadataAddress(record), json, 0, length);
+        position = 0;
+        return length > 0;
+    }
+
+    int getPosition() {
+        return position;
+    }
+
+    byte peekByte() {
+        return json[position];
+    }
+
+    /** Advances if the next byte is {@code expected}, and returns whether it was. */
+    boolean skipByte(char expected) {
+        boolean isPresent = json[position] == expected;
+        position += isPresent ? 1 : 0;
+        return isPresent;
+    }
+
+    /** Advances to the comma or bracket after the current value, which is inside an object or array. */
+    void skipValue() {
+        int index = position;
+        for (int depth = 0; ; index++) {
+            byte next = json[index];
+            if (next == '"') {
+                index = findClosingQuote(index);
+            } else if (next == '{' || next == '[') {
+                depth++;
+            } else if ((next == ',' && depth == 0) || ((next == '}' || next == ']') && --depth < 0)) {
+                position = index;
+                return;
+            }
+        }
+    }
+
+    /** Advances over a key and its colon. */
+    void skipKey() {
+        position = findClosingQuote(position) + 2;
+    }
+
+    /** Compares the content of the string that starts at {@code quoteIndex} with {@code operand}, bytewise. */
+    int compareString(int quoteIndex, byte[] operand) {
+        int index = quoteIndex + 1;
+        for (byte expected : operand) {
+            int actual = Byte.toUnsignedInt(json[index]);
+            if (actual == '"') {
+                return -1;
+            }
+            int length = 1;
+            if (actual == '\\') {
+                actual = decodeEscape(index);
+                length = json[index + 1] == 'u' ? UNICODE_ESCAPE_LENGTH : 2;
+            }
+            if (actual != Byte.toUnsignedInt(expected)) {
+                return actual - Byte.toUnsignedInt(expected);
+            }
+            index += length;
+        }
+        return json[index] == '"' ? 0 : 1;
+    }
+
+    /** Returns the number from {@code start} to the current position. */
+    JsonNumber parseNumber(int start) {
+        return JsonNumber.parse(json, start, position);
+    }
+
+    /** Returns whether the text from {@code start} to the current position is {@code expected}. */
+    boolean equalsText(int start, byte[] expected) {
+        return Arrays.equals(json, start, position, expected, 0, expected.length);
+    }
+
+    private int findClosingQuote(int quoteIndex) {
+        int index = quoteIndex + 1;
+        for (byte next; (next = json[index]) != '"'; index++) {
+            if (next == '\\') {
+                index++;
+            }
+        }
+        return index;
+    }
+
+    private int decodeEscape(int backslashIndex) {
+        byte letter = json[backslashIndex + 1];
+        if (letter != 'u') {
+            return ESCAPED_CHARACTERS.charAt(ESCAPE_LETTERS.indexOf(letter));
+        }
+        int end = backslashIndex + UNICODE_ESCAPE_LENGTH;
+        return HexFormat.fromHexDigit(json[end - 2]) * 16 + HexFormat.fromHexDigit(json[end - 1]);
+    }
+}
