@@ -1,5 +1,6 @@
 package io.relaymem.cli;
 
+import io.relaymem.cli.data.TerminalText;
 import java.io.IOException;
 import picocli.CommandLine;
 import picocli.CommandLine.ExitCode;
@@ -41,6 +42,6 @@ final class ErrorReporter {
     }
 
     private static void printError(CommandLine command, String message) {
-        command.getErr().println("relaymem: " + message.replaceAll("\\p{Cntrl}+", " "));
+        command.getErr().println("relaymem: " + TerminalText.escapeControls(message.replaceAll("\\p{Cntrl}+", " ")));
     }
 }

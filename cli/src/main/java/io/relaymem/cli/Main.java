@@ -2,11 +2,19 @@ package io.relaymem.cli;
 
 import io.relaymem.bench.BenchCommand;
 import io.relaymem.bench.soak.SoakCommand;
+import io.relaymem.cli.data.ExportCommand;
+import io.relaymem.cli.data.ForgetCommand;
+import io.relaymem.cli.data.ImportCommand;
+import io.relaymem.cli.data.NamespacesCommand;
+import io.relaymem.cli.data.RecallCommand;
+import io.relaymem.cli.data.RememberCommand;
 import io.relaymem.simulator.SimulateCommand;
 import io.relaymem.verification.chaos.ChaosCommand;
 import io.relaymem.verification.check.CheckHistoryCommand;
 import io.relaymem.verification.demo.DemoCommand;
 import io.relaymem.verification.powerloss.PowerLossCommand;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -17,7 +25,8 @@ import picocli.CommandLine.Model.OptionSpec;
 @Command(
         name = "relaymem",
         description = "A replicated memory database for assistant agents.",
-        footer = "%nIn a checkout, `./relaymem test` checks the format, lints and runs all tests.",
+        footer =
+                "%n`relaymem mcp --help` describes the MCP server.%nIn a checkout, `./relaymem test` checks the format, lints and runs all tests.",
         mixinStandardHelpOptions = true,
         versionProvider = Main.VersionProvider.class,
         subcommands = {
@@ -25,6 +34,12 @@ import picocli.CommandLine.Model.OptionSpec;
             NodeCommand.class,
             ClusterCommand.class,
             FleetCommand.class,
+            RememberCommand.class,
+            RecallCommand.class,
+            ForgetCommand.class,
+            NamespacesCommand.class,
+            ExportCommand.class,
+            ImportCommand.class,
             MigrateCommand.class,
             LeaderCommand.class,
             RecoverCommand.class,
@@ -43,7 +58,10 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        // JSON is UTF-8 in every locale.
+        System.exit(createCommandLine()
+                .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
+                .execute(arguments));
     }
 
     static CommandLine createCommandLine() {

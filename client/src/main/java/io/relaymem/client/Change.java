@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.Operation;
 import io.relaymem.api.RequestException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -40,6 +41,18 @@ public final class Change {
     /** Inserts a memory, or replaces all fields of the memory with this id. */
     public static Change remember(String id, String text) {
         return new Change(Kind.REMEMBER, id).withText(text);
+    }
+
+    /** Returns a remember with the fields of {@code parsed}, which must stem from one of the api module's parsers. */
+    public static Change copyOf(Operation.Remember parsed) {
+        Change change = new Change(Kind.REMEMBER, new String(parsed.id(), StandardCharsets.UTF_8));
+        change.text = parsed.text();
+        change.tags = parsed.tags();
+        change.vector = parsed.vector();
+        change.metadata = parsed.metadata();
+        change.ttlMs = parsed.ttlMs();
+        change.expectedVersion = parsed.ifVersion();
+        return change;
     }
 
     /** Replaces only the fields that are then set, and fails with {@code NOT_FOUND} if the memory is absent. */

@@ -48,10 +48,12 @@ public final class RelaymemClient implements AutoCloseable {
     private final EventLoop loop = group.next();
     private final ClientCore core;
     private final List<ClusterLayout> clusters;
+    private final ClientOptions options;
     private final AtomicBoolean closed = new AtomicBoolean();
 
     private RelaymemClient(List<ClusterLayout> clusters, ClientOptions options) {
         this.clusters = clusters;
+        this.options = options;
         core = new ClientCore(loop, NioSocketChannel::new, new RespProtocol(options), clusters, options);
     }
 
@@ -64,6 +66,12 @@ public final class RelaymemClient implements AutoCloseable {
         List<InetSocketAddress> seeds =
                 Stream.of(addresses).map(Addresses::parseAddress).toList();
         return new RelaymemClient(Discovery.discoverClusters(seeds, options), options);
+    }
+
+    /** Asks a node for the length that vectors must have. */
+    public int fetchDimension() {
+        return Discovery.fetchDimension(
+                clusters.stream().flatMap(cluster -> cluster.nodes().stream()).toList(), options);
     }
 
     /** Applies {@code changes} atomically, exactly once, under a new UUIDv7 request id. */

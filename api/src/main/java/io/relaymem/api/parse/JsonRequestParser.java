@@ -80,7 +80,7 @@ public final class JsonRequestParser {
         return builder;
     }
 
-    private void readNamedValue(String name, RequestBuilder builder) throws IOException {
+    void readNamedValue(String name, RequestBuilder builder) throws IOException {
         Field field = FIELDS.get(name);
         if (field == null) {
             throw createUnknownField(name);

@@ -2,6 +2,7 @@ package io.relaymem.client.core;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.relaymem.api.Credentials;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RequestException;
@@ -15,7 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Learns all clusters and their nodes from any one node, by CLUSTER NODES. */
+/** Learns all clusters and their nodes, or the vector dimension, from any one node. */
 public final class Discovery {
     private static final int SOCKET_TIMEOUT_MS = 3_000;
     private static final int MAX_REPLY_BYTES = 4 << 20;
@@ -28,10 +29,20 @@ public final class Discovery {
 
     /** Asks each of {@code seeds} in turn, blocking, and throws {@link RequestException} if none answers. */
     public static List<ClusterLayout> discoverClusters(List<InetSocketAddress> seeds, ClientOptions options) {
+        return queryAnyNode(seeds, options, Discovery::parseNodeTable, "CLUSTER", "NODES");
+    }
+
+    /** Returns the vector dimension in the status of the first of {@code nodes} that answers. */
+    public static int fetchDimension(List<InetSocketAddress> nodes, ClientOptions options) {
+        return queryAnyNode(nodes, options, Discovery::parseDimension, "MEM.STATUS");
+    }
+
+    private static <T> T queryAnyNode(
+            List<InetSocketAddress> seeds, ClientOptions options, ReplyParser<T> parser, String... command) {
         List<String> failures = new ArrayList<>();
         for (InetSocketAddress seed : seeds) {
             try {
-                return parseNodeTable(fetchNodeTable(seed, options.credentials()));
+                return parser.parseReplies(fetchReplies(seed, options.credentials(), command));
             } catch (IOException | IllegalArgumentException e) {
                 failures.add(Addresses.formatAddress(seed) + " (" + e.getMessage() + ")");
             }
@@ -39,12 +50,13 @@ public final class Discovery {
         throw new RequestException(ErrorCode.NO_QUORUM, "no relaymem RESP port answered at " + failures);
     }
 
-    private static String fetchNodeTable(InetSocketAddress seed, Credentials credentials) throws IOException {
+    private static String fetchReplies(InetSocketAddress seed, Credentials credentials, String... command)
+            throws IOException {
         OutputBuffer commands = new OutputBuffer();
         if (credentials.token() != null) {
             RespEncoder.encodeCommand(commands, "AUTH", credentials.token());
         }
-        RespEncoder.encodeCommand(commands, "CLUSTER", "NODES");
+        RespEncoder.encodeCommand(commands, command);
         RespEncoder.encodeCommand(commands, "QUIT");
         try (Socket socket = new Socket()) {
             socket.connect(seed, SOCKET_TIMEOUT_MS);
@@ -54,6 +66,14 @@ public final class Discovery {
                 return new String(stream.getInputStream().readNBytes(MAX_REPLY_BYTES), UTF_8);
             }
         }
+    }
+
+    private static int parseDimension(String replies) throws IOException {
+        String status = replies.lines()
+                .filter(line -> line.startsWith("{"))
+                .findFirst()
+                .orElseThrow(() -> new IOException("the reply to MEM.STATUS is not a JSON object"));
+        return new ObjectMapper().readTree(status).required("dimension").intValue();
     }
 
     static List<ClusterLayout> parseNodeTable(String replies) throws IOException {
@@ -93,5 +113,9 @@ public final class Discovery {
     private static SlotRange parseSlotRange(String range) {
         String[] bounds = range.split("-", 2);
         return new SlotRange(Integer.parseInt(bounds[0]), Integer.parseInt(bounds[bounds.length - 1]));
+    }
+
+    private interface ReplyParser<T> {
+        T parseReplies(String replies) throws IOException;
     }
 }

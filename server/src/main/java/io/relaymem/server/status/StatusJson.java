@@ -25,7 +25,8 @@ public final class StatusJson {
         ObjectNode status = JsonNodeFactory.instance
                 .objectNode()
                 .put("cluster", report.config().clusterName())
-                .put("node", report.config().nodeId());
+                .put("node", report.config().nodeId())
+                .put("dimension", report.config().settings().dimension());
         putView(status, report.view())
                 .put("commit_index", report.progress().commitIndex())
                 .put("applied_index", report.progress().appliedIndex());

@@ -1,0 +1,59 @@
+package io.relaymem.cli.data;
+
+import io.relaymem.client.ClientOptions;
+import io.relaymem.client.RelaymemClient;
+import io.relaymem.cluster.ConnectionOptions;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** A command that reads or writes memories through the Java client. */
+@SuppressWarnings("NullAway.Init")
+@Command(sortOptions = false, abbreviateSynopsis = true)
+abstract class DataCommand implements Callable<Void> {
+    private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+
+    @Spec
+    CommandSpec command;
+
+    @Mixin
+    private ConnectionOptions connection;
+
+    @Override
+    public final @Nullable Void call() throws IOException {
+        checkArgumentEncoding();
+        String[] addresses = connection.listAddresses();
+        try (RelaymemClient client = RelaymemClient.connect(
+                ClientOptions.DEFAULTS.withCredentials(connection.readCredentials()), addresses)) {
+            runCommand(client);
+        }
+        return null;
+    }
+
+    abstract void runCommand(RelaymemClient client) throws IOException;
+
+    /** Prints one line of text or JSON, and fails if standard output is closed or full. */
+    final void printLine(Object line) {
+        PrintWriter output = command.commandLine().getOut();
+        output.println(TerminalText.escapeControls(line.toString()));
+        if (output.checkError()) {
+            throw new IllegalStateException("cannot write to standard output");
+        }
+    }
+
+    /** The JVM replaces the bytes that the locale cannot decode, which would silently change a text or a name. */
+    private void checkArgumentEncoding() {
+        String encoding = System.getProperty("native.encoding");
+        if (!encoding.equals("UTF-8")
+                && command.commandLine().getParseResult().originalArgs().stream()
+                        .anyMatch(argument -> argument.indexOf(REPLACEMENT_CHARACTER) >= 0)) {
+            throw new IllegalArgumentException(
+                    "an argument is not valid in the locale's encoding " + encoding + "; set LC_ALL=C.UTF-8");
+        }
+    }
+}

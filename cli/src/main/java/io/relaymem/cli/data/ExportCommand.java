@@ -1,0 +1,102 @@
+package io.relaymem.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.relaymem.client.RelaymemClient;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code relaymem export}. */
+@Command(name = "export", description = "Writes memories as JSON Lines, for `import`.")
+public final class ExportCommand extends DataCommand {
+    @Parameters(
+            arity = "0..1",
+            paramLabel = "FILE",
+            description = "Replaced once the export is complete (default, or -: standard output).")
+    private @Nullable Path file;
+
+    @Option(
+            names = "--namespace",
+            paramLabel = "NAMESPACE",
+            description = "Exports only this namespace; repeat the option for several.")
+    private @Nullable Set<String> namespaces;
+
+    @Option(names = "--prefix", paramLabel = "PREFIX", description = "Exports only the namespaces with this prefix.")
+    private @Nullable String prefix;
+
+    @Option(names = "--json", description = "Prints the summary as one JSON object.")
+    private boolean json;
+
+    @Mixin
+    private final TransferProgress progress = new TransferProgress();
+
+    @Override
+    void runCommand(RelaymemClient client) throws IOException {
+        if (namespaces != null && prefix != null) {
+            throw new IllegalArgumentException("at most one of --namespace and --prefix is allowed");
+        }
+        if (file == null || file.toString().equals("-")) {
+            exportLines(client, this::printLine);
+            command.commandLine().getErr().println(formatSummary());
+        } else {
+            replaceFile(client, file);
+            printLine(formatSummary());
+        }
+    }
+
+    private Object formatSummary() {
+        long memoryCount = progress.getMemoryCount();
+        return json
+                ? JsonNodeFactory.instance.objectNode().put("exported", memoryCount)
+                : "memories exported: " + memoryCount;
+    }
+
+    /** Only its owner can read the new file, and a failed export leaves the previous one. */
+    private void replaceFile(RelaymemClient client, Path path) throws IOException {
+        Path target = Files.isRegularFile(path) ? path.toRealPath() : path.toAbsolutePath();
+        Path directory = target.getParent();
+        if (directory == null
+                || !Files.isDirectory(directory)
+                || (Files.exists(target) && !Files.isRegularFile(target))) {
+            throw new IllegalArgumentException("FILE must be a regular file in an existing directory, got " + path);
+        }
+        Path temporaryFile = Files.createTempFile(directory, "relaymem-export-", ".partial");
+        temporaryFile.toFile().deleteOnExit();
+        try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
+            Writer writer = new BufferedWriter(Channels.newWriter(channel, UTF_8));
+            exportLines(
+                    client,
+                    line -> writer.append(TerminalText.escapeControls(line)).append('\n'));
+            writer.flush();
+            channel.force(true);
+            Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(temporaryFile);
+        }
+    }
+
+    private void exportLines(RelaymemClient client, LineSink output) {
+        Exporter exporter = new Exporter(client::recallAsync, output, progress::countMemory);
+        if (namespaces == null) {
+            client.forEachNamespace(Objects.requireNonNullElse(prefix, ""), exporter::addNamespace);
+        } else {
+            namespaces.forEach(exporter::addNamespace);
+        }
+        exporter.finishExport();
+    }
+}

@@ -1,0 +1,74 @@
+package io.relaymem.cli.data;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.relaymem.api.parse.MemoryLine;
+import io.relaymem.client.RelaymemClient;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code relaymem import}. */
+@SuppressWarnings("NullAway.Init")
+@Command(
+        name = "import",
+        description = "Stores the memories of a JSON Lines file. Safe to run again after an interruption.")
+public final class ImportCommand extends DataCommand {
+    @Parameters(
+            paramLabel = "FILE",
+            description =
+                    "One memory on each line, such as {\"namespace\":\"u1\",\"id\":\"m1\",\"text\":\"likes tea\"}; - is standard input.")
+    private Path file;
+
+    @Option(names = "--namespace", paramLabel = "NAMESPACE", description = "Stores all memories in this namespace.")
+    private @Nullable String targetNamespace;
+
+    @Option(names = "--overwrite", description = "Replaces the memories that exist already. By default, they are kept.")
+    private boolean overwrite;
+
+    @Option(names = "--json", description = "Prints the summary as one JSON object.")
+    private boolean json;
+
+    @Mixin
+    private final TransferProgress progress = new TransferProgress();
+
+    @Override
+    void runCommand(RelaymemClient client) throws IOException {
+        int dimension = client.fetchDimension();
+        boolean isStandardInput = file.toString().equals("-");
+        if (!isStandardInput && Files.isRegularFile(file)) {
+            progress.setTotalCount(validateFile(dimension));
+        }
+        Importer importer = new Importer(client::writeAsync, overwrite);
+        try (InputStream input = isStandardInput ? System.in : Files.newInputStream(file)) {
+            MemoryLineReader reader = new MemoryLineReader(input, dimension, targetNamespace);
+            for (MemoryLine line = reader.readMemory(); line != null; line = reader.readMemory()) {
+                progress.countMemory();
+                importer.addLine(line, reader.getLineNumber());
+            }
+        }
+        Importer.Summary summary = importer.finishImport();
+        printLine(
+                json
+                        ? JsonNodeFactory.instance.pojoNode(summary)
+                        : "memories imported: %d, kept because they exist: %d, skipped because they expired: %d"
+                                .formatted(summary.imported(), summary.existing(), summary.expired()));
+    }
+
+    /** Returns the number of memories. A file with a bad line is refused before anything is written. */
+    private long validateFile(int dimension) throws IOException {
+        try (InputStream input = Files.newInputStream(file)) {
+            MemoryLineReader reader = new MemoryLineReader(input, dimension, targetNamespace);
+            long memoryCount = 0;
+            while (reader.readMemory() != null) {
+                progress.reportValidated(++memoryCount);
+            }
+            return memoryCount;
+        }
+    }
+}

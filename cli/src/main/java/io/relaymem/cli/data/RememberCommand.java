@@ -1,0 +1,45 @@
+package io.relaymem.cli.data;
+
+import io.relaymem.client.Change;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code relaymem remember}. */
+@SuppressWarnings("NullAway.Init")
+@Command(name = "remember", description = "Inserts or replaces a memory.")
+public final class RememberCommand extends WriteCommand {
+    @Parameters(index = "1", paramLabel = "ID", description = "The memory's id.")
+    private String id;
+
+    @Parameters(index = "2", paramLabel = "TEXT", description = "The memory's text.")
+    private String text;
+
+    @Option(names = "--tag", paramLabel = "TAG", description = "A tag; repeat the option for several.")
+    private String[] tags = {};
+
+    @Option(names = "--metadata", paramLabel = "JSON", description = "A JSON object.")
+    private @Nullable String metadata;
+
+    @Option(
+            names = "--vector",
+            paramLabel = "NUMBERS",
+            converter = VectorArgument.Converter.class,
+            description = "The vector, separated by commas.")
+    private @Nullable VectorArgument vector;
+
+    @Option(names = "--ttl-ms", paramLabel = "MILLISECONDS", description = "The time until the memory expires.")
+    private @Nullable Long ttlMs;
+
+    @Override
+    Change createChange() {
+        Change change = Change.remember(id, text).withTags(tags);
+        Optional.ofNullable(metadata).ifPresent(change::withMetadata);
+        Optional.ofNullable(vector).map(VectorArgument::components).ifPresent(change::withVector);
+        Optional.ofNullable(ttlMs).map(Duration::ofMillis).ifPresent(change::withTtl);
+        return change;
+    }
+}

@@ -1,0 +1,45 @@
+package io.relaymem.cli.data;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.relaymem.api.RequestIds;
+import io.relaymem.api.WriteResult;
+import io.relaymem.client.Change;
+import io.relaymem.client.RelaymemClient;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** A command that makes one write and prints its acknowledgement. */
+@SuppressWarnings("NullAway.Init")
+abstract class WriteCommand extends DataCommand {
+    @Parameters(index = "0", paramLabel = "NAMESPACE", description = "The namespace to change.")
+    private String namespace;
+
+    @Option(names = "--if-version", paramLabel = "VERSION", description = "Requires this version; 0 requires absence.")
+    private @Nullable Long expectedVersion;
+
+    @Option(
+            names = "--request-id",
+            paramLabel = "ID",
+            description = "Makes a repeated command apply once (default: a new UUIDv7).")
+    private @Nullable String requestId;
+
+    @Option(names = "--json", description = "Prints one JSON object instead of text.")
+    private boolean json;
+
+    abstract Change createChange();
+
+    @Override
+    final void runCommand(RelaymemClient client) {
+        Change change =
+                expectedVersion == null ? createChange() : createChange().ifVersion(expectedVersion);
+        WriteResult result =
+                client.write(namespace, Objects.requireNonNullElseGet(requestId, RequestIds::generateId), change);
+        printLine(
+                json
+                        ? JsonNodeFactory.instance.pojoNode(result)
+                        : "memories changed: %d (epoch %d, index %d)"
+                                .formatted(result.count(), result.epoch(), result.index()));
+    }
+}

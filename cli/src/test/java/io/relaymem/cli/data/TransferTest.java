@@ -1,0 +1,70 @@
+package io.relaymem.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.relaymem.api.ErrorCode;
+import io.relaymem.api.RequestException;
+import io.relaymem.api.WriteResult;
+import io.relaymem.api.parse.MemoryLine;
+import io.relaymem.client.Memory;
+import io.relaymem.client.Recall;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Scripts the interleavings of an export or import that a real cluster produces only by chance. */
+class TransferTest {
+    @Test
+    void exportIncludesTheMemoriesThatMoveDuringIt() {
+        // After the first page, the exported "c" and the unread "a" are rewritten.
+        Iterator<Recall> pages = List.of(
+                        new Recall(3, "cursor", List.of(createMemory("c", 3))),
+                        new Recall(5, null, List.of(createMemory("b", 2))),
+                        new Recall(5, null, List.of(createMemory("a", 5), createMemory("c", 4), createMemory("b", 2))))
+                .iterator();
+        List<String> lines = new ArrayList<>();
+        Exporter exporter =
+                new Exporter((_, _) -> CompletableFuture.completedFuture(pages.next()), lines::add, () -> {});
+
+        exporter.addNamespace("n");
+        exporter.finishExport();
+
+        assertThat(lines).hasSize(3);
+        assertThat(String.join("\n", lines)).containsSubsequence("b@2", "c@4", "a@5");
+    }
+
+    @Test
+    void importRepeatsTheWritesFromTheFirstOneOutOfOrder() {
+        Iterator<Long> indexes = List.of(11L, 10L, 12L, 13L, 14L).iterator();
+        Importer importer =
+                new Importer((_, _) -> CompletableFuture.completedFuture(new WriteResult(1, indexes.next(), 1)), false);
+        addLines(importer, 3);
+
+        assertThat(importer.finishImport()).isEqualTo(new Importer.Summary(3, 0, 0));
+        assertThat(indexes).isExhausted();
+    }
+
+    @Test
+    void importNamesTheLineOfAFailedWrite() {
+        Importer importer = new Importer(
+                (_, _) -> CompletableFuture.failedFuture(new RequestException(ErrorCode.MEMORY_FULL, "full")), false);
+        addLines(importer, 2);
+
+        assertThatThrownBy(importer::finishImport).hasMessageStartingWith("line 1: MEMORY_FULL");
+    }
+
+    private static void addLines(Importer importer, int lineCount) {
+        for (int lineNumber = 1; lineNumber <= lineCount; lineNumber++) {
+            String json = "{\"namespace\":\"n\",\"id\":\"m" + lineNumber + "\",\"text\":\"t\"}";
+            importer.addLine(MemoryLine.parseLine(json.getBytes(UTF_8), 1, null), lineNumber);
+        }
+    }
+
+    private static Memory createMemory(String id, long version) {
+        return new Memory(id, version, id + "@" + version, List.of(), null, null, null, null, null, null);
+    }
+}
