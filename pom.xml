@@ -25,6 +25,7 @@
     <module>verification</module>
     <module>bench</module>
     <module>cli</module>
+    <module>mcp</module>
     <module>peers</module>
   </modules>
 
