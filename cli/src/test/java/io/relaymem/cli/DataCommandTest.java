@@ -166,6 +166,7 @@ class DataCommandTest {
     @Test
     void unreadableFilesAreNamed() throws IOException {
         assertOneLineError(runOnFleet("import", file), file.toString());
+        assertOneLineError(runOnFleet("import", file.getParent()), "must not be a directory");
         assertOneLineError(runOnFleet("export", file.resolve("child")), "existing directory");
         assertOneLineError(runOnFleet("import", Files.writeString(file, "{}", UTF_16)), "UTF-16");
         assertOneLineError(runOnFleet("import", Files.writeString(file, "x".repeat(5 << 20))), "line 1: ", "limit");

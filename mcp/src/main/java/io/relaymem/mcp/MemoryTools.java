@@ -79,10 +79,10 @@ final class MemoryTools {
 
     private JsonNode recallMemories(JsonNode arguments) {
         String queryText = arguments.path("query").asText();
+        boolean isList = SemanticMemory.isBlank(queryText);
         List<String> tags = readTags(arguments);
-        Query query = queryText.isBlank()
-                ? Query.list().withTags(tags.toArray(String[]::new))
-                : memory.createSearch(queryText, tags);
+        Query query =
+                isList ? Query.list().withTags(tags.toArray(String[]::new)) : memory.createSearch(queryText, tags);
         arguments.optional("filter").ifPresent(filter -> query.withFilter(filter.toString()));
         arguments.optional("limit").ifPresent(limit -> query.withLimit(limit.intValue()));
         ObjectNode result = JSON.createObjectNode();
@@ -90,7 +90,7 @@ final class MemoryTools {
                 .addAll(memory.runQuery(query.withAllFields()).memories().stream()
                         .map(MemoryTools::encodeMemory)
                         .toList());
-        long unsearchableCount = queryText.isBlank() ? 0 : memory.countUnsearchable();
+        long unsearchableCount = isList ? 0 : memory.countUnsearchable();
         if (unsearchableCount > 0) {
             result.put(
                     "warning",

@@ -17,6 +17,7 @@ import io.relaymem.mcp.embedding.Embedder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -26,6 +27,9 @@ import java.util.stream.Stream;
 final class SemanticMemory {
     private static final String MODEL_TAG_PREFIX = "embedding:";
     private static final int REINDEX_PAGE_SIZE = 100;
+
+    /** The tokenizer drops all other characters, and the model fails on a text without tokens. */
+    private static final Pattern VISIBLE_CHARACTER = Pattern.compile("[^\\p{C}\\p{Z}\\p{M}\\x{FFFD}]");
 
     private final RelaymemClient client;
     private final String namespace;
@@ -37,6 +41,10 @@ final class SemanticMemory {
         this.namespace = namespace;
         this.embedder = embedder;
         this.modelTag = MODEL_TAG_PREFIX + embedder.getName();
+    }
+
+    static boolean isBlank(String text) {
+        return !VISIBLE_CHARACTER.matcher(text).find();
     }
 
     static List<String> removeModelTags(List<String> tags) {
@@ -87,7 +95,7 @@ final class SemanticMemory {
     /** Skips a memory that has a blank text or no room for the model's tag, or that another client has just changed. */
     private boolean tryReindex(Memory memory) {
         List<String> tags = removeModelTags(memory.tags());
-        if (memory.text().isBlank() || tags.size() == Limits.MAX_TAG_COUNT) {
+        if (isBlank(memory.text()) || tags.size() == Limits.MAX_TAG_COUNT) {
             return false;
         }
         try {
@@ -107,7 +115,7 @@ final class SemanticMemory {
     }
 
     private float[] embedText(String field, String text) {
-        if (text.isBlank()) {
+        if (isBlank(text)) {
             throw RequestErrors.createInvalid(field + " must not be blank");
         }
         if (text.getBytes(UTF_8).length > Limits.MAX_TEXT_BYTES) {

@@ -106,7 +106,7 @@ class McpServerTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             remember | {}                                    | text
-            remember | {'text':' '}                          | text must not be blank
+            remember | {'text':' \\u200b'}                   | text must not be blank
             remember | {'text':'a','namespace':'u2'}         | namespace
             remember | {'text':'a','tags':['embedding:x']}   | must not start with embedding:
             recall   | {'limit':0}                           | limit

@@ -39,6 +39,9 @@ public final class ImportCommand extends DataCommand {
 
     @Override
     void runCommand(RelaymemClient client) throws IOException {
+        if (Files.isDirectory(file)) {
+            throw new IllegalArgumentException("FILE must not be a directory, got '" + file + "'");
+        }
         int dimension = client.fetchDimension();
         boolean isStandardInput = file.toString().equals("-");
         if (!isStandardInput && Files.isRegularFile(file)) {

@@ -71,11 +71,7 @@ final class ReductionStudy {
             List<Long> ranks =
                     tasks.stream().flatMap(task -> computeRanks(task, embedder)).toList();
             row.add(String.format(
-                    Locale.ROOT,
-                    "%.1f / %.1f of %d",
-                    computeHitPercent(ranks, 1),
-                    computeHitPercent(ranks, 10),
-                    ranks.size()));
+                    Locale.ROOT, "%.1f / %.1f", computeHitPercent(ranks, 1), computeHitPercent(ranks, 10)));
         }
         System.out.println(row);
     }
