@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.relaymem.api.ErrorCode;
+import io.relaymem.api.WriteRequest;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +71,18 @@ final class SnapshotTest {
             assertThat(driver.engine.getStatistics().requestIdCount()).isEqualTo(101);
             assertThat(latest.getTotalBytes()).isLessThan(150 * 40);
         }
+    }
+
+    @Test
+    void everyRestoredRequestIdReturnsItsFirstResult() {
+        List<WriteRequest> writes = IntStream.range(0, 5_000)
+                .mapToObj(number -> Requests.createWrite("n", "r" + number, createForget("m")))
+                .toList();
+        List<ApplyResult> expected = writes.stream().map(driver::applyWrite).toList();
+
+        new SnapshotCopy(driver.engine, null).readAll().restoreInto(driver.engine, 1_000);
+
+        assertThat(writes.stream().map(driver::applyWrite)).isEqualTo(expected);
     }
 
     @Test

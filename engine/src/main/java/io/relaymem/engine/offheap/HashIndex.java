@@ -104,6 +104,26 @@ public final class HashIndex {
         }
     }
 
+    /** Gives an empty table the segments that {@code itemCount} items need, so that adding them rarely rehashes. */
+    public void presizeTable(long table, long itemCount) {
+        long segmentCount = Long.highestOneBit(itemCount / (MAX_SEGMENT_SLOTS * 13 / 32));
+        if (segmentCount < 2) {
+            return;
+        }
+        int depth = Long.numberOfTrailingZeros(segmentCount);
+        long directory = allocator.allocate(Long.BYTES << depth);
+        for (long i = 0; i < segmentCount; i++) {
+            putLong(directory + i * Long.BYTES, allocateSegment(MAX_SEGMENT_SLOTS, depth));
+        }
+        putLong(table, directory);
+        putInt(table + DEPTH, depth);
+    }
+
+    /** Queues the slots that {@link #addItem} will probe for {@code item}. */
+    public void prefetchAddition(long table, long item, Prefetcher prefetcher) {
+        prefetchSlots(table, hashItem(item), prefetcher);
+    }
+
     /** Adds an item whose key is absent. */
     public void addItem(long table, long item) {
         addItem(table, item, hashItem(item));

@@ -9,6 +9,7 @@ import io.relaymem.engine.format.StableHash;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.ByteLog;
 import io.relaymem.engine.offheap.HashIndex;
+import io.relaymem.engine.offheap.Prefetcher;
 import java.nio.ByteBuffer;
 
 /**
@@ -21,6 +22,9 @@ public final class RequestIdTable {
 
     /** More than the one entry that a write adds, so that the table shrinks after a burst. */
     private static final int MAX_EVICTIONS_PER_WRITE = 8;
+
+    /** The restored entries whose cache misses in the hash table overlap. */
+    private static final int RESTORE_BATCH_BYTES = 64 * RequestIdEntry.BYTES;
 
     private final ByteLog entries;
     private final HashIndex keys;
@@ -107,12 +111,25 @@ public final class RequestIdTable {
 
     /** Builds the hash table after the last call of {@link #restoreEntries}. It uses nothing that the memories use. */
     public void indexRestoredEntries() {
+        keys.presizeTable(table, entries.getByteCount() / RequestIdEntry.BYTES);
+        Prefetcher prefetcher = new Prefetcher();
         for (ByteLog.Range range : entries.pinRanges(0)) {
-            for (int offset = 0; offset < range.length(); offset += RequestIdEntry.BYTES) {
-                indexEntry(range.address() + offset);
+            long end = range.address() + range.length();
+            for (long start = range.address(); start < end; start += RESTORE_BATCH_BYTES) {
+                indexEntries(start, Math.min(end, start + RESTORE_BATCH_BYTES), prefetcher);
             }
         }
         entries.unpinRanges();
+    }
+
+    private void indexEntries(long start, long end, Prefetcher prefetcher) {
+        for (long entry = start; entry < end; entry += RequestIdEntry.BYTES) {
+            keys.prefetchAddition(table, entry, prefetcher);
+        }
+        prefetcher.loadLines();
+        for (long entry = start; entry < end; entry += RequestIdEntry.BYTES) {
+            indexEntry(entry);
+        }
     }
 
     long getTable() {
