@@ -35,7 +35,7 @@ class MaintenanceCommandTest {
     final ClusterFixture fixture = new ClusterFixture();
 
     @Test
-    void transfersAndARollingRestartFailNoRequest() {
+    void transfersAndARollingRestartFailNoRequest() throws IOException {
         // A client's request would time out long before this lease expired.
         LocalCluster cluster =
                 startCluster(ClusterOptions.builder().phase(Phase.SHADOW).leaseMs(600_000));
@@ -53,9 +53,8 @@ class MaintenanceCommandTest {
             Commands.runCommand("cluster", "stop-node", "--dir", fixture.getDirectory(), "--node", leaderId)
                     .requireOutput();
             load.waitForWrites();
-            assertThat(cluster.getLogFile(leaderId))
-                    .content()
-                    .containsPattern("layer=RAFT epoch=\\d+: it resigned[^\\n]*\\n([^\\n]*\\n){0,5}[^\\n]*Drained");
+            String log = Files.readString(cluster.getLogFile(leaderId));
+            assertThat(log.substring(log.lastIndexOf("BECAME_LEADER"))).containsSubsequence("it resigned", "Drained");
             Commands.assertOneLineError(
                     Commands.runCommand("cluster", "restart", "--dir", fixture.getDirectory()),
                     "node " + leaderId + " is stopped");

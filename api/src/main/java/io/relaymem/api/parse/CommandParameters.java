@@ -28,6 +28,11 @@ public final class CommandParameters {
                 : JsonReader.readDocument(DOCUMENT_NAME, body, reader -> parameters.readFields(reader, typesByName));
     }
 
+    /** Returns whether {@code name}, the only field that {@code body} may have, is true. */
+    public static boolean parseFlag(byte[] body, String name) {
+        return parseBody(body, Map.of(name, Type.BOOLEAN)).isEnabled(name);
+    }
+
     public boolean isPresent(String name) {
         return valuesByName.containsKey(name);
     }

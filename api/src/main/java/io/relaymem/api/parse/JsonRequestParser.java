@@ -11,10 +11,8 @@ import io.relaymem.api.filter.Filter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -49,26 +47,6 @@ public final class JsonRequestParser {
 
     public static Filter parseFilter(byte[] json) {
         return JsonReader.readDocument("filter", json, reader -> new FilterParser(reader).readFilter());
-    }
-
-    /** Returns the names of the true fields in an object of booleans whose names must be in {@code allowedNames}. */
-    public static Set<String> parseFlags(byte[] body, Set<String> allowedNames) {
-        return JsonReader.readDocument(
-                "the request body", body, reader -> new JsonRequestParser(reader).readFlags(allowedNames));
-    }
-
-    private Set<String> readFlags(Set<String> allowedNames) throws IOException {
-        Set<String> enabledNames = new HashSet<>();
-        reader.requireObject("the request body");
-        for (String name = reader.readFieldName(); name != null; name = reader.readFieldName()) {
-            if (!allowedNames.contains(name)) {
-                throw createUnknownField(name);
-            }
-            if (reader.readBoolean(name)) {
-                enabledNames.add(name);
-            }
-        }
-        return enabledNames;
     }
 
     private RequestBuilder readRequest(int dimension) throws IOException {

@@ -3,7 +3,7 @@ package io.relaymem.server.http;
 import io.netty.handler.codec.http.HttpMethod;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RequestException;
-import io.relaymem.api.parse.JsonRequestParser;
+import io.relaymem.api.parse.CommandParameters;
 import io.relaymem.api.parse.RequestErrors;
 import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.request.MigrationStep;
@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -107,7 +106,7 @@ public final class OperatorEndpoints {
     }
 
     private void runMigration(HttpExchange exchange, byte[] body, Consumer<Consumer<MigrationOutcome>> operation) {
-        parseFlags(body, Set.of());
+        var _ = CommandParameters.parseBody(body, Map.of());
         replica.getLoop()
                 .execute(() ->
                         operation.accept(outcome -> exchange.getLoop().execute(() -> sendOutcome(exchange, outcome))));
@@ -126,7 +125,7 @@ public final class OperatorEndpoints {
     }
 
     private void declareCurrent(HttpExchange exchange, byte[] body) {
-        if (!parseFlags(body, Set.of(ACCEPT_DATA_LOSS)).contains(ACCEPT_DATA_LOSS)) {
+        if (!CommandParameters.parseFlag(body, ACCEPT_DATA_LOSS)) {
             throw RequestErrors.createInvalid(ACCEPT_DATA_LOSS + " must be true: this node would count in quorums"
                     + " although its disk may lack acknowledged writes. Those that no reachable node holds would be lost"
                     + " permanently, and forgotten memories could return. First start every node that has its data.");
@@ -136,9 +135,5 @@ public final class OperatorEndpoints {
             replica.declareCurrent();
             sendStatus(exchange);
         });
-    }
-
-    static Set<String> parseFlags(byte[] body, Set<String> allowedNames) {
-        return body.length == 0 ? Set.of() : JsonRequestParser.parseFlags(body, allowedNames);
     }
 }

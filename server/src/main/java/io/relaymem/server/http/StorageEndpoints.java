@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RequestException;
+import io.relaymem.api.parse.CommandParameters;
 import io.relaymem.api.parse.RequestErrors;
 import io.relaymem.consensus.request.CompactionOutcome;
 import io.relaymem.consensus.request.MigrationOutcome;
@@ -17,7 +18,6 @@ import io.relaymem.server.status.StatusJson;
 import io.relaymem.server.status.StatusSource;
 import java.io.IOException;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,7 @@ final class StorageEndpoints {
     /** The digest check is a log entry, so once it is applied, so is every write acknowledged before the request. */
     private void runCommand(
             HttpExchange exchange, byte[] body, BiConsumer<StorageCommands, Consumer<CompactionOutcome>> command) {
-        boolean isLocal = OperatorEndpoints.parseFlags(body, Set.of(LOCAL)).contains(LOCAL);
+        boolean isLocal = CommandParameters.parseFlag(body, LOCAL);
         Consumer<MigrationOutcome.@Nullable Checked> start = digests -> command.accept(
                 replica.getStorageCommands(),
                 outcome -> exchange.getLoop().execute(() -> sendOutcome(exchange, outcome, digests)));

@@ -31,7 +31,7 @@ class ReplacementTest extends Scenario {
     @Test
     void replacedLeaderCommitsNothingAndStopsWhenItLearns() {
         script.enterRaftPhase(B);
-        int oldB = replaceUnknownToE(A);
+        int oldB = replaceUnknownToE();
         Interceptor toReplacement = holdMessages(MessageFilter.ALL.to(B));
         script.replicateLogs();
 
@@ -86,10 +86,11 @@ class ReplacementTest extends Scenario {
 
     @Test
     void generationSurvivesARestart() {
-        int oldB = commitWriteUnknownToDAndE();
+        script.enterRaftPhase(A);
+        int oldB = replaceUnknownToE();
         getNode(D).restartProcess(CrashKind.DEVICE_POWER_LOSS);
 
-        RecallAttempt recall = script.runOnly(oldB, D, E).submitRecall(oldB);
+        RecallAttempt recall = script.runOnly(oldB, D, E).submitRecall(D);
 
         assertThat(script.waitForAnswer(recall).isServed()).isFalse();
     }
@@ -201,19 +202,11 @@ class ReplacementTest extends Scenario {
         return oldB;
     }
 
-    /** Lets a new machine of B rejoin while E and the old machine, whose id is returned, are cut off. */
-    private int replaceUnknownToE(int leaderId) {
+    /** Lets a new machine of B rejoin under A while E and the old machine, whose id is returned, are cut off. */
+    private int replaceUnknownToE() {
         int oldB = startReplacement(SECOND_MACHINE);
-        script.runOnly(A, B, C, D).electLeader(leaderId, RAFT);
+        script.runOnly(A, B, C, D).electLeader(A, RAFT);
         waitUntilCurrent(B, LEGACY);
-        return oldB;
-    }
-
-    /** Afterwards D, E and B's old machine, whose id is returned, are three current nodes that lack a write. */
-    private int commitWriteUnknownToDAndE() {
-        script.enterRaftPhase(A);
-        int oldB = replaceUnknownToE(A);
-        script.runOnly(A, B, C).commitWrite(A);
         return oldB;
     }
 
@@ -221,7 +214,7 @@ class ReplacementTest extends Scenario {
     private RecallAttempt recallWithLateReply(int lateNodeId) {
         script.enterRaftPhase(A);
         Interceptor appends = holdMessages(selectAppends(RAFT).to(E));
-        int oldB = replaceUnknownToE(A);
+        int oldB = replaceUnknownToE();
         appends.stopIntercepting();
         script.runOnly(A, B, C).commitWrite(A);
 
