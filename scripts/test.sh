@@ -30,7 +30,7 @@ install_javascript_tools() {
 
 check_shell_scripts() {
   find . \( -name target -o -name node_modules \) -prune -o -name '*.sh' -print0 |
-    xargs -0 shellcheck --external-sources relaymem .ci/run
+    xargs -0 shellcheck --external-sources relaymem packaging/relaymem .ci/run
 }
 
 check_python() {
@@ -43,6 +43,14 @@ check_javascript() {
   node_modules/.bin/biome check --error-on-warnings
 }
 
+# Assembles the input of DistributionTest, unless the Maven options in $1 select other tests.
+prepare_distribution() {
+  rm -rf target/distribution
+  if [[ $1 != *-Dtest=* || $1 == *DistributionTest* ]]; then
+    assemble_distribution target/distribution
+  fi
+}
+
 run_tests() {
   if [[ ${1:-} == --help || ${1:-} == -h ]]; then
     echo "Usage: relaymem test [MAVEN_OPTION]..."
@@ -50,13 +58,14 @@ run_tests() {
     return
   fi
   require_packages
-  lock_build
   cd "$PROJECT_DIRECTORY" || exit
   install_python_tools
   install_javascript_tools
   check_shell_scripts
   check_python
   check_javascript
+  prepare_distribution "$*"
+  lock_build
   run_maven --quiet spotless:check
   # The linters run inside the compiler, which skips the classes that an earlier build left.
   rm -rf ./*/target/classes ./*/target/test-classes ./*/target/maven-status

@@ -5,7 +5,7 @@ import uuid
 
 import pytest
 
-from relaymem import Client, ErrorCode, RequestError, WriteResult, _node, _retries
+from relaymem import Client, ErrorCode, RequestError, WriteResult, _budget, _node, _retries
 from scripted_cluster import (
     ACKNOWLEDGEMENT,
     DISCONNECT,
@@ -144,7 +144,7 @@ def test_overloaded_request_waits_for_retry_after_ms(cluster, client):
 
 
 def test_budget_limits_retries_to_a_tenth_of_the_requests(cluster, client, monkeypatch):
-    monkeypatch.setattr(_retries.RetryBudget, "CAPACITY", 3)
+    monkeypatch.setattr(_budget.RetryBudget, "CAPACITY", 3)
     cluster.replies = [NO_QUORUM]
 
     for _ in range(100):

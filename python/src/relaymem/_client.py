@@ -13,7 +13,7 @@ from ._filters import Filter
 from ._node import Address
 from ._request_ids import generate_request_id
 from ._results import Memory, Recall, WriteResult, decode_recall
-from ._retries import Call, RetryBudget
+from ._retries import Call
 from ._routing import Cluster, Topology
 
 _MAX_TIMEOUT_S = 300
@@ -47,7 +47,6 @@ class Client:
         if not 0 < timeout_s <= _MAX_TIMEOUT_S:
             raise ValueError(f"timeout_s must be positive and at most {_MAX_TIMEOUT_S}, but is {timeout_s}")
         self._timeout_s = timeout_s
-        self._budget = RetryBudget()
         seeds = [Address.parse(address) for address in addresses]
         self._topology = Topology(seeds, read_credentials(token, token_file, ca_file))
 
@@ -193,7 +192,7 @@ class Client:
         """Send `arguments` to `cluster`, by default the owner of the namespace in `arguments[1]`."""
         slot = key_slot(str(arguments[1]).encode(errors="replace"))
         cluster = cluster or self._topology.get_cluster(slot)
-        call = Call(arguments, request_id, slot, cluster, self._topology, self._budget)
+        call = Call(arguments, request_id, slot, cluster, self._topology)
         return call.execute_attempts(self._timeout_s)
 
 

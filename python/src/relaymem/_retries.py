@@ -1,7 +1,6 @@
 """Repeats the attempts of a request until it has a result, a final error or no time left."""
 
 import random
-import threading
 import time
 from dataclasses import dataclass
 from typing import Any
@@ -23,28 +22,6 @@ _STORED_RESULTS = {ErrorCode.NOT_FOUND, ErrorCode.VERSION_MISMATCH, ErrorCode.RE
 """These follow from the stored result of a request id, so no other attempt can have a different outcome."""
 
 
-class RetryBudget:
-    """A token bucket that limits retries to a fraction of the requests, so that they cannot multiply the load."""
-
-    CAPACITY = 1024
-    TOKENS_PER_REQUEST = 0.1
-
-    def __init__(self) -> None:
-        self._lock = threading.Lock()
-        self._token_count = float(self.CAPACITY)
-
-    def record_request(self) -> None:
-        with self._lock:
-            self._token_count = min(self.CAPACITY, self._token_count + self.TOKENS_PER_REQUEST)
-
-    def try_acquire_token(self) -> bool:
-        with self._lock:
-            if self._token_count < 1:
-                return False
-            self._token_count -= 1
-            return True
-
-
 @dataclass(slots=True)
 class Call:
     """One request and the state of its retries. `request_id` is None for a recall."""
@@ -54,7 +31,6 @@ class Call:
     slot: int
     cluster: Cluster
     topology: Topology
-    budget: RetryBudget
     _timeout_count: int = 0
     _retry_count: int = 0
     _may_commit: bool = False
@@ -66,7 +42,7 @@ class Call:
 
     def execute_attempts(self, timeout_s: float) -> Any:
         """Return the reply, or raise `RequestError`."""
-        self.budget.record_request()
+        self.cluster.budget.record_request()
         deadline = time.monotonic() + timeout_s
         remaining_s = timeout_s
         node = None
@@ -111,7 +87,7 @@ class Call:
         """Redirects and closed connections use no budget, so that a leader failure causes no errors."""
         if isinstance(error, RefusalError) and not error.retryable:
             raise self._create_error(str(error)) from None
-        if isinstance(error, RefusalError | AttemptTimeoutError) and not self.budget.try_acquire_token():
+        if isinstance(error, RefusalError | AttemptTimeoutError) and not self.cluster.budget.try_acquire_token():
             raise self._create_error(f"the retry budget is exhausted; last error: {error}") from None
 
     def _draw_backoff_s(self, error: AttemptError) -> float:

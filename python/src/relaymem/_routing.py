@@ -5,6 +5,7 @@ from typing import Any
 
 from redis.crc import REDIS_CLUSTER_HASH_SLOTS
 
+from ._budget import RetryBudget
 from ._errors import ErrorCode, RequestError
 from ._node import Address, AttemptError, Node, RefusalError
 
@@ -17,6 +18,8 @@ class Cluster:
     def __init__(self, leader: Node, nodes: list[Node]) -> None:
         self.leader = leader
         self.nodes = nodes
+        # Not shared, so that a failed cluster cannot use up the retries of the others.
+        self.budget = RetryBudget()
 
     def select_node(self, slot: int, previous: Node | None, *, is_write: bool) -> Node:
         """Return the leader for a write. Recalls of one slot prefer one node, whose CPU caches then hold its data."""

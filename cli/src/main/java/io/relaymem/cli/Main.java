@@ -25,8 +25,14 @@ import picocli.CommandLine.Model.OptionSpec;
 @Command(
         name = "relaymem",
         description = "A replicated memory database for assistant agents.",
-        footer =
-                "%n`relaymem mcp --help` describes the MCP server.%nIn a checkout, `./relaymem test` checks the format, lints and runs all tests.",
+        footer = {
+            "  mcp            Serves one namespace to an agent, as an MCP server.",
+            "Only in a checkout:",
+            "  test           Checks the format, lints, and runs all tests.",
+            "  archive        Builds an archive with its own Java runtime.",
+            "  peers          Runs the benchmark against other systems.",
+            "%n`relaymem COMMAND --help` describes a command. To begin, run `relaymem demo`."
+        },
         mixinStandardHelpOptions = true,
         versionProvider = Main.VersionProvider.class,
         subcommands = {
@@ -52,7 +58,8 @@ import picocli.CommandLine.Model.OptionSpec;
             ChaosCommand.class,
             PowerLossCommand.class,
             CheckHistoryCommand.class,
-            SimulateCommand.class
+            SimulateCommand.class,
+            CompletionCommand.class
         })
 public final class Main {
     private Main() {}

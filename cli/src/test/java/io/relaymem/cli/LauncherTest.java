@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,6 +28,7 @@ class LauncherTest {
         projectDirectory = temporaryDirectory.resolve("a project");
         jdkDirectory = temporaryDirectory.resolve("a jdk");
         writeFile(projectDirectory.resolve("relaymem"), Files.readString(Path.of("../relaymem")));
+        FileUtils.copyDirectoryToDirectory(new File("../scripts"), projectDirectory.toFile());
         writeFile(projectDirectory.resolve("pom.xml"), "");
         writeFile(projectDirectory.resolve("cli/pom.xml"), "");
         writeSource("first");

@@ -1,0 +1,95 @@
+package io.relaymem.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.relaymem.cli.support.ClusterFixture;
+import io.relaymem.cli.support.ProgramResult;
+import io.relaymem.cluster.FreePorts;
+import io.relaymem.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the contents of the archive outside the checkout, through a symbolic link, with no Java on PATH. */
+class DistributionTest {
+    private static Path installation;
+    private static Path programDirectory;
+
+    @RegisterExtension
+    final ClusterFixture fixture = new ClusterFixture();
+
+    @BeforeAll
+    static void installDistribution(@TempDir Path directory) throws IOException {
+        Path distribution = Path.of("../target/distribution");
+        assertThat(distribution)
+                .as("the directory that ./relaymem test assembles")
+                .isDirectory();
+        installation = directory.toRealPath().resolve("an installation");
+        programDirectory = Files.createDirectory(directory.resolve("bin"));
+        String script = """
+                cp -a "$1" "$2"
+                ln -s "$2/bin/relaymem" $(type -P bash dirname readlink setsid sh) "$3"
+                """;
+        ProgramResult.runProgram(new ProcessBuilder(
+                        "bash",
+                        "-ec",
+                        script,
+                        "bash",
+                        distribution.toString(),
+                        installation.toString(),
+                        programDirectory.toString()))
+                .requireOutput();
+    }
+
+    @Test
+    void bundledRuntimeServesASecuredCluster() {
+        Path directory = fixture.getDirectory();
+        runInstalledCommand(
+                "cluster",
+                "up",
+                "--dir",
+                directory,
+                "--nodes",
+                3,
+                "--tls",
+                "--tokens",
+                "--base-port",
+                FreePorts.findBasePort());
+        runInstalledCommand("remember", "--dir", directory, "u1", "m1", "likes tea");
+
+        assertThat(runInstalledCommand("recall", "--dir", directory, "u1")).contains("likes tea");
+        LocalCluster cluster = LocalCluster.open(directory);
+        assertThat(cluster.getAdmin(1).get("/metrics").body()).contains("relaymem_memories");
+        assertThat(ProcessHandle.of(cluster.getNode(1).pid())
+                        .flatMap(process -> process.info().command()))
+                .contains(installation.resolve("runtime/bin/java").toString());
+    }
+
+    @Test
+    void versionHasAChangelogEntry() {
+        String version = runInstalledCommand("--version").strip().replace("relaymem ", "");
+
+        assertThat(installation.resolve("CHANGELOG.md")).content().contains("## " + version + " ");
+    }
+
+    @Test
+    void mcpServerIsIncluded() {
+        assertThat(runInstalledCommand("mcp", "--help")).contains("Usage: relaymem mcp");
+    }
+
+    private static String runInstalledCommand(Object... arguments) {
+        ProcessBuilder builder = new ProcessBuilder(
+                        programDirectory.resolve("relaymem").toString())
+                .directory(programDirectory.toFile());
+        Arrays.stream(arguments).map(Object::toString).forEach(builder.command()::add);
+        builder.environment().clear();
+        builder.environment().put("PATH", programDirectory.toString());
+        builder.environment().put("JAVA_HOME", "/nonexistent");
+        return ProgramResult.runProgram(builder).requireOutput();
+    }
+}

@@ -1,0 +1,33 @@
+# shellcheck shell=bash
+# Starts the JVM of a command, from a checkout or from the archive. The script that sources this file provides
+# JAVA_HOME, NODE_JVM_OPTIONS_FILE, and a function `find_jar MODULE` that prints the path of that module's jar.
+
+launch_command() {
+  local command=${1:-} module=cli jar_file jvm_options
+  # The peers' libraries and the embedding model have their own jars.
+  if [[ $command == peers || $command == mcp ]]; then
+    module=$command
+    shift
+  fi
+  jar_file=$(find_jar "$module")
+  case $command in
+    node)
+      read -ra jvm_options <<<"${RELAYMEM_NODE_JVM_OPTIONS:-}"
+      jvm_options=("@$NODE_JVM_OPTIONS_FILE" "${jvm_options[@]}")
+      ;;
+    # A collection pause or a recompilation in the load generator would count as latency of the cluster.
+    bench | peers | soak)
+      jvm_options=(-XX:+UseZGC -Xms1g -XX:SoftMaxHeapSize=1g -XX:+AlwaysPreTouch -XX:PerMethodTrapLimit=0
+        -XX:PerBytecodeTrapLimit=0 -Dio.netty.leakDetection.level=disabled)
+      ;;
+    simulate) jvm_options=(--add-modules=jdk.incubator.vector -XX:+UseParallelGC) ;;
+    # These commands are short, so start-up time matters most.
+    cluster | fleet | migrate | leader | recover | compact | token | remember | recall | forget | namespaces)
+      jvm_options=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC)
+      ;;
+    mcp) jvm_options=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xms32m) ;;
+    *) jvm_options=() ;;
+  esac
+  exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
+    --add-opens=java.base/jdk.internal.misc=ALL-UNNAMED "${jvm_options[@]}" -jar "$jar_file" "$@"
+}
