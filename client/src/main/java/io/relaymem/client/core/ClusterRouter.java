@@ -84,7 +84,7 @@ final class ClusterRouter {
      */
     private @Nullable Node selectWriteNode(Call call, long nowNanos) {
         if (leader != null && leader.isResponsive()) {
-            return leader.hasCapacity() ? leader : null;
+            return leader.hasCapacity(call) ? leader : null;
         }
         Node probeTarget = nowNanos - nextProbeNanos >= 0 ? selectNode(call, nowNanos) : null;
         if (probeTarget != null) {
@@ -105,7 +105,7 @@ final class ClusterRouter {
                     + node.getHealth().drawPenalty(nowNanos)
                     + (node.equals(call.lastNode) ? PREVIOUS_NODE_PENALTY : 0)
                     + (node.isSilent() ? SILENCE_PENALTY : 0);
-            if (cost < lowestCost && node.hasCapacity()) {
+            if (cost < lowestCost && node.hasCapacity(call)) {
                 best = node;
                 lowestCost = cost;
             }
@@ -156,7 +156,7 @@ final class ClusterRouter {
             return;
         }
         node.getHealth().recordRefusal();
-        if (code == ErrorCode.OVERLOADED) {
+        if (code == ErrorCode.OVERLOADED) { node.getLimit(call).recordOverload(core.getNowNanos());
             return;
         }
         if (code == ErrorCode.RECOVERING) {

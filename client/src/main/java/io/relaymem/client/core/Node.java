@@ -20,7 +20,7 @@ final class Node {
     private final ClientCore core;
     private final ClusterRouter router;
     private final InetSocketAddress address;
-    private final NodeHealth health;
+    private final NodeHealth health; private final ConcurrencyLimit recallLimit; private final ConcurrencyLimit writeLimit;
     private final List<Connection> connections = new ArrayList<>();
 
     /** The ready connections that are not full. The content of {@link #output} belongs to the first. */
@@ -29,7 +29,6 @@ final class Node {
     private final OutputBuffer output = new OutputBuffer();
     private int readyCount;
     private int inFlightCount;
-    private int inFlightRecallCount;
     private long lastProgressNanos;
     private long nextConnectNanos;
     private boolean silent;
@@ -39,7 +38,7 @@ final class Node {
         this.core = core;
         this.router = router;
         this.address = address;
-        health = new NodeHealth(nowNanos);
+        health = new NodeHealth(nowNanos); recallLimit = new ConcurrencyLimit(nowNanos); writeLimit = new ConcurrencyLimit(nowNanos);
         nextConnectNanos = nowNanos;
     }
 
@@ -55,9 +54,9 @@ final class Node {
         return health;
     }
 
-    int getInFlightRecallCount() {
-        return inFlightRecallCount;
-    }
+    int getInFlightRecallCount() { return recallLimit.getInFlightCount(); }
+
+ConcurrencyLimit getLimit(Call call) { return call.write ? writeLimit : recallLimit; }
 
     /** Returns true if the node has unanswered requests and has sent nothing for a long time, as when paused. */
     boolean isSilent() {
@@ -68,8 +67,7 @@ final class Node {
         return readyCount > 0 && !silent;
     }
 
-    boolean hasCapacity() {
-        return !availableConnections.isEmpty();
+    boolean hasCapacity(Call call) { return !availableConnections.isEmpty() && getLimit(call).hasCapacity();
     }
 
     /** Requires {@link #hasCapacity}. */
@@ -92,7 +90,7 @@ final class Node {
         if (inFlightCount++ == 0) {
             lastProgressNanos = nowNanos;
         }
-        inFlightRecallCount += call.write ? 0 : 1;
+        getLimit(call).addAttempt();
         call.inFlightCount++;
         call.lastNode = this;
         Connection connection = availableConnections.getFirst();
@@ -177,7 +175,7 @@ final class Node {
 
     void onAttemptEnded(Call call) {
         inFlightCount--;
-        inFlightRecallCount -= call.write ? 0 : 1;
+        getLimit(call).removeAttempt();
         call.inFlightCount--;
     }
 
