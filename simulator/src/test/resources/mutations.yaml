@@ -235,8 +235,8 @@
   test: scenario.OldDiskTest#unverifiedNodeDoesNotCountInAReadBarrier
   edits:
     - in: consensus.read.EndBarrierRound
-      from: "status == DiskStatus.CURRENT && !quorum.hasCurrentMajority()) { quorum.add(nodeId, status);"
-      to: "status != DiskStatus.STALE) { quorum.add(nodeId, DiskStatus.CURRENT);"
+      from: "reply.status() == DiskStatus.CURRENT"
+      to: "reply.status() != DiskStatus.STALE"
 
 - name: unverified_in_namespace_barrier
   rule: Only current nodes count in a namespace barrier
@@ -347,8 +347,40 @@
   test: scenario.RecallTest#deposedLeaderDoesNotAnswerAlone
   edits:
     - in: consensus.read.EndBarrierRound
-      from: "return quorum.hasCurrentMajority() ? barrier : null;"
-      to: "return barrier;"
+      from: "reports.size() >= majority ? reports.get(majority - 1).end : null"
+      to: "reports.isEmpty() ? null : reports.getLast().end"
+
+- name: barrier_of_a_minority
+  rule: A barrier is the highest position of a majority
+  test: scenario.BarrierCommitTest#barrierIgnoresOnlyAMinority
+  edits:
+    - in: consensus.read.EndBarrierRound
+      from: "reports.get(majority - 1)"
+      to: "reports.get(majority - 2)"
+
+- name: barrier_commits_a_minority
+  rule: Barrier replies commit only what a majority holds
+  test: scenario.BarrierCommitTest#minorityDoesNotCommit
+  edits:
+    - in: consensus.read.EndBarrierRound
+      from: "countAcknowledgements(position) >= majority"
+      to: "true"
+
+- name: barrier_commits_earlier_epoch
+  rule: Barrier replies commit only in the entry's own epoch
+  test: scenario.ReplicationTest#barrierRepliesDoNotCommitAnEarlierTermsEntry
+  edits:
+    - in: consensus.state.ReplicaState
+      from: "getEpoch(end.layer()) == end.epoch() &&"
+      to: ""
+
+- name: barrier_commits_by_index
+  rule: Barrier replies commit only entries of the own log
+  test: scenario.BarrierCommitTest#divergentEntryIsNotCommitted
+  edits:
+    - in: consensus.read.EndBarrierRound
+      from: "state.getLog(position.layer()).contains(position)"
+      to: "position.index() <= state.getEnd().index()"
 
 - name: read_joins_round
   rule: A round serves only the recalls that preceded it
@@ -371,7 +403,7 @@
   test: scenario.RecallTest#followerThatLacksAWriteAnswersOnlyForOtherNamespaces
   edits:
     - in: consensus.read.BlockedRead
-      from: "&& end.isAtLeast(unreachedBarrier)"
+      from: "&& end.isAtLeast(barrier)"
       to: ""
 
 - name: no_namespace_wait

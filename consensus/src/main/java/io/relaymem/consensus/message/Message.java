@@ -98,8 +98,9 @@ public sealed interface Message {
     /** Asks for the durable end position, and for the last write to each of {@code namespaceHashes}. */
     record Barrier(long roundId, long[] namespaceHashes) implements Message {}
 
-    /** Answers a {@link Barrier}. */
-    record BarrierReply(long roundId, DiskStatus status, Position durableEnd, List<Position> lastWrites)
+    /** Answers a {@link Barrier}. {@code acknowledged} tells that {@code durableEnd} counts for a commit. */
+    record BarrierReply(
+            long roundId, DiskStatus status, Position durableEnd, boolean acknowledged, List<Position> lastWrites)
             implements Message {}
 
     /** Asks the leader of {@code layer} for a control entry, unless its log has it above {@code appliedIndex}. */

@@ -90,6 +90,7 @@ public final class MessageCodec {
                         .putLong(reply.roundId())
                         .putEnum(reply.status())
                         .putPosition(reply.durableEnd())
+                        .putBoolean(reply.acknowledged())
                         .putPositions(reply.lastWrites());
             case Message.Append append ->
                 out.putEnum(Tag.APPEND)
@@ -237,7 +238,8 @@ public final class MessageCodec {
         return switch (in.getEnum(TAGS)) {
             case BARRIER -> new Message.Barrier(in.getLong(), in.getLongs());
             case BARRIER_REPLY ->
-                new Message.BarrierReply(in.getLong(), in.getStatus(), in.getPosition(), in.getPositions());
+                new Message.BarrierReply(
+                        in.getLong(), in.getStatus(), in.getPosition(), in.getBoolean(), in.getPositions());
             case APPEND ->
                 new Message.Append(
                         in.getLong(),

@@ -10,15 +10,17 @@ final class BlockedRead {
     final ReadSubmission submission;
     final long blockedNanos;
 
-    /** The barrier, until this node's end position has reached it. */
-    private @Nullable Position unreachedBarrier;
+    private final EndBarrierRound round;
+
+    /** The last of the round's barriers that this node's end position has reached. */
+    private @Nullable Position reachedBarrier;
 
     /** The lowest position known to make the recall fresh once it is applied. */
     private @Nullable Position target;
 
-    BlockedRead(ReadSubmission submission, Position barrier, long blockedNanos) {
+    BlockedRead(ReadSubmission submission, EndBarrierRound round, long blockedNanos) {
         this.submission = submission;
-        this.unreachedBarrier = barrier;
+        this.round = round;
         this.blockedNanos = blockedNanos;
     }
 
@@ -30,9 +32,10 @@ final class BlockedRead {
 
     /** Allows the recall and returns true, if the applied state is fresh for its namespace. */
     boolean allowIfFresh(ReplicaState state, Position end) {
-        if (unreachedBarrier != null && end.isAtLeast(unreachedBarrier)) {
-            offerTarget(LastWrites.find(state, submission.getNamespaceHash(), unreachedBarrier));
-            unreachedBarrier = null;
+        Position barrier = round.getBarrier();
+        if (barrier != null && !barrier.equals(reachedBarrier) && end.isAtLeast(barrier)) {
+            offerTarget(LastWrites.find(state, submission.getNamespaceHash(), barrier));
+            reachedBarrier = barrier;
         }
         boolean fresh = target != null && state.getApplied().getPosition().isAtLeast(target);
         if (fresh) {

@@ -2,68 +2,87 @@ package io.relaymem.consensus.read;
 
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.Message;
-import io.relaymem.consensus.state.Quorum;
-import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.DiskStatus;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Obtains a barrier: the highest durable end position in the first majority of current nodes to reply. */
+/**
+ * The durable end positions that current nodes reported in one round. The highest of any majority is a barrier, so late
+ * replies can lower it. They also reveal commits, so that a recall need not wait for the leader's message.
+ */
 final class EndBarrierRound {
     private static final long[] NO_NAMESPACES = {};
 
+    private record Report(int nodeId, Position end, boolean acknowledged) {}
+
     private final ReplicaState state;
-    private final ReplicaContext context;
-    private Quorum quorum;
-    private Position barrier = Position.ORIGIN;
-    private long roundId;
-    private long requestNanos;
+    private final int majority;
+    private final long roundId;
 
-    EndBarrierRound(ReplicaState state) {
+    /** In ascending order of position. */
+    private final List<Report> reports = new ArrayList<>();
+
+    EndBarrierRound(ReplicaState state, long roundId) {
         this.state = state;
-        this.context = state.getContext();
-        this.quorum = new Quorum(context.config());
-        this.roundId = context.ports().random().nextLong();
+        this.majority = state.getContext().config().getMajority();
+        this.roundId = roundId;
     }
 
-    void start(long nowNanos) {
-        roundId++;
-        quorum = new Quorum(context.config());
-        barrier = Position.ORIGIN;
-        requestNanos = nowNanos;
-        requestIfDue(nowNanos);
+    EndBarrierRound createSuccessor() {
+        return new EndBarrierRound(state, roundId + 1);
     }
 
-    /** Asks all nodes, at first and after each timeout. Returns the nanoseconds until it would do so again. */
-    long requestIfDue(long nowNanos) {
-        if (nowNanos - requestNanos >= 0) {
-            countReply(context.getNodeId(), state.getDurableLegacyStatus(), state.getDurableEnd());
-            context.broadcast(new Message.Barrier(roundId, NO_NAMESPACES));
-            requestNanos = nowNanos + context.getTimeouts().heartbeatNanos();
-        }
-        return requestNanos - nowNanos;
+    Message.Barrier createRequest() {
+        return new Message.Barrier(roundId, NO_NAMESPACES);
     }
 
     void onReply(int nodeId, Message.BarrierReply reply) {
-        if (reply.roundId() == roundId) {
-            countReply(nodeId, reply.status(), reply.durableEnd());
+        if (reply.roundId() == roundId && reply.status() == DiskStatus.CURRENT) {
+            discardReply(nodeId);
+            int index = reports.size();
+            while (index > 0 && !reply.durableEnd().isAtLeast(reports.get(index - 1).end)) {
+                index--;
+            }
+            reports.add(index, new Report(nodeId, reply.durableEnd(), reply.acknowledged()));
+            advanceCommitIndex();
         }
     }
 
     void discardReply(int nodeId) {
-        quorum.remove(nodeId);
+        reports.removeIf(report -> report.nodeId == nodeId);
     }
 
-    /** Returns the barrier, or null while replies are missing. */
+    /** Returns the lowest barrier so far, or null while replies are missing. */
     @Nullable
     Position getBarrier() {
-        return quorum.hasCurrentMajority() ? barrier : null;
+        return reports.size() >= majority ? reports.get(majority - 1).end : null;
     }
 
-    private void countReply(int nodeId, DiskStatus status, Position durableEnd) {
-        if (status == DiskStatus.CURRENT && !quorum.hasCurrentMajority()) {
-            quorum.add(nodeId, status);
-            barrier = Position.max(barrier, durableEnd);
+    /** Applies the leader's commit rule to the same acknowledgements that the leader receives. */
+    private void advanceCommitIndex() {
+        for (int index = reports.size() - majority; index >= 0; index--) {
+            Position position = reports.get(index).end;
+            if (position.index() > state.getLayer(position.layer()).getCommitIndex()
+                    && !state.isLeader(position.layer())
+                    && countAcknowledgements(position) >= majority
+                    && state.getLog(position.layer()).contains(position)) {
+                state.getLayer(position.layer()).advanceCommitIndex(position.index());
+            }
         }
+    }
+
+    private int countAcknowledgements(Position position) {
+        int count = 0;
+        for (Report report : reports) {
+            if (report.acknowledged
+                    && report.end.layer() == position.layer()
+                    && report.end.epoch() == position.epoch()
+                    && report.end.index() >= position.index()) {
+                count++;
+            }
+        }
+        return count;
     }
 }

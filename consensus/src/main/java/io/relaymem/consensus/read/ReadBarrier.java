@@ -30,7 +30,7 @@ public final class ReadBarrier {
     private final ReplicaContext context;
     private final AppliedState applied;
     private final BooleanSupplier isLoadingSnapshot;
-    private final EndBarrierRound endRound;
+
     private final List<BlockedRead> blockedReads = new ArrayList<>();
     private final PriorityQueue<IndexRead> indexReads =
             new PriorityQueue<>(Comparator.comparingLong(read -> read.submission.getMinIndex()));
@@ -39,7 +39,14 @@ public final class ReadBarrier {
     private List<ReadSubmission> nextRoundReads = new ArrayList<>();
 
     private List<ReadSubmission> roundReads = new ArrayList<>();
+    private EndBarrierRound endRound;
+
+    /** Its late replies can still release its recalls. */
+    private EndBarrierRound previousRound;
+
+    private boolean hasUncheckedReply;
     private long roundStartNanos;
+    private long requestNanos;
     private @Nullable NamespaceBarrierRound namespaceRound;
     private long namespaceRoundNanos;
     private Position checkedApplied = Position.ORIGIN;
@@ -50,7 +57,8 @@ public final class ReadBarrier {
         this.context = state.getContext();
         this.applied = state.getApplied();
         this.isLoadingSnapshot = isLoadingSnapshot;
-        this.endRound = new EndBarrierRound(state);
+        this.endRound = new EndBarrierRound(state, context.ports().random().nextLong());
+        this.previousRound = endRound;
         this.namespaceRoundNanos = context.getNowNanos();
     }
 
@@ -78,6 +86,8 @@ public final class ReadBarrier {
     public void onReply(int nodeId, Message.BarrierReply reply) {
         if (reply.lastWrites().isEmpty()) {
             endRound.onReply(nodeId, reply);
+            previousRound.onReply(nodeId, reply);
+            hasUncheckedReply = true;
         } else if (namespaceRound != null) {
             namespaceRound.onReply(nodeId, reply);
             if (!isLoadingSnapshot.getAsBoolean()) {
@@ -88,6 +98,7 @@ public final class ReadBarrier {
 
     public void discardReplies(int nodeId) {
         endRound.discardReply(nodeId);
+        previousRound.discardReply(nodeId);
         if (namespaceRound != null) {
             namespaceRound.discardReply(nodeId);
         }
@@ -102,7 +113,9 @@ public final class ReadBarrier {
             indexReads.remove().submission.allow();
         }
         Position end = state.getEnd();
-        if (applied.getPosition().compareTo(checkedApplied) != 0 || end.compareTo(checkedEnd) != 0) {
+        if (hasUncheckedReply
+                || applied.getPosition().compareTo(checkedApplied) != 0
+                || end.compareTo(checkedEnd) != 0) {
             allowFreshReads(end);
         }
         finishRound(end, nowNanos);
@@ -110,7 +123,7 @@ public final class ReadBarrier {
             startRound(nowNanos);
             finishRound(end, nowNanos);
         }
-        long retryDelayNanos = roundReads.isEmpty() ? Long.MAX_VALUE : endRound.requestIfDue(nowNanos);
+        long retryDelayNanos = roundReads.isEmpty() ? Long.MAX_VALUE : requestBarrierIfDue(nowNanos);
         return Math.min(retryDelayNanos, startNamespaceRoundIfDue(nowNanos));
     }
 
@@ -137,7 +150,21 @@ public final class ReadBarrier {
         roundReads = nextRoundReads;
         nextRoundReads = emptyList;
         roundStartNanos = nowNanos;
-        endRound.start(nowNanos);
+        requestNanos = nowNanos;
+        previousRound = endRound;
+        endRound = endRound.createSuccessor();
+        requestBarrierIfDue(nowNanos);
+    }
+
+    /** Asks all nodes, at first and after each timeout. Returns the nanoseconds until it would do so again. */
+    private long requestBarrierIfDue(long nowNanos) {
+        if (nowNanos - requestNanos >= 0) {
+            Message.Barrier request = endRound.createRequest();
+            endRound.onReply(context.getNodeId(), createReply(request));
+            context.broadcast(request);
+            requestNanos = nowNanos + context.getTimeouts().heartbeatNanos();
+        }
+        return requestNanos - nowNanos;
     }
 
     private void finishRound(Position end, long nowNanos) {
@@ -153,7 +180,7 @@ public final class ReadBarrier {
             } else if (isFarBehind) {
                 submission.refuse(Refusal.REPLICA_BEHIND);
             } else {
-                BlockedRead read = new BlockedRead(submission, barrier, nowNanos);
+                BlockedRead read = new BlockedRead(submission, endRound, nowNanos);
                 if (!read.allowIfFresh(state, end)) {
                     blockedReads.add(read);
                 }
@@ -165,6 +192,7 @@ public final class ReadBarrier {
     private void allowFreshReads(Position end) {
         checkedApplied = applied.getPosition();
         checkedEnd = end;
+        hasUncheckedReply = false;
         blockedReads.removeIf(read -> read.allowIfFresh(state, end));
     }
 
@@ -193,6 +221,10 @@ public final class ReadBarrier {
             lastWrites.add(LastWrites.find(state, namespaceHash, state.getEnd()));
         }
         return new Message.BarrierReply(
-                request.roundId(), state.getDurableLegacyStatus(), state.getDurableEnd(), lastWrites);
+                request.roundId(),
+                state.getDurableLegacyStatus(),
+                state.getDurableEnd(),
+                state.isDurableEndAcknowledged(),
+                lastWrites);
     }
 }

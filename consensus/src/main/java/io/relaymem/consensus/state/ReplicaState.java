@@ -30,6 +30,7 @@ public final class ReplicaState {
     private LogPressure logPressure = LogPressure.NONE;
     private @Nullable Fence fence;
     private Position durableEnd;
+    private boolean durableEndAcknowledged;
     private DiskStatus durableLegacyStatus;
 
     /** Until this time, an unverified node acts and reports as stale. */
@@ -143,6 +144,11 @@ public final class ReplicaState {
 
     public Position getDurableEnd() {
         return durableEnd;
+    }
+
+    /** Returns whether the durable end was stored as a current node, in its own epoch: then it counts for a commit. */
+    public boolean isDurableEndAcknowledged() {
+        return durableEndAcknowledged;
     }
 
     public DiskStatus getDurableLegacyStatus() {
@@ -283,8 +289,12 @@ public final class ReplicaState {
         if (syncQueue.hasUnrequestedRecords()) {
             Position end = getEnd();
             DiskStatus legacyStatus = hardState.legacyStatus();
+            boolean acknowledged = getEpoch(end.layer()) == end.epoch()
+                    && !isRefusing(end.layer())
+                    && getStatus(end.layer()) == DiskStatus.CURRENT;
             syncQueue.requestSync(() -> {
                 durableEnd = end;
+                durableEndAcknowledged = acknowledged;
                 durableLegacyStatus = legacyStatus;
             });
         }

@@ -83,7 +83,9 @@ class RecallTest extends Scenario {
     @Test
     void followerThatHoldsAnUnappliedWriteWaitsForIt() {
         script.enterRaftPhase(A);
-        script.commitWrite(A);
+        script.runOnly(A, B, E).commitWrite(A);
+
+        // Without A, the replies show neither that the write is committed nor that it is not.
         RecallAttempt recall = script.runOnly(B, C, D, E).submitRecall(E);
         script.replicateLogs();
         assertThat(recall.isFinished()).isFalse();
@@ -106,8 +108,9 @@ class RecallTest extends Scenario {
     @Test
     void namespaceListingWaitsForAnUnappliedWrite() {
         script.enterRaftPhase(A);
-        script.commitWrite(A);
+        script.runOnly(A, B, E).commitWrite(A);
         script.runOnly(B, C, D, E);
+
         RecallAttempt listing = submitNamespaceListing(E);
         script.replicateLogs();
 
@@ -120,11 +123,9 @@ class RecallTest extends Scenario {
         script.enterRaftPhase(A);
         WriteRequest request = Requests.createWrite(Script.NAMESPACE, "r1", Requests.createRemember("m1", "text", 500));
         script.waitForAnswer(script.getCluster().submitWrite(A, request, false));
-        script.runUntil(
-                "the leader removes the memory", () -> getNode(A).getEngine().getNextExpiryMs() == Long.MAX_VALUE);
-        holdMessages(selectAppends(RAFT).to(E));
-
-        assertThat(isServed(A, Script.NAMESPACE, RecallRequest.LINEARIZABLE)).isTrue();
+        script.runOnly(A, B, E).runUntil("the leader removes the memory", () -> getNode(A).getEngine().getNextExpiryMs() == Long.MAX_VALUE);
+        
+assertThat(isServed(A, Script.NAMESPACE, RecallRequest.LINEARIZABLE)).isTrue(); script.runOnly(B, C, D, E);
         assertThat(isServed(E, Script.NAMESPACE, RecallRequest.LINEARIZABLE)).isFalse();
     }
 

@@ -7,6 +7,7 @@ import io.relaymem.consensus.config.LogLimits;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.cluster.CrashKind;
+import io.relaymem.simulator.cluster.RecallAttempt;
 import io.relaymem.simulator.cluster.WriteAttempt;
 import io.relaymem.simulator.network.Interceptor;
 import io.relaymem.simulator.network.MessageFilter;
@@ -37,32 +38,22 @@ class ReplicationTest extends Scenario {
     /** Figure 8 of the Raft paper. */
     @Test
     void replicasOfAnEarlierTermsEntryDoNotCommitIt() {
-        useSettings(ClusterSettings.DEFAULT.withLogLimits(new LogLimits(
-                4096,
-                1,
-                1 << 16,
-                1 << 20,
-                64,
-                ClusterSettings.DEFAULT.logLimits().snapshots())));
-        script.enterRaftPhase(A);
-        WriteAttempt write = appendInIsolation(A);
-        long writeIndex = getState(A).getEnd().index();
-        script.runOnly(C, D, E).electLeader(E, RAFT);
-        script.runOnly(E);
-        exchangeMessages();
-        holdMessages(MessageFilter.ofType(
-                        Message.Append.class,
-                        append -> append.previous().index() == writeIndex
-                                && append.entries().entryCount() > 0)
-                .from(A));
-        script.runOnly(A, B, C);
-        restartAndElect(A, RAFT);
-        script.replicateLogs();
+        WriteAttempt write = replicateEntryOfAnEarlierTerm();
 
-        assertThat(getState(C).getEnd().index()).isEqualTo(writeIndex);
         script.runOnly(B, D, E);
         restartAndElect(E, RAFT);
         script.commitWrite(E);
+        assertThat(write.isCommitted()).isFalse();
+    }
+
+    @Test
+    void barrierRepliesDoNotCommitAnEarlierTermsEntry() {
+        WriteAttempt write = replicateEntryOfAnEarlierTerm();
+
+        RecallAttempt recall = script.submitRecall(B);
+        exchangeMessages();
+
+        assertThat(recall.isFinished()).isFalse();
         assertThat(write.isCommitted()).isFalse();
     }
 
@@ -134,5 +125,33 @@ class ReplicationTest extends Scenario {
         assertThat(script.tryElectLeader(A, RAFT, 1)).isFalse();
         assertThat(script.tryElectLeader(C, RAFT, 1)).isTrue();
         script.commitWrite(C);
+    }
+
+    /** Figure 8 of the Raft paper: A, B and C hold the write, but E can still replace it. */
+    private WriteAttempt replicateEntryOfAnEarlierTerm() {
+        useSettings(ClusterSettings.DEFAULT.withLogLimits(new LogLimits(
+                4096,
+                1,
+                1 << 16,
+                1 << 20,
+                64,
+                ClusterSettings.DEFAULT.logLimits().snapshots())));
+        script.enterRaftPhase(A);
+        WriteAttempt write = appendInIsolation(A);
+        long writeIndex = getState(A).getEnd().index();
+        script.runOnly(C, D, E).electLeader(E, RAFT);
+        script.runOnly(E);
+        exchangeMessages();
+        holdMessages(MessageFilter.ofType(
+                        Message.Append.class,
+                        append -> append.previous().index() == writeIndex
+                                && append.entries().entryCount() > 0)
+                .from(A));
+        script.runOnly(A, B, C);
+        restartAndElect(A, RAFT);
+        script.replicateLogs();
+
+        assertThat(getState(C).getEnd().index()).isEqualTo(writeIndex);
+        return write;
     }
 }
