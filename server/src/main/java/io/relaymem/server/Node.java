@@ -1,4 +1,5 @@
 package io.relaymem.server;
+import io.relaymem.server.affinity.ThreadPinner;
 
 import io.netty.channel.Channel;
 import io.relaymem.server.config.NodeAddress;
@@ -43,7 +44,7 @@ public final class Node implements AutoCloseable {
     private final Consumer<Throwable> onFatalError;
     private final List<IoLoop> loops;
     private final ClientSecurity security;
-    private final ReplicaHost host;
+    private final ThreadPinner pinner = new ThreadPinner(); private final ReplicaHost host;
     private final RecallWorkers recallWorkers;
     private final List<RequestProcessor> processors;
     private final OperatorEndpoints operatorEndpoints;
@@ -97,7 +98,7 @@ public final class Node implements AutoCloseable {
         processors.stream()
                 .skip(1)
                 .forEach(processor -> processor.getLoop().start(() -> runClientIteration(processor)));
-        host.connectPeers();
+        loops.forEach(loop -> loop.execute(pinner::addCurrentThread)); pinner.start(); host.connectPeers();
     }
 
     /** Opens the client ports. The node answers status, and refuses data requests until {@link #loadData} has finished. */
@@ -137,7 +138,8 @@ public final class Node implements AutoCloseable {
 
     @Override
     public void close() {
-        // The replica's loop stops first: it owns the listeners, and its closed connections start the election.
+        pinner.close();
+// The replica's loop stops first: it owns the listeners, and its closed connections start the election.
         loops.forEach(IoLoop::stop);
         if (fleet != null) {
             fleet.close();

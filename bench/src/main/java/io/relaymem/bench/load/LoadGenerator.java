@@ -1,4 +1,5 @@
 package io.relaymem.bench.load;
+import io.relaymem.server.affinity.ThreadPinner;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class LoadGenerator implements AutoCloseable {
     private final Dataset dataset;
     private final @Nullable Sharding sharding;
-    private final EventLoopGroup loops;
+    private final EventLoopGroup loops; private final ThreadPinner pinner = new ThreadPinner();
     private final List<GeneratorThread> threads = new ArrayList<>();
     private final Violations answerViolations = new Violations();
     private final Arena historyArena = Arena.ofShared();
@@ -48,9 +49,9 @@ public final class LoadGenerator implements AutoCloseable {
         loops = new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("generator", true), EpollIoHandler.newFactory());
         Workload workload = dataset.workload();
-        SplittableRandom seeds = new SplittableRandom(seed);
+        pinner.start(); SplittableRandom seeds = new SplittableRandom(seed);
         for (int number = 0; number < threadCount; number++) {
-            EventLoop loop = loops.next();
+            EventLoop loop = loops.next(); loop.execute(pinner::addCurrentThread);
             Driver driver = target.openDriver(
                     loop, Math.ceilDiv(workload.connections(), threadCount), workload.pipelineDepth());
             threads.add(new GeneratorThread(
@@ -143,7 +144,7 @@ public final class LoadGenerator implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public void close() { pinner.close();
         threads.forEach(thread -> thread.loop().execute(thread.driver()::close));
         var _ = loops.shutdownGracefully(50, 2_000, TimeUnit.MILLISECONDS).awaitUninterruptibly();
         historyArena.close();

@@ -123,9 +123,15 @@ class RecallTest extends Scenario {
         script.enterRaftPhase(A);
         WriteRequest request = Requests.createWrite(Script.NAMESPACE, "r1", Requests.createRemember("m1", "text", 500));
         script.waitForAnswer(script.getCluster().submitWrite(A, request, false));
-        script.runOnly(A, B, E).runUntil("the leader removes the memory", () -> getNode(A).getEngine().getNextExpiryMs() == Long.MAX_VALUE);
-        
-assertThat(isServed(A, Script.NAMESPACE, RecallRequest.LINEARIZABLE)).isTrue(); script.runOnly(B, C, D, E);
+        script.runOnly(A, B, E)
+                .runUntil(
+                        "the leader removes the memory",
+                        () -> getNode(A).getEngine().getNextExpiryMs() == Long.MAX_VALUE);
+
+        holdMessages(selectAppends(RAFT).to(E));
+
+        assertThat(isServed(A, Script.NAMESPACE, RecallRequest.LINEARIZABLE)).isTrue();
+        script.runOnly(B, C, D, E);
         assertThat(isServed(E, Script.NAMESPACE, RecallRequest.LINEARIZABLE)).isFalse();
     }
 

@@ -50,6 +50,7 @@ class ReplicationTest extends Scenario {
     void barrierRepliesDoNotCommitAnEarlierTermsEntry() {
         WriteAttempt write = replicateEntryOfAnEarlierTerm();
 
+        script.runOnly(A, B, C, D).replicateLogs();
         RecallAttempt recall = script.submitRecall(B);
         exchangeMessages();
 
