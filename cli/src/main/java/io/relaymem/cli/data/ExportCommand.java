@@ -45,6 +45,9 @@ public final class ExportCommand extends DataCommand {
     @Mixin
     private final TransferProgress progress = new TransferProgress();
 
+    /** Lower than the progress, which counts a memory again if it is rewritten during the export. */
+    private long lineCount;
+
     @Override
     void runCommand(RelaymemClient client) throws IOException {
         if (namespaces != null && prefix != null) {
@@ -60,10 +63,9 @@ public final class ExportCommand extends DataCommand {
     }
 
     private Object formatSummary() {
-        long memoryCount = progress.getMemoryCount();
         return json
-                ? JsonNodeFactory.instance.objectNode().put("exported", memoryCount)
-                : "memories exported: " + memoryCount;
+                ? JsonNodeFactory.instance.objectNode().put("exported", lineCount)
+                : "memories exported: " + lineCount;
     }
 
     /** Only its owner can read the new file, and a failed export leaves the previous one. */
@@ -91,7 +93,11 @@ public final class ExportCommand extends DataCommand {
     }
 
     private void exportLines(RelaymemClient client, LineSink output) {
-        Exporter exporter = new Exporter(client::recallAsync, output, progress::countMemory);
+        LineSink countingOutput = line -> {
+            output.writeLine(line);
+            lineCount++;
+        };
+        Exporter exporter = new Exporter(client::recallAsync, countingOutput, progress::countMemory);
         if (namespaces == null) {
             client.forEachNamespace(Objects.requireNonNullElse(prefix, ""), exporter::addNamespace);
         } else {

@@ -40,10 +40,6 @@ final class TransferProgress {
         totalText = " of " + totalCount;
     }
 
-    long getMemoryCount() {
-        return memoryCount;
-    }
-
     /** Counts one memory, once the rate allows it. */
     void countMemory() {
         long nowNanos = System.nanoTime();
