@@ -1,0 +1,31 @@
+# The soak
+
+## Problem
+
+The benchmark's checker keeps every write until the run ends, and a workload's sizes never change. A soak needs a checker of
+bounded size, churn in record sizes, and restarts.
+
+## Options (reasoned)
+
+- **One long workload with many events.** The history grows with the duration, and a wrong answer shows only at the end.
+- **Truncating the history at checkpoints.** This keeps long-lived data, but changes the checker that every benchmark trusts.
+- **Cycles, each a complete checked benchmark on new namespaces.** Chosen. All data turns over in every cycle, which is harder
+  on the allocator and on snapshots than real traffic. Its weakness is that no memory lives longer than one cycle.
+
+Restarting every node would reset the growth that the soak looks for, so the last node is spared and its figures decide. It also
+holds the lease in two cycles of three.
+
+## Trial
+
+Three cycles of 60 s with 100,000 memories at 3,500 requests/s, on 8 cores with a load average near 30, so the latencies say
+little. 1.95 million answers were right, no request failed, and the handoff's write gap was 38 ms.
+
+| Cycle | Resident MiB, last node | Descriptors, last node | MiB on disk, highest node | Recall p99, ms |
+|---|---|---|---|---|
+| 1 | 342 | 44 | 124 | 11 |
+| 2 | 365 | 40 | 171 | 17 |
+| 3 | 375 | 41 | 209 | 15 |
+
+The verdict was "failed", for the growth on disk. Three minutes lie within the request id table's 10 minutes, so each snapshot
+was 5 MB larger than the last. That explains only a part. The rest is probably the WAL's pool of segments, 81 to 112 MiB at the
+end, and a sample taken while two snapshots existed; this was not confirmed. The limits were left as they were.
