@@ -1,7 +1,7 @@
 package io.relaymem.server;
-import io.relaymem.server.affinity.ThreadPinner;
 
 import io.netty.channel.Channel;
+import io.relaymem.server.affinity.ThreadPinner;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.fleet.FleetRouter;
@@ -44,7 +44,8 @@ public final class Node implements AutoCloseable {
     private final Consumer<Throwable> onFatalError;
     private final List<IoLoop> loops;
     private final ClientSecurity security;
-    private final ThreadPinner pinner = new ThreadPinner(); private final ReplicaHost host;
+    private final ThreadPinner pinner = new ThreadPinner();
+    private final ReplicaHost host;
     private final RecallWorkers recallWorkers;
     private final List<RequestProcessor> processors;
     private final OperatorEndpoints operatorEndpoints;
@@ -98,7 +99,9 @@ public final class Node implements AutoCloseable {
         processors.stream()
                 .skip(1)
                 .forEach(processor -> processor.getLoop().start(() -> runClientIteration(processor)));
-        loops.forEach(loop -> loop.execute(pinner::addCurrentThread)); pinner.start(); host.connectPeers();
+        loops.forEach(loop -> loop.execute(pinner::addCurrentThread));
+        pinner.start();
+        host.connectPeers();
     }
 
     /** Opens the client ports. The node answers status, and refuses data requests until {@link #loadData} has finished. */
@@ -139,7 +142,7 @@ public final class Node implements AutoCloseable {
     @Override
     public void close() {
         pinner.close();
-// The replica's loop stops first: it owns the listeners, and its closed connections start the election.
+        // The replica's loop stops first: it owns the listeners, and its closed connections start the election.
         loops.forEach(IoLoop::stop);
         if (fleet != null) {
             fleet.close();

@@ -36,7 +36,8 @@ public final class ThreadPinner implements AutoCloseable {
     /** Adds the calling thread, which must run until {@link #close}. */
     public void addCurrentThread() {
         try {
-            threadsById.computeIfAbsent(parseThreadId(Path.of("/proc/thread-self").toRealPath()), MonitoredThread::new);
+            threadsById.computeIfAbsent(
+                    parseThreadId(Path.of("/proc/thread-self").toRealPath()), MonitoredThread::new);
         } catch (IOException e) {
             reportUnavailable(e);
         }
@@ -49,7 +50,9 @@ public final class ThreadPinner implements AutoCloseable {
 
     private void runMonitor() {
         try {
-            for (int busyCount = 0; ; busyCount = updateAffinities() ? BUSY_INTERVAL_COUNT : Math.max(0, busyCount - 1)) {
+            for (int busyCount = 0;
+                    ;
+                    busyCount = updateAffinities() ? BUSY_INTERVAL_COUNT : Math.max(0, busyCount - 1)) {
                 Thread.sleep(busyCount > 0 ? BUSY_INTERVAL_MS : IDLE_INTERVAL_MS);
             }
         } catch (IOException e) {

@@ -12,11 +12,11 @@ import java.util.function.Supplier;
 
 /** Adapts the engine's snapshots to the snapshot store; neither module depends on the other. */
 record EngineSnapshotContent(Supplier<MemoryEngine> engine, StateMachineHook hook) implements SnapshotContent {
-    /** A smaller snapshot loads within a second on one thread, which costs least CPU time. */
+    /** A smaller snapshot gains little from a second thread, and one thread costs the least CPU time. */
     private static final long MIN_BYTES_PER_LOAD_THREAD = 256 << 20;
 
-    /** One thread reads and distributes the frames, and cannot feed more than these. */
-    private static final int MAX_LOAD_THREADS = Math.clamp(ForkJoinPool.getCommonPoolParallelism() - 1L, 1, 8);
+    /** One thread reads and distributes the frames, which limits the use of more. */
+    private static final int MAX_LOAD_THREADS = Math.clamp(ForkJoinPool.getCommonPoolParallelism() - 1L, 1, 12);
 
     @Override
     public Capture beginCapture(boolean full) {

@@ -7,32 +7,38 @@ import io.relaymem.storage.file.DiskFile;
 import io.relaymem.storage.file.OpenMode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and verifies blocks of part files into one reused buffer, which also serves repeated reads of one block. */
 final class BlockReader {
-    private static final int NO_BLOCK = -1;
 
     private final DataDirectory directory;
     private ByteBuffer buffer = Buffers.allocate(0);
-    private long bufferedFileNumber;
-    private int bufferedBlockIndex = NO_BLOCK;
+    private int bufferedBlockIndex;
+
+    /** A file number would not identify it, because numbers start again after a quarantine. */
+    private @Nullable PartFile bufferedPart;
 
     BlockReader(DataDirectory directory) {
         this.directory = directory;
+    }
+
+    boolean holdsBlock(PartFile part, int blockIndex) {
+        return part.equals(bufferedPart) && blockIndex == bufferedBlockIndex;
     }
 
     /** Returns the block, which is valid until the next call. */
     ByteBuffer readBlock(PartFile part, int blockIndex) throws IOException {
         long offset = (long) blockIndex * part.blockBytes();
         int byteCount = (int) Math.min(part.blockBytes(), part.summary().byteCount() - offset);
-        if (part.fileNumber() != bufferedFileNumber || blockIndex != bufferedBlockIndex) {
-            bufferedBlockIndex = NO_BLOCK;
+        if (!holdsBlock(part, blockIndex)) {
+            bufferedPart = null;
             String name = PartFile.getFileName(part.fileNumber());
             readPages(name, offset, directory.config().limits().roundUpToPage(byteCount));
             if (Buffers.computeChecksum(buffer, byteCount) != part.blockChecksums()[blockIndex]) {
                 throw new CorruptionException(name + " has a wrong checksum in the block at offset " + offset);
             }
-            bufferedFileNumber = part.fileNumber();
+            bufferedPart = part;
             bufferedBlockIndex = blockIndex;
         }
         return buffer.clear().limit(byteCount);

@@ -33,7 +33,7 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
     private final StorageContext context;
     private final DataDirectory directory;
     private final SnapshotContent content;
-    private final BlockReader reader;
+    private final ReadAheadReader reader;
     private final PartDeleter deleter;
     private @Nullable PartWriter writer;
     private @Nullable SnapshotManifest latest;
@@ -49,7 +49,7 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
         this.context = context;
         this.directory = context.getDirectory();
         this.content = content;
-        this.reader = new BlockReader(directory);
+        this.reader = new ReadAheadReader(context);
         this.deleter = new PartDeleter(context);
     }
 

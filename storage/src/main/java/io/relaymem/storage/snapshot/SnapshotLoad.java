@@ -15,13 +15,13 @@ final class SnapshotLoad {
     private final long startNanos = System.nanoTime();
     private final SnapshotManifest manifest;
     private final SnapshotContent.Restore restore;
-    private final BlockReader reader;
+    private final ReadAheadReader reader;
     private final StorageListener listener;
     private int partIndex;
     private int blockIndex;
     private long doneBytes;
 
-    SnapshotLoad(SnapshotManifest manifest, SnapshotContent content, BlockReader reader, StorageListener listener) {
+    SnapshotLoad(SnapshotManifest manifest, SnapshotContent content, ReadAheadReader reader, StorageListener listener) {
         this.manifest = manifest;
         this.restore = content.beginRestore(manifest.getDescriptor());
         this.reader = reader;

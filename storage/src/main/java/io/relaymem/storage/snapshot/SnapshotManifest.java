@@ -41,7 +41,7 @@ public final class SnapshotManifest {
     }
 
     /** Returns {@code maxBytes} bytes of the transfer stream, fewer at its end, or null if {@code offset} is outside. */
-    byte @Nullable [] readChunk(BlockReader reader, long offset, int maxBytes) throws IOException {
+    byte @Nullable [] readChunk(ReadAheadReader reader, long offset, int maxBytes) throws IOException {
         if (offset < 0 || offset >= descriptor.byteCount()) {
             return null;
         }
@@ -70,7 +70,7 @@ public final class SnapshotManifest {
     }
 
     /** Returns the stream from {@code offset} to the end of the header or block that contains it. */
-    private ByteBuffer readFrom(BlockReader reader, long offset) throws IOException {
+    private ByteBuffer readFrom(ReadAheadReader reader, long offset) throws IOException {
         if (offset < streamHeader.length) {
             return ByteBuffer.wrap(streamHeader).position((int) offset);
         }
