@@ -14,7 +14,8 @@ assemble_distribution() {
     cp "$jar_file" "$output_directory/lib/relaymem-$module.jar"
   done
   "$JAVA_HOME/bin/jlink" --add-modules "$RUNTIME_MODULES" --no-header-files --no-man-pages --generate-cds-archive \
-    --output "$output_directory/runtime" >&2
+    --output "$output_directory/runtime" >&2 ||
+    exit_with_error "jlink of $JAVA_HOME failed. conda-forge's JDK cannot create a runtime; set JAVA_HOME to Temurin."
   cp "$PROJECT_DIRECTORY/packaging/relaymem" "$output_directory/bin"
   cp "$PROJECT_DIRECTORY/scripts/launch.sh" "$NODE_JVM_OPTIONS_FILE" "$output_directory/lib"
   cp -r "$PROJECT_DIRECTORY"/{CHANGELOG.md,LICENSE,README.md,docs,journal,python} "$output_directory"
