@@ -2,7 +2,6 @@ package io.relaymem.server.http;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.primitives.Bytes;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.server.config.NodeAddress;
@@ -18,9 +17,6 @@ import java.nio.charset.StandardCharsets;
 record HttpFormat(boolean keepAlive, boolean headOnly) implements ReplyFormat {
     static final String JSON_HEADERS = "Content-Type: application/json\r\n";
 
-    private static final byte[] SUCCESS_HEAD_START = encodeHeadStart(200, JSON_HEADERS, /* keepAlive= */ true);
-    private static final byte[] HEAD_END = "\r\n\r\n".getBytes(StandardCharsets.ISO_8859_1);
-
     /** Encodes a response. {@code headers} are lines that each end with CRLF. */
     void encodeResponse(ReplyBuffer buffer, int status, String headers, String body) {
         buffer.writeText(body);
@@ -29,21 +25,14 @@ record HttpFormat(boolean keepAlive, boolean headOnly) implements ReplyFormat {
 
     /** Makes the content of {@code buffer} the body of a response. */
     void finishResponse(ReplyBuffer buffer, int status, String headers) {
-        boolean isUsualHead = status == 200 && keepAlive && headers.equals(JSON_HEADERS);
-        byte[] headStart = isUsualHead ? SUCCESS_HEAD_START : encodeHeadStart(status, headers, keepAlive);
-        byte[] contentLength = Integer.toString(buffer.getByteCount()).getBytes(StandardCharsets.ISO_8859_1);
+        String head = "HTTP/1.1 " + status + " "
+                + HttpResponseStatus.valueOf(status).reasonPhrase() + "\r\n" + headers
+                + "Content-Length: " + buffer.getByteCount() + "\r\nX-Content-Type-Options: nosniff\r\nConnection: "
+                + (keepAlive ? "keep-alive" : "close") + "\r\n\r\n";
         if (headOnly) {
             buffer.clear();
         }
-        buffer.setPrefix(Bytes.concat(headStart, contentLength, HEAD_END));
-    }
-
-    /** Returns the head of a response up to the value of its Content-Length. */
-    private static byte[] encodeHeadStart(int status, String headers, boolean keepAlive) {
-        return ("HTTP/1.1 " + status + " " + HttpResponseStatus.valueOf(status).reasonPhrase() + "\r\n" + headers
-                        + "X-Content-Type-Options: nosniff\r\nConnection: " + (keepAlive ? "keep-alive" : "close")
-                        + "\r\nContent-Length: ")
-                .getBytes(StandardCharsets.ISO_8859_1);
+        buffer.setPrefix(head.getBytes(StandardCharsets.ISO_8859_1));
     }
 
     @Override
