@@ -264,7 +264,19 @@ class BadInputTest {
         while (clients.size() < MAX_CONNECTIONS) {
             connectClient(Protocol.RESP);
         }
-        assertThat(protocol.readReply(openSocket(protocol))).contains("OVERLOADED", "max_connections");
+        long descriptorCount = countNodeDescriptors();
+        while (clients.size() < 2 * MAX_CONNECTIONS) {
+            assertThat(protocol.readReply(openSocket(protocol))).contains("OVERLOADED", "max_connections");
+        }
+        assertThat(countNodeDescriptors())
+                .as("descriptors, which the WAL needs too")
+                .isLessThan(descriptorCount + MAX_CONNECTIONS / 2);
+    }
+
+    private static long countNodeDescriptors() throws IOException {
+        try (Stream<Path> descriptors = Files.list(Path.of("/proc/" + node.pid() + "/fd"))) {
+            return descriptors.count();
+        }
     }
 
     private static Process startProcess(NodeConfig config, Path configFile) throws IOException {

@@ -1,5 +1,4 @@
 package io.relaymem.bench.load;
-import io.relaymem.server.affinity.ThreadPinner;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -20,6 +19,7 @@ import io.relaymem.bench.spi.Driver;
 import io.relaymem.bench.spi.Sharding;
 import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Workload;
+import io.relaymem.server.affinity.ThreadPinner;
 import java.lang.foreign.Arena;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
 public final class LoadGenerator implements AutoCloseable {
     private final Dataset dataset;
     private final @Nullable Sharding sharding;
-    private final EventLoopGroup loops; private final ThreadPinner pinner = new ThreadPinner();
+    private final EventLoopGroup loops;
+    private final ThreadPinner pinner = new ThreadPinner();
     private final List<GeneratorThread> threads = new ArrayList<>();
     private final Violations answerViolations = new Violations();
     private final Arena historyArena = Arena.ofShared();
@@ -49,9 +50,11 @@ public final class LoadGenerator implements AutoCloseable {
         loops = new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("generator", true), EpollIoHandler.newFactory());
         Workload workload = dataset.workload();
-        pinner.start(); SplittableRandom seeds = new SplittableRandom(seed);
+        pinner.start();
+        SplittableRandom seeds = new SplittableRandom(seed);
         for (int number = 0; number < threadCount; number++) {
-            EventLoop loop = loops.next(); loop.execute(pinner::addCurrentThread);
+            EventLoop loop = loops.next();
+            loop.execute(pinner::addCurrentThread);
             Driver driver = target.openDriver(
                     loop, Math.ceilDiv(workload.connections(), threadCount), workload.pipelineDepth());
             threads.add(new GeneratorThread(
@@ -144,7 +147,8 @@ public final class LoadGenerator implements AutoCloseable {
     }
 
     @Override
-    public void close() { pinner.close();
+    public void close() {
+        pinner.close();
         threads.forEach(thread -> thread.loop().execute(thread.driver()::close));
         var _ = loops.shutdownGracefully(50, 2_000, TimeUnit.MILLISECONDS).awaitUninterruptibly();
         historyArena.close();

@@ -116,6 +116,7 @@ public final class ClusterTarget implements Target {
             case PAUSE_FOLLOWER -> "paused a follower, node " + pauseNode(findFollower());
             case WIPE_LEADER -> "wiped the leader, node " + wipeNode(findLeader());
             case WIPE_FOLLOWER -> "wiped a follower, node " + wipeNode(findFollower());
+            case BAD_INPUT -> new BadClients(cluster.getNode(findLeader())).sendBadInput();
             case RESTART -> "restarted " + restoreNodes(killedNodes, cluster::startNodes);
             case WAIT_UNTIL_SERVING -> waitUntilServing();
             case COMPACT_LEADER -> compactLeader();

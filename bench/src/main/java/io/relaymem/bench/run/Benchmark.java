@@ -146,7 +146,8 @@ public final class Benchmark implements AutoCloseable {
                 case PAUSE_LEADER, PAUSE_FOLLOWER -> required.add(Action.RESUME);
                 case STOP_LEADER, KILL_LEADER, KILL_FOLLOWER, WIPE_LEADER, WIPE_FOLLOWER ->
                     required.add(Action.RESTART);
-                case RESUME, RESTART, HANDOFF, WAIT_UNTIL_SERVING, COMPACT_LEADER -> required.remove(event.action());
+                case RESUME, RESTART, HANDOFF, WAIT_UNTIL_SERVING, COMPACT_LEADER, BAD_INPUT ->
+                    required.remove(event.action());
             }
         }
         Stream.of(Action.RESUME, Action.RESTART).filter(required::contains).forEach(target::applyAction);

@@ -12,6 +12,8 @@ public enum Action {
     /** Kills the leader and deletes its data. */
     WIPE_LEADER,
     WIPE_FOLLOWER,
+    /** Sends bad input to the leader of a cluster without tokens and TLS. */
+    BAD_INPUT,
     /** Starts every killed or wiped node. */
     RESTART,
     /** Waits until every running node serves, so that the event's duration is that of a recovery. */

@@ -156,7 +156,8 @@ final class ClusterRouter {
             return;
         }
         node.getHealth().recordRefusal();
-        if (code == ErrorCode.OVERLOADED) { node.getLimit(call).recordOverload(core.getNowNanos());
+        if (code == ErrorCode.OVERLOADED) {
+            node.getLimit(call).recordOverload(core.getNowNanos());
             return;
         }
         if (code == ErrorCode.RECOVERING) {

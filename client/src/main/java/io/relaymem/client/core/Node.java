@@ -20,7 +20,9 @@ final class Node {
     private final ClientCore core;
     private final ClusterRouter router;
     private final InetSocketAddress address;
-    private final NodeHealth health; private final ConcurrencyLimit recallLimit; private final ConcurrencyLimit writeLimit;
+    private final NodeHealth health;
+    private final ConcurrencyLimit recallLimit;
+    private final ConcurrencyLimit writeLimit;
     private final List<Connection> connections = new ArrayList<>();
 
     /** The ready connections that are not full. The content of {@link #output} belongs to the first. */
@@ -38,7 +40,9 @@ final class Node {
         this.core = core;
         this.router = router;
         this.address = address;
-        health = new NodeHealth(nowNanos); recallLimit = new ConcurrencyLimit(nowNanos); writeLimit = new ConcurrencyLimit(nowNanos);
+        health = new NodeHealth(nowNanos);
+        recallLimit = new ConcurrencyLimit(nowNanos);
+        writeLimit = new ConcurrencyLimit(nowNanos);
         nextConnectNanos = nowNanos;
     }
 
@@ -54,9 +58,13 @@ final class Node {
         return health;
     }
 
-    int getInFlightRecallCount() { return recallLimit.getInFlightCount(); }
+    int getInFlightRecallCount() {
+        return recallLimit.getInFlightCount();
+    }
 
-ConcurrencyLimit getLimit(Call call) { return call.write ? writeLimit : recallLimit; }
+    ConcurrencyLimit getLimit(Call call) {
+        return call.write ? writeLimit : recallLimit;
+    }
 
     /** Returns true if the node has unanswered requests and has sent nothing for a long time, as when paused. */
     boolean isSilent() {
@@ -67,7 +75,8 @@ ConcurrencyLimit getLimit(Call call) { return call.write ? writeLimit : recallLi
         return readyCount > 0 && !silent;
     }
 
-    boolean hasCapacity(Call call) { return !availableConnections.isEmpty() && getLimit(call).hasCapacity();
+    boolean hasCapacity(Call call) {
+        return !availableConnections.isEmpty() && getLimit(call).hasCapacity();
     }
 
     /** Requires {@link #hasCapacity}. */

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class ClientBudget {
     private static final long MAX_BUDGET_BYTES = 256 << 20;
     private static final long RESERVED_DESCRIPTORS = 1_024;
+    private static final int MAX_LINGERING_REFUSALS = 64;
 
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final AtomicLong bufferedBytes = new AtomicLong();
@@ -37,6 +38,11 @@ public final class ClientBudget {
     /** Counts a new connection, and returns whether it is within {@code max_connections}. */
     boolean addConnection() {
         return connectionCount.incrementAndGet() <= maxConnections;
+    }
+
+    /** Returns whether a refused connection may stay open for its reply, without taking the reserved descriptors. */
+    boolean allowsLingeringRefusal() {
+        return connectionCount.get() - MAX_LINGERING_REFUSALS <= maxConnections;
     }
 
     void removeConnection() {

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RequestException;
@@ -184,6 +185,10 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
         if (!processor.connections.addConnection(this)) {
             failConnection(new RequestException(
                     ErrorCode.OVERLOADED, "this node has reached max_connections or its open file limit"));
+            if (!processor.budget.allowsLingeringRefusal()) {
+                output.flush();
+                closeNow();
+            }
         }
     }
 
@@ -366,6 +371,10 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         setInputPaused(false);
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        if (tls != null) {
+            tls.closeOutbound();
+        }
         channel.shutdownOutput();
         processor.getLoop().scheduleOnce(this::closeNow, LINGER_MS);
     }
