@@ -103,6 +103,11 @@ public final class MemoryEngine implements AutoCloseable {
         return EngineStatistics.of(state);
     }
 
+    /** Returns the native memory in use and its gaps, without up to three spare chunks. */
+    public long getReservedBytes() {
+        return state.getReservedBytes();
+    }
+
     /**
      * Sends the namespace's state at the applied index to {@code sink}.
      *

@@ -144,6 +144,7 @@ public final class SearchScan implements Scan {
 
     private void scoreRecords(LongArrayList batch) {
         MemoryRecord.prefetchRecords(batch, prefetcher);
+        MemoryRecord.prefetchLongVectors(batch, query.getDimension(), prefetcher);
         for (int i = 0; i < batch.size(); i++) {
             long record = batch.getLong(i);
             if (MemoryRecord.getVersion(record) <= maxVersion

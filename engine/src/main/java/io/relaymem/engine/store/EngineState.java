@@ -53,6 +53,12 @@ public final class EngineState implements AutoCloseable {
                 + requestIdAllocator.getAllocatedBytes();
     }
 
+    public long getReservedBytes() {
+        return indexAllocator.getReservedBytes()
+                + recordAllocator.getReservedBytes()
+                + requestIdAllocator.getReservedBytes();
+    }
+
     public Allocator getRecordAllocator() {
         return recordAllocator;
     }

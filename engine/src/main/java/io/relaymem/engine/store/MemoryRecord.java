@@ -210,6 +210,15 @@ public final class MemoryRecord {
         allocator.prefetchAllocation(BODY + bodyLength, prefetcher);
     }
 
+    /** Loads the vectors, if they are too long for {@link #prefetchRecords}, which precedes this. */
+    public static void prefetchLongVectors(LongArrayList records, int dimension, Prefetcher prefetcher) {
+        if (dimension * Float.BYTES > TYPICAL_RECORD_BYTES / 2) {
+            for (int i = 0; i < records.size(); i++) {
+                prefetcher.loadRange(getVectorAddress(records.getLong(i)), getVectorLength(records.getLong(i)));
+            }
+        }
+    }
+
     /** Queues a record that is about to be removed, and the allocator's header before it. */
     static void prefetchRemoval(long record, Prefetcher prefetcher) {
         prefetcher.addRange(record - Long.BYTES, TYPICAL_RECORD_BYTES);

@@ -1,5 +1,6 @@
 package io.relaymem.engine.store;
 
+import static io.relaymem.engine.offheap.NativeMemory.NULL;
 import static io.relaymem.engine.offheap.NativeMemory.clearBytes;
 import static io.relaymem.engine.offheap.NativeMemory.copyBytes;
 import static io.relaymem.engine.offheap.NativeMemory.getInt;
@@ -13,6 +14,7 @@ import static io.relaymem.engine.vector.VectorBlock.LANE_COUNT;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.PagedArray;
 import io.relaymem.engine.offheap.Prefetcher;
+import io.relaymem.engine.vector.Axis;
 import io.relaymem.engine.vector.FineCodes;
 import io.relaymem.engine.vector.VectorBlock;
 import io.relaymem.engine.vector.VectorQuantizer;
@@ -32,7 +34,7 @@ public final class VectorIndex {
     private static final int VACANCY_COUNT = SLOT_COUNT + Integer.BYTES;
     private static final int ENABLED = VACANCY_COUNT + Short.BYTES;
 
-    /** While there are slots, the address of the stack of vacant slots, which the axis follows. */
+    /** The address of the stack of vacant slots, which the axis follows; null if there is no vector. */
     private static final int VACANCIES = ENABLED + Short.BYTES;
 
     static final int HEADER_BYTES = VACANCIES + Long.BYTES;
@@ -72,7 +74,7 @@ public final class VectorIndex {
         return getInt(Namespace.getVectorIndex(namespace) + SLOT_COUNT);
     }
 
-    /** Returns the vector along which all are projected: a copy of the first that entered the non-empty index. */
+    /** Returns the vector along which all are projected: the mean of the first that entered the empty index. */
     public static long getAxis(long namespace) {
         return getVacancyField(namespace, 0) + VACANCIES_BYTES;
     }
@@ -149,6 +151,7 @@ public final class VectorIndex {
             putShort(Namespace.getVectorIndex(namespace) + ENABLED, 1);
             LongArrayList records = new LongArrayList(MIN_MEMORY_COUNT);
             VersionIndex.collectAll(namespace, records);
+            createAxis(namespace, records);
             records.forEach((long existing) -> insertVector(namespace, existing, Tags.computeSignature(existing)));
         }
     }
@@ -186,10 +189,8 @@ public final class VectorIndex {
             return;
         }
         long vector = MemoryRecord.getVectorAddress(record);
-        if (getSlotCount(namespace) == 0) {
-            int axisBytes = MemoryRecord.getVectorLength(record);
-            putLong(Namespace.getVectorIndex(namespace) + VACANCIES, allocator.allocate(VACANCIES_BYTES + axisBytes));
-            copyBytes(vector, getAxis(namespace), axisBytes);
+        if (getVacancyField(namespace, 0) == NULL) {
+            createAxis(namespace, LongArrayList.of(record));
         }
         int slot = allocateSlot(namespace);
         long fineEntry = getFineEntry(namespace, slot);
@@ -197,6 +198,16 @@ public final class VectorIndex {
         putInt(getSignatureField(namespace, slot), signature);
         FineCodes.putRecord(fineEntry, record);
         MemoryRecord.setVectorSlot(record, slot);
+    }
+
+    private void createAxis(long namespace, LongArrayList records) {
+        LongArrayList vectors = LongArrayList.toList(
+                records.longStream().filter(MemoryRecord::hasVector).map(MemoryRecord::getVectorAddress));
+        if (!vectors.isEmpty()) {
+            long vacancies = allocator.allocate(VACANCIES_BYTES + dimension * Float.BYTES);
+            putLong(Namespace.getVectorIndex(namespace) + VACANCIES, vacancies);
+            Axis.computeAxis(vectors, dimension, getAxis(namespace));
+        }
     }
 
     private int allocateSlot(long namespace) {
@@ -247,6 +258,7 @@ public final class VectorIndex {
         }
         setVacancyCount(namespace, 0);
         allocator.free(getVacancyField(namespace, 0));
+        putLong(Namespace.getVectorIndex(namespace) + VACANCIES, NULL);
     }
 
     private void prefetchSlot(long namespace, int slot, Prefetcher prefetcher) {

@@ -11,7 +11,7 @@ import static io.relaymem.engine.vector.VectorBlock.CODE_BITS;
 /**
  * The layout of one vector's entry for the second pass of a search, which tightens the bound of a {@link VectorBlock}
  * about twelvefold. The entry is contiguous, because few vectors reach this pass: the record's address, the amount by which
- * the error bound shrinks as a bfloat16, and four more bits of each component.
+ * the error bound shrinks as a bfloat16, and four more bits of each component, unless the block holds them.
  */
 public final class FineCodes {
 
@@ -23,7 +23,7 @@ public final class FineCodes {
     private FineCodes() {}
 
     public static int getByteCount(int dimension) {
-        return CODES + VectorBlock.getGroupCount(dimension) * Long.BYTES;
+        return CODES + (VectorBlock.hasFineRows(dimension) ? 0 : VectorBlock.getGroupCount(dimension) * Long.BYTES);
     }
 
     public static long getRecord(long entry) {
@@ -36,13 +36,17 @@ public final class FineCodes {
 
     /** Returns a tighter upper bound of the score than {@code coarseBound}, which is that of {@code column}. */
     public static float refineBound(long entry, long column, QueryWeights query, float coarseBound) {
+        if (query.usesFineRows()) {
+            return coarseBound;
+        }
         float product = computeProduct(entry + CODES, query) * VectorBlock.getScale(column) * query.getUnit();
         return coarseBound + (product - getErrorReduction(entry) * query.getErrorFactor());
     }
 
     /** Returns by how much {@link #refineBound} exceeds the best estimate of the score. */
     public static float computeMargin(long entry, long column, QueryWeights query) {
-        return (VectorBlock.getErrorBound(column) - getErrorReduction(entry)) * query.getErrorFactor();
+        return (VectorBlock.getErrorBound(column) - getErrorReduction(entry)) * query.getErrorFactor()
+                + VectorBlock.ROUNDING_MARGIN;
     }
 
     /** Stores the non-negative {@code reduction}, rounded down. */

@@ -22,14 +22,10 @@ public final class QueryVector {
         return components.length;
     }
 
-    /** Normalizes {@code vector}. In double precision, the square of a float32 neither overflows nor underflows. */
+    /** Normalizes {@code vector}.  */
     public void setVector(float[] vector) {
         original = vector;
-        double squaredNorm = 0;
-        for (float component : vector) {
-            squaredNorm += (double) component * component;
-        }
-        double inverseNorm = 1 / Math.sqrt(squaredNorm);
+        double inverseNorm = 1 / Math.sqrt(Axis.computeSquaredNorm(vector));
         for (int i = 0; i < vector.length; i++) {
             components[i] = vector[i] * inverseNorm;
         }

@@ -4,6 +4,9 @@ import static io.relaymem.engine.vector.VectorBlock.CODE_BITS;
 import static io.relaymem.engine.vector.VectorBlock.CODE_OFFSET;
 import static io.relaymem.engine.vector.VectorBlock.GROUP_SIZE;
 
+import java.util.Objects;
+import org.agrona.UnsafeApi;
+
 /**
  * A query's {@link Projection}, with the residual rounded to integer weights and arranged for both passes of a search.
  * One thread reuses an instance.
@@ -26,6 +29,8 @@ public final class QueryWeights {
 
     private static final int CODES_PER_SHORT = Short.SIZE / CODE_BITS;
 
+    private static final long LONG_ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(long[].class);
+
     static final int FINE_WEIGHTS_PER_GROUP = CODES_PER_SHORT + 1;
 
     /** For each row and shift, two weights in descending 16-bit positions. */
@@ -36,6 +41,7 @@ public final class QueryWeights {
 
     private final Projection projection;
     private final int groupCount;
+    private final boolean usesFineRows;
     private final int[] weights;
     private float coefficient;
     private float unit;
@@ -45,6 +51,7 @@ public final class QueryWeights {
     QueryWeights(int dimension) {
         projection = new Projection(dimension);
         groupCount = VectorBlock.getGroupCount(dimension);
+        usesFineRows = VectorBlock.hasFineRows(dimension);
         weights = new int[groupCount * GROUP_SIZE];
         coarseWeights = new int[weights.length / 2];
         fineWeights = new long[groupCount * FINE_WEIGHTS_PER_GROUP];
@@ -64,6 +71,10 @@ public final class QueryWeights {
         }
     }
 
+    boolean usesFineRows() {
+        return usesFineRows;
+    }
+
     int getGroupCount() {
         return groupCount;
     }
@@ -77,8 +88,9 @@ public final class QueryWeights {
         return coarseWeights;
     }
 
+    /** The index is not checked, because the checks would be a third of the second pass's instructions. */
     long getFineWeight(long index) {
-        return UncheckedArrays.getLong(fineWeights, index);
+        return UnsafeApi.getLong(Objects.requireNonNull(fineWeights), LONG_ARRAY_OFFSET + index * Long.BYTES);
     }
 
     float getCoefficient() {

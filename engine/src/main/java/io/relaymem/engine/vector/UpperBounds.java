@@ -13,7 +13,7 @@ public final class UpperBounds {
     public static final int INDEX_PADDING = 4;
 
     private static final float MAX_THRESHOLD = 1.5f;
-    private static final int MAX_BISECTION_STEPS = 20;
+    private static final int MAX_BISECTION_STEPS = 25;
 
     /** The bounds, followed by excluded ones up to a multiple of 64. */
     private final float[] values;

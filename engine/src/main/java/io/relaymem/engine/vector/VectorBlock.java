@@ -21,6 +21,7 @@ import jdk.incubator.vector.IntVector;
  * <p>A block consists of rows of one 32-bit word per vector, so each SIMD lane accumulates its own vector and no
  * horizontal reduction is needed. Row 0 holds the scale and the error bound as two bfloat16 values, row 1 the coefficient
  * of the {@link Projection}, and each further row eight 4-bit codes of its residual, the first in the lowest bits.
+ * For many dimensions, as many rows of fine codes follow, and there is no second pass.
  *
  * <p>With the query split into coefficient b and residual p, and the vector into a and r, the score is {@code a * b +
  * p.r}. For the decoded residual d and the rounded query residual q, the Cauchy-Schwarz inequality gives {@code p.r <=
@@ -52,12 +53,15 @@ public final class VectorBlock {
     private static final long GROUP_BYTES = 2 * ROW_BYTES;
 
     /** Covers five roundings by at most 6e-8 (both coefficients and three additions), and that of the score by 5e-8. */
-    private static final float ROUNDING_MARGIN = 5e-7f;
+    static final float ROUNDING_MARGIN = 5e-7f;
+
+    /** Above this, scores lie so close together that the coarse codes alone exclude too few vectors. */
+    private static final int MAX_TWO_PASS_DIMENSION = 128;
 
     private VectorBlock() {}
 
     public static int getByteCount(int dimension) {
-        return (int) (CODE_ROWS + getGroupCount(dimension) * GROUP_BYTES);
+        return (int) (CODE_ROWS + (hasFineRows(dimension) ? 2L : 1L) * getGroupCount(dimension) * GROUP_BYTES);
     }
 
     /** Returns the address of a lane's word in the first row. */
@@ -84,11 +88,20 @@ public final class VectorBlock {
     /** Writes an upper bound of the cosine similarity of each lane of the first {@code blockCount} blocks. */
     public static void computeUpperBounds(
             long[] blocks, int blockCount, QueryWeights query, int[] sums, float[] bounds) {
-        Arrays.fill(sums, 0, blockCount * LANE_COUNT, query.getInitialSum());
-        for (int row = 0; row < 2 * query.getGroupCount(); row++) {
-            computeLaneSums(blocks, blockCount * LANE_COUNT, query.getCoarseWeights(), row, sums);
+        int laneCount = blockCount * LANE_COUNT;
+        Arrays.fill(sums, 0, laneCount, query.getInitialSum());
+        addRows(blocks, laneCount, CODE_ROWS, query, sums);
+        if (query.usesFineRows()) {
+            for (int i = 0; i < laneCount; i++) {
+                sums[i] = (sums[i] << CODE_BITS) + query.getInitialSum();
+            }
+            addRows(blocks, laneCount, CODE_ROWS + query.getGroupCount() * GROUP_BYTES, query, sums);
         }
-        computeLaneBounds(blocks, blockCount * LANE_COUNT, query, sums, bounds);
+        computeLaneBounds(blocks, laneCount, query, sums, bounds);
+    }
+
+    static boolean hasFineRows(int dimension) {
+        return dimension > MAX_TWO_PASS_DIMENSION;
     }
 
     static int getGroupCount(int dimension) {
@@ -121,14 +134,21 @@ public final class VectorBlock {
         putInt(row + ROW_BYTES, (int) (codes >>> Integer.SIZE));
     }
 
+    private static void addRows(long[] blocks, int laneCount, long firstRowOffset, QueryWeights query, int[] sums) {
+        for (int row = 0; row < 2 * query.getGroupCount(); row++) {
+            computeLaneSums(blocks, laneCount, firstRowOffset, query.getCoarseWeights(), row, sums);
+        }
+    }
+
     /** Adds one row's products, as {@link QueryWeights} describes. Going row by row keeps the weights in registers. */
-    private static void computeLaneSums(long[] blocks, int laneCount, int[] weights, int row, int[] sums) {
+    private static void computeLaneSums(
+            long[] blocks, int laneCount, long firstRowOffset, int[] weights, int row, int[] sums) {
         IntVector mask = IntVector.broadcast(INTS, CODE_PAIR_MASK);
         IntVector weights0 = IntVector.broadcast(INTS, weights[4 * row]);
         IntVector weights1 = IntVector.broadcast(INTS, weights[4 * row + 1]);
         IntVector weights2 = IntVector.broadcast(INTS, weights[4 * row + 2]);
         IntVector weights3 = IntVector.broadcast(INTS, weights[4 * row + 3]);
-        long rowOffset = CODE_ROWS + row * ROW_BYTES;
+        long rowOffset = firstRowOffset + row * ROW_BYTES;
         for (int i = 0; i < laneCount; i += INTS.length()) {
             long address = getColumn(blocks, i) + rowOffset;
             IntVector words = IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, address, LITTLE_ENDIAN);
@@ -145,7 +165,7 @@ public final class VectorBlock {
 
     private static void computeLaneBounds(
             long[] blocks, int laneCount, QueryWeights query, int[] sums, float[] bounds) {
-        FloatVector unit = FloatVector.broadcast(FLOATS, query.getUnit() * (1 << CODE_BITS));
+        FloatVector unit = FloatVector.broadcast(FLOATS, query.getUnit() * (query.usesFineRows() ? 1 : 1 << CODE_BITS));
         FloatVector errorFactor = FloatVector.broadcast(FLOATS, query.getErrorFactor());
         FloatVector coefficient = FloatVector.broadcast(FLOATS, query.getCoefficient());
         for (int i = 0; i < laneCount; i += INTS.length()) {

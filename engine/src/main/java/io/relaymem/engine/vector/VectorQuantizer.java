@@ -47,11 +47,12 @@ public final class VectorQuantizer {
         for (int group = 0; group < VectorBlock.getGroupCount(vector.length); group++) {
             encodeGroup(group, (double) (1 << FINE_SHIFT) / scale, column, fineEntry);
         }
-        float coarseBound = roundUpToBfloat16(computeErrorBound(coarseSquaredError, scale));
-        VectorBlock.putFactors(column, scale, coarseBound);
+        long blockError = VectorBlock.hasFineRows(vector.length) ? fineSquaredError : coarseSquaredError;
+        float blockBound = roundUpToBfloat16(computeErrorBound(blockError, scale));
+        VectorBlock.putFactors(column, scale, blockBound);
         VectorBlock.putCoefficient(column, (float) projection.getCoefficient());
         // No component's fine error exceeds its coarse error.
-        FineCodes.putErrorReduction(fineEntry, (float) (coarseBound - computeErrorBound(fineSquaredError, scale)));
+        FineCodes.putErrorReduction(fineEntry, (float) (blockBound - computeErrorBound(fineSquaredError, scale)));
     }
 
     /** Rounds a value below 2^31 in magnitude by one addition, which leaves the integer in the low bits of the sum. */
@@ -77,7 +78,11 @@ public final class VectorQuantizer {
         coarseSquaredError += coarseSquares;
         fineSquaredError += fineSquares;
         VectorBlock.putCodes(column, group, coarseCodes);
-        FineCodes.putCodes(fineEntry, group, fineCodes);
+        if (VectorBlock.hasFineRows(vector.length)) {
+            VectorBlock.putCodes(column, VectorBlock.getGroupCount(vector.length) + group, fineCodes);
+        } else {
+            FineCodes.putCodes(fineEntry, group, fineCodes);
+        }
     }
 
     private double computeErrorBound(long squaredError, double scale) {

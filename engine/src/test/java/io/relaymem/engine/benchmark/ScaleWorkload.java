@@ -40,6 +40,10 @@ final class ScaleWorkload implements AutoCloseable {
         return engine.getStatistics();
     }
 
+    long getReservedBytes() {
+        return engine.getReservedBytes();
+    }
+
     void loadMemories() {
         for (int first = 0; first < memoryCount; first += BATCH_SIZE) {
             for (int namespace = 0; namespace < namespaceCount; namespace++) {

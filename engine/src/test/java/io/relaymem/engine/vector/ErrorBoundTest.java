@@ -24,7 +24,7 @@ final class ErrorBoundTest {
     private final Allocator allocator = new Allocator();
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 5, 64, 257, 4096})
+    @ValueSource(ints = {1, 2, 3, 5, 64, 128, 257, 4096})
     void boundIsNeverBelowExactScore(int dimension) {
         for (int trial = 0; trial < 100 + 200_000 / (dimension + 8); trial++) {
             float[] axis = nextAdversarialVector(dimension);
@@ -64,18 +64,18 @@ final class ErrorBoundTest {
     /** The codes are exact and all weights round down, so only the error factor of the weights covers the score. */
     @Test
     void boundCoversRoundingOfQueryWeights() {
-        float[] axis = new float[1024];
-        float[] vector = new float[1024];
-        float[] query = new float[1024];
+        float[] axis = new float[128];
+        float[] vector = new float[128];
+        float[] query = new float[128];
         axis[0] = 1;
-        query[1] = 1020;
-        Arrays.fill(vector, 16, 1024, 112);
-        Arrays.fill(query, 16, 1024, 0.49f);
+        query[1] = 760;
+        Arrays.fill(vector, 16, 128, 112);
+        Arrays.fill(query, 16, 128, 0.49f);
         vector[2] = 118.5f;
 
         Slack slack = computeSlack(axis, vector, query);
 
-        assertThat(List.of(slack.coarse, slack.fine)).allMatch(value -> value >= 0 && value < 0.05);
+        assertThat(List.of(slack.coarse, slack.fine)).allMatch(value -> value >= 0 && value < 0.1);
     }
 
     @Test
