@@ -24,7 +24,7 @@ public record EngineOptions(
     /** The retention at 166,000 writes per second. */
     private static final int DEFAULT_MAX_REQUEST_ID_COUNT = 100_000_000;
 
-    /** About a millisecond of the writer's time. */
+    /** Two to three milliseconds of the writer's time. */
     private static final int DEFAULT_MAX_EXPIRIES_PER_ENTRY = 400;
 
     private static final long PROCESS_HASH_SEED = new SecureRandom().nextLong();

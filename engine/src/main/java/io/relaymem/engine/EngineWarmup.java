@@ -7,20 +7,27 @@ import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.WriteRequest;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs writes and searches on a temporary engine, so that the JIT compiler optimizes them before clients depend on it.
- * Until then, the Vector API allocates an object for each operation, and a search takes milliseconds.
+ * Searches a temporary engine until the JIT compiler has optimized the few methods that use the Vector API. Until then,
+ * that API allocates an object for each operation, and a search takes milliseconds.
  */
 public final class EngineWarmup implements RecallSink {
-    private static final int MEMORY_COUNT = 200;
-    private static final int TAG_COUNT = 20;
+    private static final int MEMORY_COUNT = 512;
 
-    /** The number of iterations times the dimension. At 64 dimensions, the scan's loops pass C2's thresholds. */
-    private static final int WORK_BUDGET = 6_000 * Limits.DEFAULT_DIMENSION;
+    /** With a node's lowered thresholds, this many searches queue the methods for C2. Later ones only poll. */
+    private static final int TRIGGERING_SEARCH_COUNT = 40;
+
+    /** A search takes several times longer without C2, and several times less with it. */
+    private static final long COMPILED_SEARCH_NANOS = 100_000;
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+    private static final Duration TIMEOUT = Duration.ofMillis(1_500);
 
     private final SplittableRandom random = new SplittableRandom(0);
     private final byte[] namespace = createName(0);
@@ -30,16 +37,20 @@ public final class EngineWarmup implements RecallSink {
         this.dimension = dimension;
     }
 
-    /** Takes on the order of a second of CPU time, so it belongs on a background thread. */
+    /** Takes a few tenths of a second of CPU time, and gives up waiting for the compiler after 1.5 s. */
     public static void run(int dimension) {
-        EngineWarmup warmup = new EngineWarmup(dimension);
-        try (MemoryEngine engine = new MemoryEngine(EngineOptions.of(dimension, Long.MAX_VALUE))) {
-            for (int index = 1; index <= WORK_BUDGET / Math.max(dimension, Limits.DEFAULT_DIMENSION); index++) {
-                byte[] command = WriteCodec.encode(warmup.createWrite(index));
-                ByteBuffer buffer = ByteBuffer.wrap(command);
-                engine.prefetchWrite(buffer, 0, command.length);
-                engine.applyWrite(1, index, 0, buffer, 0, command.length);
-                engine.recall(warmup.createSearch(), warmup);
+        // Every dimension runs the same methods.
+        EngineWarmup warmup = new EngineWarmup(Math.min(dimension, Limits.DEFAULT_DIMENSION / 4));
+        try (MemoryEngine engine = new MemoryEngine(EngineOptions.of(warmup.dimension, Long.MAX_VALUE))) {
+            for (int index = 1; index <= MEMORY_COUNT; index++) {
+                warmup.applyWrite(engine, index);
+            }
+            for (int count = 0; count < TRIGGERING_SEARCH_COUNT; count++) {
+                var _ = warmup.measureSearchNanos(engine);
+            }
+            long deadline = System.nanoTime() + TIMEOUT.toNanos();
+            while (!warmup.isSearchFast(engine) && System.nanoTime() - deadline < 0) {
+                LockSupport.parkNanos(POLL_INTERVAL.toNanos());
             }
         }
     }
@@ -50,28 +61,27 @@ public final class EngineWarmup implements RecallSink {
     @Override
     public void onMemory(MemoryView memory) {}
 
-    private WriteRequest createWrite(int index) {
-        byte[] id = createName(random.nextInt(MEMORY_COUNT));
-        Operation operation = random.nextInt(4) == 0
-                ? new Operation.Forget(id, Operation.ANY_VERSION)
-                : new Operation.Remember(
-                        id, id, createTags(), createVector(), null, Operation.NO_TTL, Operation.ANY_VERSION);
-        return new WriteRequest(namespace, createName(index), List.of(operation));
+    private void applyWrite(MemoryEngine engine, int index) {
+        byte[] id = createName(index);
+        Operation operation = new Operation.Remember(
+                id, id, List.of(id), createVector(), null, Operation.NO_TTL, Operation.ANY_VERSION);
+        ByteBuffer command = ByteBuffer.wrap(WriteCodec.encode(new WriteRequest(namespace, id, List.of(operation))));
+        engine.prefetchWrite(command, 0, command.limit());
+        engine.applyWrite(1, index, 0, command, 0, command.limit());
     }
 
-    private RecallRequest createSearch() {
-        return new RecallRequest.Search(
-                namespace,
-                createVector(),
-                Limits.DEFAULT_RESULT_COUNT,
-                createTags(),
-                Double.NEGATIVE_INFINITY,
-                RecallRequest.LINEARIZABLE,
-                false);
+    /** The first search after a pause has cold caches. */
+    private boolean isSearchFast(MemoryEngine engine) {
+        var _ = measureSearchNanos(engine);
+        return measureSearchNanos(engine) < COMPILED_SEARCH_NANOS;
     }
 
-    private List<byte[]> createTags() {
-        return random.nextBoolean() ? List.of() : List.of(createName(random.nextInt(TAG_COUNT)));
+    private long measureSearchNanos(MemoryEngine engine) {
+        RecallRequest search = new RecallRequest.Search(
+                namespace, createVector(), 1, List.of(), Double.NEGATIVE_INFINITY, RecallRequest.LINEARIZABLE, false);
+        long startNanos = System.nanoTime();
+        engine.recall(search, this);
+        return System.nanoTime() - startNanos;
     }
 
     private float[] createVector() {

@@ -179,6 +179,7 @@ public final class MemoryEngine implements AutoCloseable {
         }
         snapshots.releaseFinishedSnapshot();
         current.getMemories().reclaimBytes(RECLAIMED_BYTES_PER_ENTRY + 2L * commandLength);
+        current.getRequestIds().getEntries().freeDiscardedPages(RECLAIMED_BYTES_PER_ENTRY);
         current.getMemories().compactForWrite(commandLength);
         return current;
     }

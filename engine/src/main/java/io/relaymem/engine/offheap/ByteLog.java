@@ -78,16 +78,21 @@ public final class ByteLog {
         return page.address + (headOffset - page.offset);
     }
 
-    /** Discards the entries before {@code offset}. */
+    /** Discards the entries before {@code offset}. Beyond a few pages, {@link #freeDiscardedPages} frees them. */
     public void discardBefore(long offset) {
         headOffset = Math.max(headOffset, offset);
         while (!pages.isEmpty() && pages.getFirst().offset + pages.getFirst().length <= headOffset) {
-            long address = pages.removeFirst().address;
-            if (pinned) {
-                deferredFrees.add(address);
-            } else {
-                allocator.free(address);
-            }
+            deferredFrees.add(pages.removeFirst().address);
+        }
+        freeDiscardedPages(2 * MAX_PAGE_BYTES);
+    }
+
+    /** Frees discarded pages of up to about {@code byteCount} bytes, unless ranges are pinned. */
+    public void freeDiscardedPages(long byteCount) {
+        for (long remaining = byteCount;
+                remaining > 0 && !pinned && !deferredFrees.isEmpty();
+                remaining -= MAX_PAGE_BYTES) {
+            allocator.free(deferredFrees.popLong());
         }
     }
 
@@ -107,7 +112,6 @@ public final class ByteLog {
 
     public void unpinRanges() {
         pinned = false;
-        deferredFrees.forEach(allocator::free);
-        deferredFrees.clear();
+        freeDiscardedPages(2 * MAX_PAGE_BYTES);
     }
 }

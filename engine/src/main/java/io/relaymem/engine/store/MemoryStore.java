@@ -169,9 +169,10 @@ public final class MemoryStore {
         namespaces.unlockShards();
     }
 
-    /** Frees up to about {@code byteCount} bytes that forget-all or released pins left behind. */
+    /** Frees up to about {@code byteCount} bytes that forget-all, released pins or the deletion log left behind. */
     public void reclaimBytes(long byteCount) {
         reclaimer.reclaimBytes(byteCount);
+        deletions.freeDiscardedPages(byteCount);
     }
 
     /** Defragments memory if a write of {@code byteCount} bytes calls for it. Records that are not pinned may move. */
@@ -203,8 +204,8 @@ public final class MemoryStore {
 
     /** Takes over the namespaces of {@code other}, which this store lacks. Neither store has had a reader. */
     void adoptNamespaces(MemoryStore other) {
-        other.reclaimBytes(Long.MAX_VALUE);
         other.deletions.discardBefore(other.deletions.getTailOffset());
+        other.reclaimBytes(Long.MAX_VALUE);
         other.namespaces.drainNamespaces(namespace -> {
             namespaces.insertNamespace(namespace);
             indexes.expiries().addNamespace(namespace);
