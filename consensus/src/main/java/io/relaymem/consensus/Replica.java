@@ -172,7 +172,7 @@ public final class Replica {
     }
 
     public void submitRead(ReadSubmission read) {
-        reads.submit(read);
+        writes.countRecall(); reads.submit(read);
     }
 
     public void requestMigration(MigrationStep step, Consumer<MigrationOutcome> callback) {

@@ -33,7 +33,13 @@ public final class WriteRouter {
     /** How long new writes wait for the previous batch to commit. Larger batches share messages and fsyncs. */
     private static final long PIPELINE_DELAY_NANOS = 2_000_000;
 
-    private final ReplicaState state;
+    /** The time between batches under heavy mixed load. Each batch takes CPU time from the recalls on every node. */
+private static final long BUSY_BATCH_INTERVAL_NANOS = 3_000_000;
+
+/** The mean time between writes below which the load is heavy: 10,000 writes per second. */
+private static final long BUSY_WRITE_INTERVAL_NANOS = 100_000;
+
+private final ReplicaState state;
     private final ReplicaContext context;
     private final PeerTable peers;
     private final Function<Layer, Leader> leaders;
@@ -46,7 +52,7 @@ public final class WriteRouter {
     private final LinkedHashMap<Long, Long> lastForwardIdByIncarnation = new LinkedHashMap<>();
     private Position batchEnd = Position.ORIGIN;
     private Position lastExpiry = Position.ORIGIN;
-    private long batchNanos;
+    private long batchNanos; private long recallCountSinceBatch;
     private long reconciledEpoch;
 
     public WriteRouter(ReplicaState state, PeerTable peers, Function<Layer, Leader> leaders) {
@@ -61,7 +67,9 @@ public final class WriteRouter {
         hold(submission, PendingWrite.ANY_EPOCH);
     }
 
-    /** Takes each forward at most once, so that a refusal cannot be followed by the append of a duplicate. */
+    public void countRecall() { recallCountSinceBatch++; }
+
+/** Takes each forward at most once, so that a refusal cannot be followed by the append of a duplicate. */
     public void onForward(Envelope envelope, Message.Forward forward) {
         Long lastForwardId = lastForwardIdByIncarnation.get(envelope.incarnation());
         if (lastForwardId != null && forward.forwardId() - lastForwardId <= 0) {
@@ -107,12 +115,11 @@ public final class WriteRouter {
             passToLeader(view, layer);
             return Long.MAX_VALUE;
         }
-        long remainingNanos = batchNanos + PIPELINE_DELAY_NANOS - nowNanos;
-        if (!appended.isEmpty() && remainingNanos > 0) {
+        long remainingNanos = batchNanos + chooseBatchInterval(nowNanos - batchNanos) - nowNanos; if (remainingNanos > 0) {
             return remainingNanos;
         }
         proposeBatch(view, layer);
-        batchNanos = nowNanos;
+        batchNanos = nowNanos; recallCountSinceBatch = 0;
         return Long.MAX_VALUE;
     }
 
@@ -136,7 +143,11 @@ public final class WriteRouter {
         forwarder.expireWrites(nowNanos);
     }
 
-    private static Layer getOwningLayer(ClusterView view) {
+    private long chooseBatchInterval(long elapsedNanos) {
+if (recallCountSinceBatch >= held.size() && held.size() > 1 + elapsedNanos / BUSY_WRITE_INTERVAL_NANOS) { return BUSY_BATCH_INTERVAL_NANOS; }
+return appended.isEmpty() ? 0 : PIPELINE_DELAY_NANOS; }
+
+private static Layer getOwningLayer(ClusterView view) {
         return view.owner() == Owner.RAFT ? Layer.RAFT : Layer.LEGACY;
     }
 
