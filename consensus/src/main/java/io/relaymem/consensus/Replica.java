@@ -172,7 +172,8 @@ public final class Replica {
     }
 
     public void submitRead(ReadSubmission read) {
-        writes.countRecall(); reads.submit(read);
+        writes.countRecall();
+        reads.submit(read);
     }
 
     public void requestMigration(MigrationStep step, Consumer<MigrationOutcome> callback) {

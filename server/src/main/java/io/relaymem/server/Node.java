@@ -1,7 +1,6 @@
 package io.relaymem.server;
 
 import io.netty.channel.Channel;
-import io.relaymem.server.affinity.ThreadPinner;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.fleet.FleetRouter;
@@ -44,7 +43,7 @@ public final class Node implements AutoCloseable {
     private final Consumer<Throwable> onFatalError;
     private final List<IoLoop> loops;
     private final ClientSecurity security;
-    private final ThreadPinner pinner = new ThreadPinner();
+
     private final ReplicaHost host;
     private final RecallWorkers recallWorkers;
     private final List<RequestProcessor> processors;
@@ -99,8 +98,7 @@ public final class Node implements AutoCloseable {
         processors.stream()
                 .skip(1)
                 .forEach(processor -> processor.getLoop().start(() -> runClientIteration(processor)));
-        loops.forEach(loop -> loop.execute(pinner::addCurrentThread));
-        pinner.start();
+
         host.connectPeers();
     }
 
@@ -141,7 +139,7 @@ public final class Node implements AutoCloseable {
 
     @Override
     public void close() {
-        pinner.close();
+
         // The replica's loop stops first: it owns the listeners, and its closed connections start the election.
         loops.forEach(IoLoop::stop);
         if (fleet != null) {

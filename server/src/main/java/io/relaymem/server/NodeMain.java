@@ -2,6 +2,7 @@ package io.relaymem.server;
 
 import io.netty.util.ResourceLeakDetector;
 import io.relaymem.consensus.recovery.SupersededException;
+import io.relaymem.server.affinity.ThreadPinner;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
@@ -33,6 +34,7 @@ public final class NodeMain {
 
     /** Runs the node until the JVM shuts down, and returns the exit status. */
     public static int run(Path configFile) {
+        ThreadPinner.start();
         // Netty otherwise captures a stack trace for every 128th buffer.
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         Node node;

@@ -39,7 +39,7 @@ public final class LoadGenerator implements AutoCloseable {
     private final Dataset dataset;
     private final @Nullable Sharding sharding;
     private final EventLoopGroup loops;
-    private final ThreadPinner pinner = new ThreadPinner();
+
     private final List<GeneratorThread> threads = new ArrayList<>();
     private final Violations answerViolations = new Violations();
     private final Arena historyArena = Arena.ofShared();
@@ -50,11 +50,11 @@ public final class LoadGenerator implements AutoCloseable {
         loops = new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("generator", true), EpollIoHandler.newFactory());
         Workload workload = dataset.workload();
-        pinner.start();
+        ThreadPinner.start();
         SplittableRandom seeds = new SplittableRandom(seed);
         for (int number = 0; number < threadCount; number++) {
             EventLoop loop = loops.next();
-            loop.execute(pinner::addCurrentThread);
+
             Driver driver = target.openDriver(
                     loop, Math.ceilDiv(workload.connections(), threadCount), workload.pipelineDepth());
             threads.add(new GeneratorThread(
@@ -148,7 +148,7 @@ public final class LoadGenerator implements AutoCloseable {
 
     @Override
     public void close() {
-        pinner.close();
+
         threads.forEach(thread -> thread.loop().execute(thread.driver()::close));
         var _ = loops.shutdownGracefully(50, 2_000, TimeUnit.MILLISECONDS).awaitUninterruptibly();
         historyArena.close();

@@ -34,12 +34,12 @@ public final class WriteRouter {
     private static final long PIPELINE_DELAY_NANOS = 2_000_000;
 
     /** The time between batches under heavy mixed load. Each batch takes CPU time from the recalls on every node. */
-private static final long BUSY_BATCH_INTERVAL_NANOS = 3_000_000;
+    private static final long BUSY_BATCH_INTERVAL_NANOS = 3_000_000;
 
-/** The mean time between writes below which the load is heavy: 10,000 writes per second. */
-private static final long BUSY_WRITE_INTERVAL_NANOS = 100_000;
+    /** The mean time between writes below which the load is heavy: 10,000 writes per second. */
+    private static final long BUSY_WRITE_INTERVAL_NANOS = 100_000;
 
-private final ReplicaState state;
+    private final ReplicaState state;
     private final ReplicaContext context;
     private final PeerTable peers;
     private final Function<Layer, Leader> leaders;
@@ -52,7 +52,8 @@ private final ReplicaState state;
     private final LinkedHashMap<Long, Long> lastForwardIdByIncarnation = new LinkedHashMap<>();
     private Position batchEnd = Position.ORIGIN;
     private Position lastExpiry = Position.ORIGIN;
-    private long batchNanos; private long recallCountSinceBatch;
+    private long batchNanos;
+    private long recallCountSinceBatch;
     private long reconciledEpoch;
 
     public WriteRouter(ReplicaState state, PeerTable peers, Function<Layer, Leader> leaders) {
@@ -67,9 +68,11 @@ private final ReplicaState state;
         hold(submission, PendingWrite.ANY_EPOCH);
     }
 
-    public void countRecall() { recallCountSinceBatch++; }
+    public void countRecall() {
+        recallCountSinceBatch++;
+    }
 
-/** Takes each forward at most once, so that a refusal cannot be followed by the append of a duplicate. */
+    /** Takes each forward at most once, so that a refusal cannot be followed by the append of a duplicate. */
     public void onForward(Envelope envelope, Message.Forward forward) {
         Long lastForwardId = lastForwardIdByIncarnation.get(envelope.incarnation());
         if (lastForwardId != null && forward.forwardId() - lastForwardId <= 0) {
@@ -115,11 +118,13 @@ private final ReplicaState state;
             passToLeader(view, layer);
             return Long.MAX_VALUE;
         }
-        long remainingNanos = batchNanos + chooseBatchInterval(nowNanos - batchNanos) - nowNanos; if (remainingNanos > 0) {
+        long remainingNanos = batchNanos + chooseBatchInterval(nowNanos - batchNanos) - nowNanos;
+        if (remainingNanos > 0) {
             return remainingNanos;
         }
         proposeBatch(view, layer);
-        batchNanos = nowNanos; recallCountSinceBatch = 0;
+        batchNanos = nowNanos;
+        recallCountSinceBatch = 0;
         return Long.MAX_VALUE;
     }
 
@@ -144,10 +149,13 @@ private final ReplicaState state;
     }
 
     private long chooseBatchInterval(long elapsedNanos) {
-if (recallCountSinceBatch >= held.size() && held.size() > 1 + elapsedNanos / BUSY_WRITE_INTERVAL_NANOS) { return BUSY_BATCH_INTERVAL_NANOS; }
-return appended.isEmpty() ? 0 : PIPELINE_DELAY_NANOS; }
+        if (recallCountSinceBatch >= held.size() && held.size() > 1 + elapsedNanos / BUSY_WRITE_INTERVAL_NANOS) {
+            return BUSY_BATCH_INTERVAL_NANOS;
+        }
+        return appended.isEmpty() ? 0 : PIPELINE_DELAY_NANOS;
+    }
 
-private static Layer getOwningLayer(ClusterView view) {
+    private static Layer getOwningLayer(ClusterView view) {
         return view.owner() == Owner.RAFT ? Layer.RAFT : Layer.LEGACY;
     }
 

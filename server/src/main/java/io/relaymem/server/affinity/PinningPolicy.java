@@ -1,37 +1,35 @@
 package io.relaymem.server.affinity;
 
-import java.util.random.RandomGenerator;
-
-/** Decides, from one thread's scheduler statistics alone, whether it should stay on its current CPU. */
+/** Draws the conclusions from one thread's recent load. */
 final class PinningPolicy {
     private static final double PIN_DEMAND = 0.35;
     private static final double RELEASE_DEMAND = 0.15;
+    private static final double BACKLOG_DEMAND = 0.5;
 
     /** Waiting for this fraction of the time means that another busy thread shares the CPU. */
-    private static final double CONTENDED_WAIT = 0.2;
+    private static final double CONTENDED_WAIT = 0.25;
 
-    private final RandomGenerator random;
+    private static final long RELEASE_NANOS = 1_000_000_000;
+    private static final long BACKLOG_NANOS = 2_000_000_000;
+
     private boolean pinned;
-    private boolean wasContended;
+    private long unsuitableNanos;
+    private long runnableNanos;
 
-    PinningPolicy(RandomGenerator random) {
-        this.random = random;
-    }
-
+    /** Returns whether an event loop should have a CPU of its own. On an oversubscribed machine, none has. */
     boolean isPinned() {
         return pinned;
     }
 
-    /** Takes the fractions of the last interval in which the thread ran, and in which it waited for a CPU. */
-    void recordInterval(double runFraction, double waitFraction) {
-        double demand = runFraction + waitFraction;
-        boolean contended = waitFraction > CONTENDED_WAIT;
-        if (!pinned) {
-            pinned = demand > PIN_DEMAND && !contended;
-        } else if (demand < RELEASE_DEMAND || (contended && wasContended && random.nextBoolean())) {
-            // At random, so that only one of two threads that are pinned to the same CPU leaves it.
-            pinned = false;
-        }
-        wasContended = contended;
+    /** Returns whether a background thread has more work than the free CPUs can do, as a new JVM's compiler has. */
+    boolean hasBacklog() {
+        return runnableNanos >= BACKLOG_NANOS;
+    }
+
+    void recordLoad(KernelThread.Load load) {
+        boolean contended = load.waitFraction() > CONTENDED_WAIT;
+        unsuitableNanos = contended || load.demand() < RELEASE_DEMAND ? unsuitableNanos + load.intervalNanos() : 0;
+        runnableNanos = load.demand() > BACKLOG_DEMAND ? runnableNanos + load.intervalNanos() : 0;
+        pinned = pinned ? unsuitableNanos < RELEASE_NANOS : load.demand() > PIN_DEMAND && !contended;
     }
 }

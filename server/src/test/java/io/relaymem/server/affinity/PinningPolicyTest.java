@@ -2,31 +2,37 @@ package io.relaymem.server.affinity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class PinningPolicyTest {
-    private final PinningPolicy policy = new PinningPolicy(new SplittableRandom(1));
+    private final PinningPolicy policy = new PinningPolicy();
 
     @Test
     void pinsOnlyWhileTheThreadIsBusy() {
-        assertThat(isPinnedAfter(10, 0.2, 0)).isFalse();
-        assertThat(isPinnedAfter(1, 0.8, 0.05)).isTrue();
-        assertThat(isPinnedAfter(10, 0.2, 0)).isTrue();
-        assertThat(isPinnedAfter(1, 0.01, 0)).isFalse();
+        assertThat(recordIntervals(10, 0.2, 0).isPinned()).isFalse();
+        assertThat(recordIntervals(1, 0.8, 0.05).isPinned()).isTrue();
+        assertThat(recordIntervals(20, 0.2, 0).isPinned()).isTrue();
+        assertThat(recordIntervals(10, 0.01, 0).isPinned()).isFalse();
     }
 
     @Test
-    void leavesASharedCpuButToleratesOneInterruption() {
-        assertThat(isPinnedAfter(1, 0.8, 0)).isTrue();
-        assertThat(isPinnedAfter(1, 0.5, 0.5)).isTrue();
-        assertThat(isPinnedAfter(20, 0.5, 0.5)).isFalse();
+    void leavesASharedCpuButToleratesAnInterruption() {
+        assertThat(recordIntervals(1, 0.8, 0).isPinned()).isTrue();
+        assertThat(recordIntervals(5, 1, 0.5).isPinned()).isTrue();
+        assertThat(recordIntervals(20, 1, 0.5).isPinned()).isFalse();
     }
 
-    private boolean isPinnedAfter(int intervalCount, double runFraction, double waitFraction) {
+    @Test
+    void backlogNeedsUninterruptedDemand() {
+        assertThat(recordIntervals(15, 1, 0).hasBacklog()).isFalse();
+        assertThat(recordIntervals(15, 1, 0).hasBacklog()).isTrue();
+        assertThat(recordIntervals(1, 0.1, 0).hasBacklog()).isFalse();
+    }
+
+    private PinningPolicy recordIntervals(int intervalCount, double demand, double waitFraction) {
         for (int count = 0; count < intervalCount; count++) {
-            policy.recordInterval(runFraction, waitFraction);
+            policy.recordLoad(new KernelThread.Load(100_000_000, demand, waitFraction));
         }
-        return policy.isPinned();
+        return policy;
     }
 }
