@@ -103,6 +103,11 @@ public final class JsonRequestParser {
         int length = 0;
         for (; parser.nextToken() != JsonToken.END_ARRAY; length++) {
             reader.requireNumber("each element of vector");
+            if (length == 2 * Limits.MAX_DIMENSION) {
+                // Counting millions of elements for the message would delay the other clients.
+                throw RequestErrors.createInvalid(
+                        "vector must have " + components.length + " dimensions, got more than " + length);
+            }
             if (length < components.length) {
                 // Parsing the text keeps the sign of the integer literal -0, as RESP does.
                 components[length] = NumberInput.parseFloat(

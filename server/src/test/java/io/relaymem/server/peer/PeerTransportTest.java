@@ -4,15 +4,13 @@ import static io.relaymem.server.testing.Conditions.takeNext;
 import static io.relaymem.server.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import ch.qos.logback.classic.Logger;
-import ch.qos.logback.classic.spi.ILoggingEvent;
-import ch.qos.logback.core.AppenderBase;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
 import io.relaymem.server.config.PrivateFiles;
 import io.relaymem.server.loop.IoLoop;
+import io.relaymem.server.testing.LogCapture;
 import io.relaymem.server.testing.TestConfigs;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,14 +28,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.slf4j.LoggerFactory;
 
 /** Connects two transports over loopback. Node 2 dials node 1. */
 class PeerTransportTest {
     private final List<IoLoop> loops = new ArrayList<>();
     private final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
-    private final BlockingQueue<String> warnings = new LinkedBlockingQueue<>();
-    private final Logger logger = (Logger) LoggerFactory.getLogger(PeerTransport.class);
+    private final LogCapture log = new LogCapture();
 
     @TempDir
     private Path directory;
@@ -47,20 +43,12 @@ class PeerTransportTest {
     @BeforeEach
     void createConfigs() throws IOException {
         configs = TestConfigs.createConfigs(directory, 2, 10);
-        AppenderBase<ILoggingEvent> appender = new AppenderBase<>() {
-            @Override
-            protected void append(ILoggingEvent event) {
-                warnings.add(event.getFormattedMessage());
-            }
-        };
-        appender.start();
-        logger.addAppender(appender);
     }
 
     @AfterEach
     void stopLoops() {
         loops.forEach(IoLoop::stop);
-        logger.detachAndStopAllAppenders();
+        log.close();
         assertThat(fatalErrors).isEmpty();
     }
 
@@ -125,7 +113,7 @@ class PeerTransportTest {
         Endpoint second = new Endpoint(editSecondConfig(text -> text.replaceFirst(pattern, replacement)));
         waitUntil("the peer is rejected", () -> {
             second.sendAs(2, 1, new Message.DigestReport(1, 2));
-            return warnings.stream().anyMatch(warning -> warning.contains(expectedWarning));
+            return log.hasMessage(expectedWarning);
         });
         assertThat(first.messages).isEmpty();
     }
@@ -136,7 +124,7 @@ class PeerTransportTest {
         Endpoint second = new Endpoint(configs.get(1));
         assertDelivery(first, second);
         second.sendAs(1, 1, new Message.DigestReport(1, 2));
-        assertThat(takeNext(warnings)).contains("node 2 sent a message as node 1");
+        assertThat(takeNext(log.getMessages())).contains("node 2 sent a message as node 1");
         assertThat(first.messages).isEmpty();
     }
 
