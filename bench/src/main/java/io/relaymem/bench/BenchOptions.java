@@ -7,6 +7,7 @@ import io.relaymem.bench.report.RunReport;
 import io.relaymem.bench.run.Benchmark;
 import io.relaymem.bench.run.RateSearch;
 import io.relaymem.bench.run.RunSettings;
+import io.relaymem.bench.spi.BackgroundResult;
 import io.relaymem.bench.spi.TargetFactory;
 import io.relaymem.bench.workload.Workload;
 import io.relaymem.bench.workload.Workloads;
@@ -89,7 +90,8 @@ public final class BenchOptions {
                     .println(json ? ReportFormatter.formatJson(report) : "\n" + ReportFormatter.formatText(report));
             commandLine.getOut().flush();
             boolean rateFound = !search || report.withinLimits() || workload.expectOverload();
-            return report.correct() && rateFound ? 0 : 1;
+            boolean actionsSucceeded = report.backgroundResults().stream().allMatch(BackgroundResult::succeeded);
+            return report.correct() && rateFound && actionsSucceeded ? 0 : 1;
         } catch (BenchException | RequestException e) {
             errors.println("error: " + e.getMessage());
             return 1;

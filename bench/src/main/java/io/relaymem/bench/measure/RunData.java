@@ -1,5 +1,6 @@
 package io.relaymem.bench.measure;
 
+import io.relaymem.bench.spi.BackgroundResult;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,7 @@ public record RunData(
         Measurements measurements,
         List<ResourceUsage> usageSamples,
         List<AppliedEvent> events,
-        List<String> backgroundResults,
+        List<BackgroundResult> backgroundResults,
         @Nullable Long epochBefore,
         @Nullable Long epochAfter) {
     /** An action, with the times at which it started and returned. */

@@ -3,6 +3,7 @@ package io.relaymem.bench.relaymem;
 import io.netty.channel.EventLoop;
 import io.relaymem.api.HashSlots;
 import io.relaymem.bench.BenchException;
+import io.relaymem.bench.spi.BackgroundResult;
 import io.relaymem.bench.spi.Driver;
 import io.relaymem.bench.spi.ReplicaComparison;
 import io.relaymem.bench.spi.Sharding;
@@ -43,7 +44,7 @@ public final class FleetTarget implements Target {
     private final boolean keepData;
     private final Consumer<String> progress;
     private final Set<Member> faultedMembers = new LinkedHashSet<>();
-    private @Nullable CompletableFuture<String> migrationResult;
+    private @Nullable CompletableFuture<BackgroundResult> migrationResult;
 
     /** One cluster, and the target that applies actions to it. */
     private record Member(LocalCluster cluster, Target target) {
@@ -114,7 +115,7 @@ public final class FleetTarget implements Target {
     }
 
     @Override
-    public synchronized List<String> waitForBackgroundActions() {
+    public synchronized List<BackgroundResult> waitForBackgroundActions() {
         return migrationResult == null ? List.of() : List.of(migrationResult.join());
     }
 
@@ -158,7 +159,9 @@ public final class FleetTarget implements Target {
         if (migrationResult != null) {
             return "skipped the migration, because it has already started";
         }
-        migrationResult = CompletableFuture.supplyAsync(this::migrateFleet, Thread::startVirtualThread);
+        migrationResult = CompletableFuture.supplyAsync(
+                        () -> new BackgroundResult(migrateFleet(), true), Thread::startVirtualThread)
+                .exceptionally(error -> new BackgroundResult("Migration FAILED: " + error.getCause(), false));
         return "started the migration of the fleet";
     }
 

@@ -45,7 +45,7 @@ public final class ReportFormatter {
         addTableRow(lines, "writes", report.total().writes());
         lines.add("");
         report.events().forEach(event -> lines.add(formatEvent(event)));
-        lines.addAll(report.backgroundResults());
+        report.backgroundResults().forEach(result -> lines.add(result.description()));
         addWorstCluster(lines, report.clusters(), "write gap", ClusterSummary::writeGapMs);
         addWorstCluster(lines, report.clusters(), "write p99", ClusterSummary::writeP99Ms);
         addWorstCluster(lines, report.clusters(), "recall p99", ClusterSummary::recallP99Ms);

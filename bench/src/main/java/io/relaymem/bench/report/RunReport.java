@@ -2,6 +2,7 @@ package io.relaymem.bench.report;
 
 import io.relaymem.bench.check.CheckResult;
 import io.relaymem.bench.measure.ClusterSummary;
+import io.relaymem.bench.spi.BackgroundResult;
 import io.relaymem.bench.spi.ReplicaComparison;
 import io.relaymem.bench.workload.Workload;
 import java.util.List;
@@ -26,7 +27,7 @@ public record RunReport(
         IntervalReport total,
         Map<String, Long> failures,
         List<EventReport> events,
-        List<String> backgroundResults,
+        List<BackgroundResult> backgroundResults,
         List<ClusterSummary> clusters,
         @Nullable Long epochBefore,
         @Nullable Long epochAfter,

@@ -24,8 +24,8 @@ public interface Target extends AutoCloseable {
     /** Performs {@code action}, blocking, and returns a description such as "killed node 2". */
     String applyAction(Action action);
 
-    /** Waits for the actions that {@link #applyAction} has only started, and returns a line about each result. */
-    default List<String> waitForBackgroundActions() {
+    /** Waits for the actions that {@link #applyAction} has only started. */
+    default List<BackgroundResult> waitForBackgroundActions() {
         return List.of();
     }
 

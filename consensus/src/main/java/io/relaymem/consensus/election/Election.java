@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Failure detection, pre-vote and candidacy in one layer, and this node's answers to other candidates. */
 public final class Election {
+    /** One split vote is normal. More elections without a winner mean that they take longer than the nodes wait. */
+    private static final int ELECTIONS_WITHOUT_BACKOFF = 2;
+
+    private static final int MAX_BACKOFF_SHIFT = 3;
+
     private final ReplicaState state;
     private final ReplicaContext context;
     private final Timeouts timeouts;
@@ -32,6 +37,12 @@ public final class Election {
     /** Separates the campaigns of different nodes. It is drawn once for each campaign. */
     private long jitterNanos;
 
+    /** The elections in which this node has campaigned or voted since it last knew a leader. */
+    private int electionCount;
+
+    /** The extra time that the next candidate gets, after its pre-vote, to make its own vote durable. */
+    private long backoffNanos;
+
     private long preVoteId;
     private @Nullable Quorum preVotes;
 
@@ -41,7 +52,10 @@ public final class Election {
         this.timeouts = context.getTimeouts();
         this.rules = rules;
         this.layer = rules.getKind().getLayer();
-        this.round = new QuorumRound(state, rules.getKind(), _ -> leader.start());
+        this.round = new QuorumRound(state, rules.getKind(), _ -> {
+            resetBackoff();
+            leader.start();
+        });
         drawJitter();
         supportNode(ClusterView.NO_NODE, timeouts.electionNanos());
     }
@@ -51,6 +65,7 @@ public final class Election {
     }
 
     public void onLeaderContact() {
+        resetBackoff();
         leaderContactNanos = context.getNowNanos();
         supportNode(state.getLayer(layer).getLeaderId(), rules.getSupportNanos());
     }
@@ -118,7 +133,7 @@ public final class Election {
                 epoch,
                 state.getLog(layer).getEnd(),
                 false);
-        supportNode(ClusterView.NO_NODE, timeouts.heartbeatNanos());
+        supportCandidate(ClusterView.NO_NODE, timeouts.heartbeatNanos());
         round.start();
         context.reportEvent(ReplicaListener.Event.ELECTION_STARTED, "layer=" + layer + " epoch=" + epoch);
     }
@@ -134,7 +149,9 @@ public final class Election {
         // Of two nodes that ask at the same time, the higher id yields, so that they do not split the vote.
         if (granted && (preVotes == null || candidateId < context.getNodeId())) {
             preVotes = null;
-            campaignNanos = Math.max(campaignNanos, nowNanos + timeouts.heartbeatNanos() / 2);
+            campaignNanos = Math.max(campaignNanos, nowNanos + timeouts.heartbeatNanos() / 2 + backoffNanos);
+            // Only once, or a node that never receives the replies would postpone all campaigns for ever.
+            backoffNanos = 0;
         }
         context.send(
                 candidateId,
@@ -164,7 +181,7 @@ public final class Election {
                 candidateId, envelope.incarnation(), request.epoch(), request.logEnd(), supportsOther(candidateId));
         if (granted) {
             // Only the winner's first append extends this to a whole lease, so a split vote ends soon.
-            supportNode(candidateId, timeouts.electionNanos() / 2);
+            supportCandidate(candidateId, timeouts.electionNanos() / 2);
         }
         QuorumRound.sendReply(state, candidateId, request, granted);
     }
@@ -192,6 +209,20 @@ public final class Election {
                 || (supportedId != ClusterView.NO_NODE
                         && supportedId != candidateId
                         && context.getNowNanos() - supportEndNanos < 0);
+    }
+
+    /** Waits for the result of an election, for twice as long after each that had no winner. */
+    private void supportCandidate(int nodeId, long durationNanos) {
+        electionCount++;
+        int backoffShift = Math.clamp(electionCount - ELECTIONS_WITHOUT_BACKOFF, 0, MAX_BACKOFF_SHIFT);
+        long baseNanos = timeouts.electionNanos() / 2 + jitterNanos;
+        backoffNanos = (baseNanos << backoffShift) - baseNanos;
+        supportNode(nodeId, durationNanos + backoffNanos);
+    }
+
+    private void resetBackoff() {
+        electionCount = 0;
+        backoffNanos = 0;
     }
 
     private void supportNode(int nodeId, long durationNanos) {

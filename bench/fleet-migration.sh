@@ -1,0 +1,23 @@
+#!/usr/bin/env bash
+# Migrates a fleet on this machine under load and faults, and checks every answer. See docs/sizing.md.
+# Usage: [CLUSTER_COUNT=80] [BASE_PORT=7400] bench/fleet-migration.sh NEW_DIRECTORY RATE [BENCH_OPTION]...
+set -euo pipefail
+
+readonly directory=${1:?the first argument must be a new directory} rate=${2:?the second argument must be requests/s}
+relaymem=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/../relaymem
+mkdir "$directory"
+
+# All nodes map one archive of their classes, at the same address, instead of each loading its own copy.
+RELAYMEM_NODE_JVM_OPTIONS=-XX:ArchiveClassesAtExit=classes.jsa \
+  "$relaymem" cluster up --dir "$directory/training" --nodes 3 --phase raft --base-port "${BASE_PORT:-7400}"
+"$relaymem" cluster down --dir "$directory/training"
+class_archive=$(readlink -e "$directory/training/node1/classes.jsa")
+export RELAYMEM_NODE_JVM_OPTIONS="-XX:SharedArchiveFile=$class_archive -XX:+UnlockDiagnosticVMOptions -XX:ArchiveRelocationMode=0"
+
+trap '"$relaymem" fleet down --dir "$directory/fleet"' EXIT
+"$relaymem" fleet up --dir "$directory/fleet" --clusters "${CLUSTER_COUNT:-80}" --base-port "${BASE_PORT:-7400}" --max-memory 48m
+
+# Linux gives each session an equal share of the CPU. With one share in 401, the generator would measure its own delay.
+setsid --wait sh -c 'echo -20 >/proc/self/autogroup || echo "run as root to prioritize the generator" >&2; exec "$@"' sh \
+  "$relaymem" bench --dir "$directory/fleet" --workload "${relaymem%/*}/bench/workloads/fleet-migration.json" \
+  --rate "$rate" --threads 4 --keep-data "${@:3}"
