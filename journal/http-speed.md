@@ -1,0 +1,47 @@
+# HTTP speed
+
+At saturation, HTTP served 39,000 requests/s at 114 µs of CPU each, and RESP took 15 µs. The guess was JSON: parsing and
+printing floats, and encoding replies.
+
+## Profile
+
+The guess was mostly wrong. `bench --workload steady --protocol http --rate 12000` on five nodes, with async-profiler on
+three of them (3,640 samples; 8 cores of an AMD EPYC, of which other processes took 41%):
+
+| Work | Share of CPU |
+|---|---|
+| JIT compilers, 40 s after the start | 39% |
+| `send`, three quarters of it to peers | 13% |
+| WAL and snapshot threads | 11% |
+| `epoll` and `recv` | 6% |
+| HTTP framing and header checks | about 4% |
+| Parsing JSON | 2.7% |
+| Encoding memories as JSON | 2.1% |
+
+The two original figures compare different loads. RESP had 4,096 requests in flight, which share read barriers, fsyncs
+and system calls, and HTTP had 64. At an equal 5,000 requests/s on three nodes, after the changes below, RESP took 179 and
+180 µs, and HTTP 209 and 194 µs.
+
+## Changes
+
+To isolate the protocol, each version ran as a one-node process with 100 memories. One client alternated between the
+processes with pipelines of 32 requests, each with seven headers. The table has the event loop's CPU time per request in
+µs, as the median of 20 slices of 640 requests. The RESP figures, whose code hardly changed, show the noise.
+
+| Version (each includes those above) | get | list of 10 | search for 10 | get with vector |
+|---|---|---|---|---|
+| Before | 6.7 | 13.7 | 24.5 | 11.9 |
+| Constant field names, fixed-point scores, and a word-wise check for escapes in place of Jackson's generator | 5.5 | 10.9 | 19.0 | 9.5 |
+| A constant response head | 5.7 | 9.7 | 19.3 | 9.7 |
+| The decoder called directly, and the body copied once instead of three times | 4.9 | 10.2 | 17.2 | 10.0 |
+| RESP, in all four processes | 2.2 to 2.7 | 5.0 to 5.6 | 7.4 to 8.4 | |
+
+The constant head gained nothing beyond the noise. It is in commit 24a4409, and was removed again.
+
+## Not changed
+
+- Floats already used Jackson's fast parser and writer. Reading a vector without Jackson's tokenizer would save one
+  pass over its digits, about 2 µs (reasoned), and need a second number grammar.
+- Replies were already flushed once per connection and iteration. Without pipelining, each needs its own `send`.
+- The throughput at saturation was not measured again. The changes save 2 to 7 µs of 114, so it should move little.
+  More requests in flight, or cheaper barrier rounds, would move it more.
