@@ -62,6 +62,7 @@ public final class WriteRouter {
         this.peers = peers;
         this.leaders = leaders;
         this.forwarder = new WriteForwarder(context);
+        this.batchNanos = context.getNowNanos();
     }
 
     public void submit(WriteSubmission submission) {
