@@ -7,7 +7,7 @@ if (($# < 2)) || [[ -e $1 ]]; then
   echo "Usage: $0 NEW_DIRECTORY MEGABYTES_PER_NODE [NODES=5] [SECONDS=100] [RATE=35000] [BASE_PORT=7400]" >&2
   exit 2
 fi
-readonly DIRECTORY=$1 MEGABYTES=$2 NODE_COUNT=${3:-5} DURATION_SECONDS=${4:-100} RATE=${5:-35000} BASE_PORT=${6:-7400}
+readonly DIRECTORY=$1 MEGABYTES=$2 CLUSTER_SIZE=${3:-5} DURATION_SECONDS=${4:-100} RATE=${5:-35000} BASE_PORT=${6:-7400}
 BENCH_DIRECTORY=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
 readonly BENCH_DIRECTORY
 readonly RELAYMEM=$BENCH_DIRECTORY/../relaymem
@@ -48,7 +48,7 @@ mkdir -p "$DIRECTORY"
 trap 'stop_clusters; rm -f "$DIRECTORY/backup"' EXIT
 measure_disk
 touch "$DIRECTORY/report.txt"
-"$RELAYMEM" cluster up --dir "$DIRECTORY/source" --nodes "$NODE_COUNT" --base-port "$BASE_PORT" --phase shadow \
+"$RELAYMEM" cluster up --dir "$DIRECTORY/source" --nodes "$CLUSTER_SIZE" --base-port "$BASE_PORT" --phase shadow \
   --max-memory "${MEGABYTES}m" >/dev/null
 "$RELAYMEM" bench --dir "$DIRECTORY/source" --workload "$BENCH_DIRECTORY/workloads/large-node.json" --rate "$RATE" \
   --duration "$DURATION_SECONDS" --threads "$((($(nproc) + 7) / 8))" --set "namespaces=[{\"count\":$NAMESPACE_COUNT,
