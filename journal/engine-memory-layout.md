@@ -54,3 +54,24 @@ One engine held 36 million memories of 45 logical bytes without vectors, in 37,5
 4.7 GB in use and 5.0 GB resident. All of 100,000 sampled gets and repeated writes were right. While it grew, 100 writes of two
 memories took 0.39 ms at the median, 5.8 ms at p99 and 29 ms at most. Forget-all of 3.6 million memories took 2.6 ms, and of
 800,000 took 2.4 to 2.9 ms, on code that had run only once. 20 GB of full-size memories was not tried.
+
+## Second round: pauses and resident memory
+
+`ScaleBenchmark`, which replaced `EngineBenchmark`, gave the figures in `docs/engine.md`.
+
+| Change | Gain | Cost |
+|---|---|---|
+| A background thread touches each allocator's next chunk (03b76f7) | The first access to a huge page, 7 to 10 ms here, leaves the writer. While request ids grew by 200 MB, the longest step was 1.0 ms. | Chunks are resident at once, so they shrank to 2 to 16 MiB. Growth at over 100 MB/s still gave steps of 15 to 18 ms, probably because it outruns that thread. |
+| 48-bit versions, timestamps and owner pointers | 9 bytes per memory | None measured |
+| Compaction from a 16th of free space instead of a tenth, aiming at the write's size instead of 1 MiB | Replacing half of 3.7 GB by 10 KB texts adds 1% of resident memory. | See below |
+| The deletion log is freed in steps | `ScaleTest` found that one step freed the whole log, up to a 32nd of the data. | None |
+| 400 memories per expiry entry instead of 1,000 | 2.6 ms per entry instead of 5.8 | More commits during a mass expiry |
+
+**Two failures in compaction.** Counting each chunk's readable tail as free space made small allocators fragmented forever.
+Asking for large blocks of a batch's whole size made a small engine compact in vain at every write, and one test ran six
+times longer. The demand is now at most a quarter of the free space, and the work is bounded by the store's size.
+
+**1.25 is still missed** where namespaces have a vector index. Of 520 logical bytes, the overhead is about 138: 86 for the
+vector index, 23 for the record, and 14 each for the id and version indexes. Gaps add 2 to 7%, and request ids up to a
+tenth of `max-memory` at mean load. Dropping the fine codes would save 6%, but makes searches 25 to 100% slower, and the target
+would still be missed once the request-id table is full.

@@ -61,3 +61,47 @@ hardware prefetch them (36.1).
 - Cold code matters: the first 2,000 searches of a JVM take 397 ms, or 17 ms after `EngineWarmup`, which itself takes 830 ms.
 - Reasoned, not built: a 4-bit first pass would halve the bytes but rescore about 60 candidates instead of 14. Several axes
   per namespace would help tight clusters. Exact duplicates tie, so they are all rescored in any design.
+
+## Second round: 4 bits first, then 4 more
+
+The method and the machine are those of [engine-write-path.md](engine-write-path.md). Times now include the RESP reply, and
+namespaces follow Zipf 0.99. In C, 40 KB of cold memory takes 2.0 to 3.3 µs, and the new kernel 1.1 µs per 1,000 vectors.
+
+**Design (b192cdc).** The first pass reads 40 bytes per vector instead of 76. The other four bits of each component lie
+beside the record's address, which a candidate needs anyway, so the second pass adds no dependent miss. On the default data, 31
+slots reach it and 15 are scored. The int8 scan is the parent of that commit.
+
+Each pair is from adjacent runs. The new code also has the faster encoder, which accounts for about 2 µs, so **the scan itself
+wins on clusters, and loses on uniform vectors and at 768 dimensions**. Rows marked * are from intermediate versions.
+
+| Data | int8, µs | 4 + 4 bits, µs |
+|---|---|---|
+| 300 × 1,000, 32 clusters with spread 0.5 | 17.7, 14.3, 16.6 | 15.6, 10.2, 12.3 |
+| 100 × 1,000, uniform | 15.2, 19.1 | 14.8*, 21.5 |
+| Near-duplicates | 19.1 | 19.9* |
+| 16 tight clusters | 33.5 | 25.0* |
+| 8 dimensions | 13.3 | 8.2* |
+| 20 × 1,000, uniform, 768 dimensions | 176 | 227 |
+| 1 × 100,000, 32 clusters | 567 | 549 |
+| 37,500 × 8, no index | 5.8 | 3.6 |
+
+| Step or alternative | Result |
+|---|---|
+| The first version | 14.8 µs against 15.9 for int8, in separate runs. Wrong guess: half the bytes, half the time. The first pass was only half of a search. |
+| No second pass, which would save 32 bytes per memory | 15.3 against 12.2 µs on clusters and 31.4 against 15.7 on uniform vectors, in one process |
+| Loading blocks: not ahead; one line of each; block by block; adjacent blocks in one loop (kept) | 19.8; 19.4; 14.9; 13.8 µs, in one process |
+| Kernel in 16-bit lanes (6c1a7c1); 32-bit lanes (7ec5203); row by row (eb22f0d, kept) | 26; 23; 18 ns per cached block |
+| SIMD exact score (6c1a7c1, removed by 7ec5203); SIMD second pass (not committed) | 40 against 33 to 55 ns; 10.4 against 11.1 ns |
+| Near-duplicates with the first vector as axis | Lost to int8, 27.4 against 18.3 µs, because both residuals contain the axis's own noise. With the mean of the first 32 vectors: 19.9 against 19.1. |
+| Two passes at 768 dimensions | Lost to int8, 363 against 171 µs: the 4-bit bound exceeds the spread of the scores. Above 128 dimensions, a limit that is reasoned, both halves are now in the first pass. |
+| One sign bit first, or bounds for whole blocks | Reasoned: they exclude nothing on uniform vectors, and the survivors of one cluster lie in 40% of the blocks. |
+
+**Hidden allocation.** With JDK 25, C2 boxed the `int` and `float` vectors that a loop carried, even as arguments: 160 bytes per
+block. A cast to the exact class made it 560. The sums now pass through an array, and the kernels allocate nothing.
+
+**Cold code.** The kernel reached C2 after 2.4 s of CPU time, mostly because the Vector API's own fallback code became hot and
+filled the compiler's queue. With the kernels' thresholds scaled by 0.02 it took 0.5 s. `EngineWarmup` now only triggers
+the compilation and waits: 1.3 s of CPU in a fresh JVM, including class loading, against 1.8 and 2.6.
+
+**What remains** of about 12 µs: 3 to load blocks, 1.9 for the kernel, 2 for selection and the second pass, 2.2 to load
+15 records, 0.9 to score them, and 1.2 to encode.

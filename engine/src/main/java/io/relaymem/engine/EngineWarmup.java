@@ -37,7 +37,7 @@ public final class EngineWarmup implements RecallSink {
         this.dimension = dimension;
     }
 
-    /** Takes a few tenths of a second of CPU time, and gives up waiting for the compiler after 1.5 s. */
+    /** Takes about a second of CPU time in a fresh JVM, and gives up waiting for the compiler after 1.5 s. */
     public static void run(int dimension) {
         // Every dimension runs the same methods.
         EngineWarmup warmup = new EngineWarmup(Math.min(dimension, Limits.DEFAULT_DIMENSION / 4));

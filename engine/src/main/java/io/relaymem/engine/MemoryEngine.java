@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The deterministic state machine: memories, their indexes, request ids and settings, all in native memory.
  *
- * <p>One writer thread calls the apply methods, {@link #getNextExpiryMs}, {@link #getDigest} and {@link
+ * <p>One writer thread calls {@link #prefetchWrite}, the apply methods, {@link #getNextExpiryMs}, {@link #getDigest} and {@link
  * #beginSnapshot}. Any thread may call the other methods, but {@link #beginRestore} and {@link #close} must not overlap
- * with the writer's calls. The engine has no threads, clock or I/O of its own.
+ * with the writer's calls. No result depends on a clock, on I/O, or on the one thread that makes new memory resident.
  */
 public final class MemoryEngine implements AutoCloseable {
     /** What each entry frees of forgotten namespaces, in addition to a multiple of what a write can allocate. */

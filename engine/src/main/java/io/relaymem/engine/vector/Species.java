@@ -6,9 +6,9 @@ import jdk.incubator.vector.VectorSpecies;
 /**
  * The SIMD types of this CPU, of up to 512 bits.
  *
- * <p>The compiler keeps a vector in a register only if it knows its exact class. It does not for a vector that a loop carries, or
- * that a method which was not inlined takes or returns, and then allocates an object for each operation. Sums therefore
- * pass through small arrays.
+ * <p>The compiler keeps a vector in a register only if it knows its exact class. It often does not for a vector
+ * that a loop carries, or that a method which was not inlined takes or returns, and then allocates an object for each
+ * operation. Sums therefore pass through arrays.
  */
 final class Species {
     static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED.length() > VectorBlock.LANE_COUNT
