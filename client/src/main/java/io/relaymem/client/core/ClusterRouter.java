@@ -124,7 +124,8 @@ final class ClusterRouter {
         if (call.finished || !slowNode.equals(call.lastNode) || !hasAlternative(slowNode)) {
             return;
         }
-        if (slowNode.isSilent() || (!call.write && call.inFlightCount == 1 && hedgePolicy.tryAcquireToken())) {
+        if (!call.write) { slowNode.getHealth().recordOverdueRecall(core.getNowNanos()); }
+if (slowNode.isSilent() || (!call.write && call.inFlightCount == 1 && hedgePolicy.tryAcquireToken())) {
             enqueueCall(call);
         }
     }

@@ -6,20 +6,23 @@ import java.util.concurrent.TimeUnit;
 /** Decides how much recall traffic a node gets after it has failed or refused. */
 final class NodeHealth {
     /** A restarted JVM interprets its code at first, so its share of the recalls grows over this time. */
-    private static final long SLOW_START_NANOS = TimeUnit.SECONDS.toNanos(15);
+    private static final long SLOW_START_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+/** The share stops growing while more than one timer tick in 40 finds an overdue recall. */
+private static final long SETBACK_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
     private static final double MIN_SLOW_START_SHARE = 0.005;
     private static final long EXCLUSION_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** In units of unanswered recalls: a node in slow start is still preferred to one with a longer backlog. */
-    private static final int SLOW_START_PENALTY = 1 << 10;
+    private static final int SLOW_START_PENALTY = 1 << 8;
 
     private static final int EXCLUSION_PENALTY = 1 << 20;
 
     private static final long REFUSAL_HALF_LIFE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private int recentRefusalCount;
-    private long lastDecayNanos;
+    private long lastDecayNanos; private long lastOverdueNanos;
     private long slowStartEndNanos;
     private long exclusionEndNanos;
 
@@ -44,7 +47,11 @@ final class NodeHealth {
         slowStartEndNanos = nowNanos + SLOW_START_NANOS;
     }
 
-    void beginExclusion(long nowNanos) {
+    /** Prolongs a slow start, once for each {@code nowNanos}. */
+void recordOverdueRecall(long nowNanos) { long remainingNanos = slowStartEndNanos - nowNanos;
+if (remainingNanos > 0 && nowNanos != lastOverdueNanos) { lastOverdueNanos = nowNanos; slowStartEndNanos = nowNanos + Math.min(SLOW_START_NANOS, remainingNanos + SETBACK_NANOS); } }
+
+void beginExclusion(long nowNanos) {
         exclusionEndNanos = nowNanos + EXCLUSION_NANOS;
     }
 
