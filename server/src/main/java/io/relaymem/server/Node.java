@@ -99,7 +99,11 @@ public final class Node implements AutoCloseable {
                 .skip(1)
                 .forEach(processor -> processor.getLoop().start(() -> runClientIteration(processor)));
 
-        loops.getFirst().scheduleRepeatedly(new LeaderWarmup(host, config.settings().dimension())::checkLoad, LeaderWarmup.CHECK_INTERVAL_MS); host.connectPeers();
+        loops.getFirst()
+                .scheduleRepeatedly(
+                        new LeaderWarmup(host, config.settings().dimension())::checkLoad,
+                        LeaderWarmup.CHECK_INTERVAL_MS);
+        host.connectPeers();
     }
 
     /** Opens the client ports. The node answers status, and refuses data requests until {@link #loadData} has finished. */

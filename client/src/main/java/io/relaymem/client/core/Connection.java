@@ -8,8 +8,10 @@ import io.relaymem.api.ErrorCode;
 import io.relaymem.api.WriteResult;
 import io.relaymem.client.core.AttemptWindow.Attempt;
 import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One TCP connection: matches replies to attempts and reports each outcome to the core. It is never reopened. */
 final class Connection extends ChannelInboundHandlerAdapter implements Protocol.ReplyListener {
@@ -24,6 +26,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     private long nextHedgeSequence;
     private boolean ready;
     private String closeReason = "closed";
+
+    /** A former leader redirects all its held writes at once, and parsing an address may need DNS. */
+    private Map.@Nullable Entry<String, InetSocketAddress> lastRedirect;
 
     Connection(ClientCore core, Node node, Channel channel, long nowNanos) {
         this.core = core;
@@ -121,8 +126,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     }
 
     @Override
-    public void onRedirected(long sequence, InetSocketAddress target) {
-        core.onRedirected(endAttempt(sequence).call(), node, target);
+    public void onRedirected(long sequence, String target) {
+        if (lastRedirect == null || !lastRedirect.getKey().equals(target)) {
+            lastRedirect = Map.entry(target, Addresses.parseAddress(target));
+        }
+        core.onRedirected(endAttempt(sequence).call(), node, lastRedirect.getValue());
     }
 
     @Override

@@ -179,7 +179,10 @@ final class Node {
 
     void onReply() {
         lastProgressNanos = core.getNowNanos();
-        silent = false;
+        if (silent) {
+            silent = false;
+            health.beginCatchUp(lastProgressNanos);
+        }
     }
 
     void onAttemptEnded(Call call) {

@@ -8,8 +8,11 @@ final class NodeHealth {
     /** A restarted JVM interprets its code at first, so its share of the recalls grows over this time. */
     private static final long SLOW_START_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-/** The share stops growing while more than one timer tick in 40 finds an overdue recall. */
-private static final long SETBACK_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    /** The share stops growing while more than one timer tick in 40 finds an overdue recall. */
+    private static final long SETBACK_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+    /** The slow start of a node that was paused or is behind, which only has to catch up. */
+    private static final long CATCH_UP_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final double MIN_SLOW_START_SHARE = 0.005;
     private static final long EXCLUSION_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -22,7 +25,9 @@ private static final long SETBACK_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
     private static final long REFUSAL_HALF_LIFE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private int recentRefusalCount;
-    private long lastDecayNanos; private long lastOverdueNanos;
+    private long lastDecayNanos;
+    private long lastOverdueNanos;
+    private long slowStartNanos = SLOW_START_NANOS;
     private long slowStartEndNanos;
     private long exclusionEndNanos;
 
@@ -44,14 +49,27 @@ private static final long SETBACK_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
     }
 
     void beginSlowStart(long nowNanos) {
-        slowStartEndNanos = nowNanos + SLOW_START_NANOS;
+        slowStartNanos = SLOW_START_NANOS;
+        slowStartEndNanos = nowNanos + slowStartNanos;
+    }
+
+    void beginCatchUp(long nowNanos) {
+        if (slowStartEndNanos - nowNanos < CATCH_UP_NANOS) {
+            slowStartNanos = CATCH_UP_NANOS;
+            slowStartEndNanos = nowNanos + slowStartNanos;
+        }
     }
 
     /** Prolongs a slow start, once for each {@code nowNanos}. */
-void recordOverdueRecall(long nowNanos) { long remainingNanos = slowStartEndNanos - nowNanos;
-if (remainingNanos > 0 && nowNanos != lastOverdueNanos) { lastOverdueNanos = nowNanos; slowStartEndNanos = nowNanos + Math.min(SLOW_START_NANOS, remainingNanos + SETBACK_NANOS); } }
+    void recordOverdueRecall(long nowNanos) {
+        long remainingNanos = slowStartEndNanos - nowNanos;
+        if (remainingNanos > 0 && nowNanos != lastOverdueNanos) {
+            lastOverdueNanos = nowNanos;
+            slowStartEndNanos = nowNanos + Math.min(slowStartNanos, remainingNanos + SETBACK_NANOS);
+        }
+    }
 
-void beginExclusion(long nowNanos) {
+    void beginExclusion(long nowNanos) {
         exclusionEndNanos = nowNanos + EXCLUSION_NANOS;
     }
 
@@ -68,7 +86,7 @@ void beginExclusion(long nowNanos) {
         if (remainingNanos <= 0) {
             return 0;
         }
-        double progress = 1 - (double) remainingNanos / SLOW_START_NANOS;
+        double progress = 1 - (double) remainingNanos / slowStartNanos;
         double share = Math.max(MIN_SLOW_START_SHARE, progress * progress * progress);
         return ThreadLocalRandom.current().nextDouble() < share ? 0 : SLOW_START_PENALTY;
     }

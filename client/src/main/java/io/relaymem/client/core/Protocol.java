@@ -27,7 +27,7 @@ public interface Protocol {
 
         void onRecalled(long sequence, RecallReply reply);
 
-        void onRedirected(long sequence, InetSocketAddress target);
+        void onRedirected(long sequence, String target);
 
         void onRefused(long sequence, Refusal refusal);
     }

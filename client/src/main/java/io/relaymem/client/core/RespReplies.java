@@ -28,7 +28,7 @@ final class RespReplies {
         if (reader.peekType() == '-') {
             String line = reader.readLine();
             if (line.startsWith("MOVED ")) {
-                listener.onRedirected(sequence, Addresses.parseAddress(line.substring(line.lastIndexOf(' ') + 1)));
+                listener.onRedirected(sequence, line.substring(line.lastIndexOf(' ') + 1));
             } else {
                 listener.onRefused(sequence, parseError(line));
             }

@@ -20,12 +20,16 @@ final class ManagedThread {
     private long claimNanos;
 
     /** The CPUs that the process may use, those among them that no process has claimed, and those that this one has. */
-    record Cpus(BitSet allowed, BitSet free, BitSet own) {}
+    record Cpus(BitSet allowed, BitSet free, BitSet own, boolean oversubscribed, boolean hasBacklog) {}
 
     ManagedThread(int threadId, CpuClaims claims) {
         this.threadId = threadId;
         this.thread = new KernelThread(threadId);
         this.claims = claims;
+    }
+
+    boolean hasBacklog() {
+        return role == ThreadRole.BACKGROUND && policy.hasBacklog();
     }
 
     void addClaimedCpu(BitSet cpus) {
@@ -50,7 +54,7 @@ final class ManagedThread {
     }
 
     private BitSet chooseLoopCpus(Cpus cpus) throws IOException {
-        policy.recordLoad(thread.readLoad());
+        policy.recordLoad(thread.readLoad(), cpus.oversubscribed, cpus.hasBacklog);
         long nowNanos = System.nanoTime();
         if (!policy.isPinned() || nowNanos - claimNanos > CpuClaims.CLAIM_NANOS) {
             claimedCpu = NO_CPU;
@@ -73,7 +77,7 @@ final class ManagedThread {
         if (cpus.free.isEmpty() || cpus.free.equals(cpus.allowed)) {
             return cpus.allowed;
         }
-        policy.recordLoad(thread.readLoad());
+        policy.recordLoad(thread.readLoad(), cpus.oversubscribed, cpus.hasBacklog);
         BitSet chosen = (BitSet) cpus.free.clone();
         if (policy.hasBacklog()) {
             chosen.or(cpus.own);

@@ -26,10 +26,12 @@ final class PinningPolicy {
         return runnableNanos >= BACKLOG_NANOS;
     }
 
-    void recordLoad(KernelThread.Load load) {
-        boolean contended = load.waitFraction() > CONTENDED_WAIT;
-        unsuitableNanos = contended || load.demand() < RELEASE_DEMAND ? unsuitableNanos + load.intervalNanos() : 0;
+    /** While {@code processHasBacklog}, the thread shares its CPU on purpose. */
+    void recordLoad(KernelThread.Load load, boolean oversubscribed, boolean processHasBacklog) {
+        boolean contended = load.waitFraction() > CONTENDED_WAIT && !processHasBacklog;
+        unsuitableNanos =
+                pinned && (contended || load.demand() < RELEASE_DEMAND) ? unsuitableNanos + load.intervalNanos() : 0;
         runnableNanos = load.demand() > BACKLOG_DEMAND ? runnableNanos + load.intervalNanos() : 0;
-        pinned = pinned ? unsuitableNanos < RELEASE_NANOS : load.demand() > PIN_DEMAND && !contended;
+        pinned = !oversubscribed && (pinned ? unsuitableNanos < RELEASE_NANOS : load.demand() > PIN_DEMAND);
     }
 }

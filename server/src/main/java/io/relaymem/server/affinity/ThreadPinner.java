@@ -1,5 +1,7 @@
 package io.relaymem.server.affinity;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,10 +23,13 @@ import org.slf4j.LoggerFactory;
 public final class ThreadPinner {
     private static final long BUSY_INTERVAL_NANOS = 100_000_000;
     private static final long IDLE_INTERVAL_NANOS = 2_000_000_000;
+    private static final int MAX_RUNNABLE_PER_CPU = 3;
     private static final AtomicBoolean STARTED = new AtomicBoolean();
 
     private final Map<Integer, ManagedThread> threadsById = new HashMap<>();
     private final CpuClaims claims;
+    private double runnableCount;
+    private long sampleNanos = System.nanoTime() - IDLE_INTERVAL_NANOS;
 
     ThreadPinner(Path claimsFile) throws IOException {
         claims = new CpuClaims(claimsFile);
@@ -55,11 +60,26 @@ public final class ThreadPinner {
         // The first thread is never pinned, so it keeps the CPUs that the operator gave the process.
         BitSet allowedCpus =
                 SchedulerCalls.getCpus((int) ProcessHandle.current().pid());
-        var cpus =
-                new ManagedThread.Cpus(allowedCpus, claims.findFreeCpus(allowedCpus, System.nanoTime()), new BitSet());
+        var cpus = new ManagedThread.Cpus(
+                allowedCpus,
+                claims.findFreeCpus(allowedCpus, System.nanoTime()),
+                new BitSet(),
+                sampleRunnableCount() > MAX_RUNNABLE_PER_CPU * (allowedCpus.cardinality() - 1),
+                threadsById.values().stream().anyMatch(ManagedThread::hasBacklog));
         threadsById.values().forEach(thread -> thread.addClaimedCpu(cpus.own()));
         threadsById.values().removeIf(thread -> !tryUpdateAffinity(thread, cpus));
         return !cpus.free().equals(allowedCpus);
+    }
+
+    /** Returns a moving average of the machine's runnable threads. */
+    private double sampleRunnableCount() throws IOException {
+        int count = Integer.parseInt(Splitter.on(CharMatcher.anyOf(" /"))
+                .splitToList(Files.readString(Path.of("/proc/loadavg")))
+                .get(3));
+        long elapsedNanos = System.nanoTime() - sampleNanos;
+        sampleNanos += elapsedNanos;
+        runnableCount += Math.min(1, (double) elapsedNanos / IDLE_INTERVAL_NANOS) * (count - runnableCount);
+        return runnableCount;
     }
 
     private void listThreads() throws IOException {

@@ -18,7 +18,21 @@ public final class RespWriteWarmup {
     public static void run(int dimension) {
         ByteBuf input = ByteBufAllocator.DEFAULT.directBuffer();
         String requestId = RequestIds.generateId();
-        appendCommand(input, "MEM.REMEMBER", "namespace", "id", "REQID", requestId, "TEXT", "text ".repeat(40), "TAG", "b", "TAG", "a", "VECTOR", "????".repeat(dimension));
+        appendCommand(
+                input,
+                "MEM.REMEMBER",
+                "namespace",
+                "id",
+                "REQID",
+                requestId,
+                "TEXT",
+                "text ".repeat(40),
+                "TAG",
+                "b",
+                "TAG",
+                "a",
+                "VECTOR",
+                "????".repeat(dimension));
         appendCommand(input, "MEM.FORGET", "namespace", "id", "REQID", requestId);
         RespDecoder decoder = new RespDecoder();
         ReplyBuffer reply = new ReplyBuffer();
@@ -32,7 +46,11 @@ public final class RespWriteWarmup {
     }
 
     private static void processWrite(RespArguments arguments, int dimension, ReplyBuffer reply) {
-        var write = (WriteRequest) RespRequestParser.parseRequest(Objects.requireNonNull(RespRequestParser.findKind(arguments)), RespRequestParser.copyNamespace(arguments), arguments, dimension);
+        var write = (WriteRequest) RespRequestParser.parseRequest(
+                Objects.requireNonNull(RespRequestParser.findKind(arguments)),
+                RespRequestParser.copyNamespace(arguments),
+                arguments,
+                dimension);
         new RespFormat(false, 0).encodeWriteResult(reply, 1, WriteCodec.encode(write).length, 1);
         reply.clear();
     }

@@ -19,7 +19,18 @@ class PinningPolicyTest {
     void leavesASharedCpuButToleratesAnInterruption() {
         assertThat(recordIntervals(1, 0.8, 0).isPinned()).isTrue();
         assertThat(recordIntervals(5, 1, 0.5).isPinned()).isTrue();
-        assertThat(recordIntervals(20, 1, 0.5).isPinned()).isFalse();
+        assertThat(recordIntervals(5, 1, 0.5).isPinned()).isFalse();
+    }
+
+    @Test
+    void sharesItsCpuWithItsOwnCompilerButNotWithAnOversubscribedMachine() {
+        KernelThread.Load contended = new KernelThread.Load(2_000_000_000, 1, 0.5);
+        policy.recordLoad(contended, false, true);
+        policy.recordLoad(contended, false, true);
+        assertThat(policy.isPinned()).isTrue();
+
+        policy.recordLoad(contended, true, true);
+        assertThat(policy.isPinned()).isFalse();
     }
 
     @Test
@@ -31,7 +42,7 @@ class PinningPolicyTest {
 
     private PinningPolicy recordIntervals(int intervalCount, double demand, double waitFraction) {
         for (int count = 0; count < intervalCount; count++) {
-            policy.recordLoad(new KernelThread.Load(100_000_000, demand, waitFraction));
+            policy.recordLoad(new KernelThread.Load(100_000_000, demand, waitFraction), false, false);
         }
         return policy;
     }
