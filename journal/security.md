@@ -49,5 +49,9 @@ it has no coverage feedback.
 
 The `bad_input` workload raised the other clients' write p99 from 12 to 126 ms. The guess was the 2 MiB vector, whose
 million elements were counted for the error message. With the count stopped at 8,192, the p99 was 78 ms and the recall
-p99 was worse, so on a machine where other processes took 59 to 71% of the CPU, no gain is shown. The worst second
-was the last of the bad input in both runs, when 800 connections close at once. That stall is not profiled.
+p99 was worse, so on a machine where other processes took 59 to 71% of the CPU, no gain is shown.
+
+In all four runs, the second in which the 800 connections close had a write p99 of 95 to 258 ms, against 7 to 15 ms in
+the third run's seconds without bad input. A CPU profile of the leader's event loop (1,044 samples) does not explain it: closing took 0.9%,
+the unread `COMMAND` replies 5.9%, HTTP 4.4%, JSON 2.2% and accepting 1.7%. The cause is open, and needs a wall-clock
+profile on an idle machine.
