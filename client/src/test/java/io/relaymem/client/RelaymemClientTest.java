@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -192,6 +193,27 @@ class RelaymemClientTest {
                         .join())
                 .isEqualTo(ErrorCode.OVERLOADED));
         assertThat(first.dataCommands.size()).isBetween(10_001, 10_000 + 4_096 + 1_000);
+    }
+
+    @Test
+    void aSlowLeaderReceivesEachWriteOnce() {
+        // Each pause is long enough for the client to look for another leader.
+        first.replies = () -> {
+            LockSupport.parkNanos(Duration.ofMillis(250).toNanos());
+            return WRITTEN;
+        };
+        second.setReply("-MOVED 1 " + first.getAddress() + "\r\n");
+
+        Stream.generate(() -> client.writeAsync("u1", Change.forget("m1")))
+                .limit(4)
+                .toList()
+                .forEach(CompletableFuture::join);
+        // The node reads in order, so this reply shows that it has read every earlier attempt.
+        first.setReply(WRITTEN);
+        client.write("u1", Change.forget("m1"));
+
+        assertThat(second.dataCommands).isNotEmpty();
+        assertThat(first.dataCommands).hasSize(5);
     }
 
     @Test

@@ -2,6 +2,8 @@ package io.relaymem.client.core;
 
 import io.relaymem.api.Request;
 import io.relaymem.api.WriteRequest;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One request, from submission to its outcome, across all attempts. */
@@ -30,6 +32,10 @@ final class Call {
     @Nullable
     Node lastNode;
 
+    /** The nodes that still hold an attempt of this write which a hedge has superseded; null until the first hedge. */
+    @Nullable
+    Set<Node> supersededNodes;
+
     @Nullable
     Call previous;
 
@@ -43,5 +49,12 @@ final class Call {
         this.callback = callback;
         this.deadlineNanos = deadlineNanos;
         write = request instanceof WriteRequest;
+    }
+
+    void addSupersededNode(Node node) {
+        if (supersededNodes == null) {
+            supersededNodes = new HashSet<>();
+        }
+        supersededNodes.add(node);
     }
 }

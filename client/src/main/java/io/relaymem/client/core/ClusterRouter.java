@@ -125,8 +125,7 @@ final class ClusterRouter {
             return;
         }
         if (!call.write) { slowNode.getHealth().recordOverdueRecall(core.getNowNanos()); }
-if (slowNode.isSilent() || (!call.write && call.inFlightCount == 1 && hedgePolicy.tryAcquireToken())) {
-            enqueueCall(call);
+if (slowNode.isSilent() || (!call.write && call.inFlightCount == 1 && hedgePolicy.tryAcquireToken())) { if (call.write) { call.addSupersededNode(slowNode); } enqueueCall(call);
         }
     }
 

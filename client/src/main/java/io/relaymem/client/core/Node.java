@@ -81,6 +81,12 @@ final class Node {
 
     /** Requires {@link #hasCapacity}. */
     void sendCall(Call call, long nowNanos) {
+        // The open attempt becomes the latest again. Another one would be logged and replicated by a node that is
+        // already slow.
+        if (call.supersededNodes != null && call.supersededNodes.remove(this)) {
+            call.lastNode = this;
+            return;
+        }
         int start = output.getLength();
         core.getProtocol().encodeRequest(call.request, address, output);
         int size = output.getLength() - start;
@@ -189,6 +195,9 @@ final class Node {
         inFlightCount--;
         getLimit(call).removeAttempt();
         call.inFlightCount--;
+        if (call.supersededNodes != null) {
+            call.supersededNodes.remove(this);
+        }
     }
 
     @Override
