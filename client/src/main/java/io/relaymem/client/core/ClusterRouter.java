@@ -124,8 +124,14 @@ final class ClusterRouter {
         if (call.finished || !slowNode.equals(call.lastNode) || !hasAlternative(slowNode)) {
             return;
         }
-        if (!call.write) { slowNode.getHealth().recordOverdueRecall(core.getNowNanos()); }
-if (slowNode.isSilent() || (!call.write && call.inFlightCount == 1 && hedgePolicy.tryAcquireToken())) { if (call.write) { call.addSupersededNode(slowNode); } enqueueCall(call);
+        if (!call.write) {
+            slowNode.getHealth().recordOverdueRecall(core.getNowNanos());
+        }
+        if (slowNode.isSilent() || (!call.write && call.inFlightCount == 1 && hedgePolicy.tryAcquireToken())) {
+            if (call.write) {
+                call.addSupersededNode(slowNode);
+            }
+            enqueueCall(call);
         }
     }
 

@@ -1,0 +1,70 @@
+# 400 nodes on one machine
+
+**Problem.** 80 clusters must migrate under 280,000 requests/s on 32 cores and 64 GiB: 0.08 of a core and about 140 MiB for each
+process. Every figure here is one run. The tables of results are in `docs/sizing.md`.
+
+## Footprint
+
+Means of five nodes with 37,500 memories, on a loaded 8-core machine:
+
+| JVM options | Private memory, MiB | C2 compiler, s | Replica thread at 1,600 requests/s |
+|---|---|---|---|
+| Defaults (at 3,500 requests/s) | 230 | 10.0 | |
+| Small heap, no huge pages, one processor | 178 | 8.9 | 12% |
+| + trimming of the native heap | 156 | 9.1 | 12% |
+| + a shared class archive | 146 | 9.6 | 12% |
+| Trimming, only C1 | 138 | 0 | 20% |
+| Trimming, shorter texts, C2 only for the vector package | 146 | 0.5 | 19% |
+| The same, C2 only for the engine | 149 | 3.1 | 19% |
+| **The same, C2 with default traps and less inlining** | 149 | 4.2 | 14% |
+
+The last row is the default for nodes that share cores. The class archive needs a training run, so only the benchmark script uses
+it. Without it, 400 nodes reached 146 MiB each and left 1.4 GiB free.
+
+## Run 1: it works at 40,000 requests/s, but the compilers take the machine
+
+The migration took 53 s with no wrong answer. C2 used 14.5 of each node's 33.7 CPU seconds, which led to the last row above. All
+80 clusters had nearly the same p99 of 5 s, which pointed at the generator: Linux divides the CPU among sessions, and it was one
+of 401. Each node also spent 0.4 s on rereading `fleet.json` whenever another node started; it now rereads it only to redirect.
+
+## Run 2: elections livelock at 280,000 requests/s
+
+`fleet migrate` stopped at its canary, whose epoch had passed 900 after 90 s of elections; the other 79 clusters were not
+touched. The fleet logged 20,128 elections and 135 leaders, and recovered by itself when the load ended.
+
+An election needs two fsyncs in sequence, and a voter waited a fixed 150 ms for the winner before it campaigned itself. Candidates
+had a backoff, but a competitor's higher epoch reset it. The simulator had never shown this, because its fsync times are uniform
+from zero, so some round is always fast: with a mean of 200 ms, all 20 seeds still elected a leader. A constant delay reproduces it.
+
+| Seconds to a leader, 10 seeds, at a delay of | 150 ms | 250 ms | 500 ms |
+|---|---|---|---|
+| Before | none in 15 | none in 15 | none in 15 |
+| Voters and candidates double their wait from the third election on | 1.1 to 3.7 | one seed over 15 | two seeds over 15 |
+| **+ the same wait, once, after granting a pre-vote** | 1.1 to 4.0 | 1.7 to 5.6 | 3.1 to 7.4 |
+
+The second step matters because a candidate's request leaves only after its own fsync, and others used to start in that time.
+
+## Run 3: the client multiplies writes
+
+Loading the data failed twice. One cluster had 36,069 log entries and a snapshot of 208 KB: about 80 entries for each distinct
+write. A starved leader is often silent for 100 ms. The client then looked for another leader, and at the next reply sent all
+open writes to the same one again, outside any budget. Request ids kept the results right, but each copy was logged and replicated,
+which made the leader slower still. Run 2's logs show the same in milder form. The wrong guess was cold code: a warm-up load before
+the second attempt changed nothing.
+
+The client now never sends a write to a node that holds an unanswered attempt of it. In the regression test, a slow leader receives
+5 commands for 5 writes instead of 9. **400 nodes have not been run with this fix**, so the full rate remains unproven.
+
+Reading the client for this also showed that its pending limit and retry budget were shared by all clusters, so a dead cluster
+could fail requests to healthy ones. Both are now per cluster.
+
+## Is a run on separate machines needed?
+
+Yes, and none has been made. One machine answered the questions about routing, orchestration and correctness. It cannot answer
+this one: **does a cluster meet the latency limits through its migration when each node has its own cores and disk, and the read
+barrier crosses a real network?** Here, a request at 40,000 requests/s costs about 700 µs of CPU, so the full rate at low
+latency would need some 200 cores, and all nodes share one disk.
+
+Clusters share nothing, so 400 machines are not needed. Two clusters on ten 4-core machines, with one more for the generator at
+7,000 requests/s, give each node its production load. That run would also be the first of the systemd unit, and of redirects
+between real hosts.
