@@ -51,3 +51,15 @@ The first profile of the nodes was dominated by cache misses: 15% of their CPU w
 least-loaded routing, all five nodes keep their own copy of every hot namespace in the CPU caches. Each namespace now
 prefers one node, and spills to another when that has a third fewer unanswered recalls. The gain is reasoned: the runs
 before the change shared the machine with other work, so it was not measured by itself.
+
+## Overload and returning nodes
+
+In `storm` at 200,000 requests/s, nodes refused 4.4 million requests. Sending them kept the generator so busy that it was
+still behind its schedule 10 s after the burst, and goodput fell to 134,000 in one second. The client now halves its
+requests in flight on a node that refuses. In the next run, at 240,000, no request failed with `OVERLOADED`, goodput was
+287,000 to 374,000, and p99 was normal after 1.2 s. That run also had pinned threads. Clients without such a limit still
+depend on the nodes' refusals.
+
+A fixed slow start of 15 s was too long for a node that is soon warm, and too short for one that is not. It is now 10 s,
+and prolonged by overdue recalls. A resumed node got its full share while it was still behind (p99 25 ms in that second),
+so it now has one of 2 s. Neither was measured separately.

@@ -53,3 +53,14 @@ Commit `f319bf7` adds the variants and the script, and commit `49fe2ef` removes 
 
 The barrier now asks all peers. Lease reads were rejected without a build: they trust a clock, and a paused holder's
 clock can stop.
+
+## Commits from barrier replies
+
+A recall of a busy namespace waited for the leader's commit message, and so for every stall of the leader. Two changes
+(ef847f2) depart from the original rules. Any majority's highest position is a barrier, so late replies may lower it. And
+three replies that hold an entry from its own epoch are what a leader needs to commit it, so a follower may do the same.
+
+The guess was that this wait caused the tail in ordinary seconds. It did not: [waiting for a CPU](cpu-pinning.md) did.
+Switching the change each second within one run gave a median recall p99 of 5.2 ms with it and 5.1 without. Once the loops
+were pinned, it gave 3.8 against 4.7 ms, and a median latency of 1.1 against 1.3. It also lets busy namespaces be recalled
+while the leader is paused, which `BarrierCommitTest` shows. It costs one byte in a reply, and a second place that commits.

@@ -1,6 +1,7 @@
 package io.relaymem.cli;
 
 import io.relaymem.bench.BenchCommand;
+import io.relaymem.bench.relaymem.OperationsCommand;
 import io.relaymem.bench.soak.SoakCommand;
 import io.relaymem.cli.data.ExportCommand;
 import io.relaymem.cli.data.ForgetCommand;
@@ -54,6 +55,7 @@ import picocli.CommandLine.Model.OptionSpec;
             TokenCommand.class,
             CertificateCommand.class,
             BenchCommand.class,
+            OperationsCommand.class,
             SoakCommand.class,
             ChaosCommand.class,
             PowerLossCommand.class,

@@ -60,7 +60,7 @@ public final class ClusterTarget implements Target {
     }
 
     /** Starts a cluster for {@code workload} in a temporary directory; {@link #close} removes it. */
-    public static Target startCluster(Workload workload, ClientProtocol protocol) {
+    public static ClusterTarget startCluster(Workload workload, ClientProtocol protocol) {
         ClusterOptions options = ClusterOptions.builder()
                 .basePort(FreePorts.findBasePort())
                 .phase(Phase.valueOf(workload.phase().toUpperCase(Locale.ROOT)))
@@ -96,13 +96,19 @@ public final class ClusterTarget implements Target {
 
     @Override
     public Driver openDriver(EventLoop loop, int connectionCount, int pipelineDepth) {
-        if (protocol == ClientProtocol.RESP) {
+        // Like common HTTP clients, the driver does not pipeline.
+        return openPipelinedDriver(
+                loop, protocol, connectionCount, protocol == ClientProtocol.HTTP ? 1 : pipelineDepth);
+    }
+
+    Driver openPipelinedDriver(EventLoop loop, ClientProtocol driverProtocol, int connectionCount, int pipelineDepth) {
+        if (driverProtocol == ClientProtocol.RESP) {
             return endpoint.openDriver(loop, connectionCount, pipelineDepth);
         }
         ClusterLayout layout = ClusterLayout.ofAllSlots(
                 cluster.getNodes().stream().map(ClusterNode::getHttpAddress).toList());
-        // Like common HTTP clients, the driver does not pipeline.
-        return new ClientDriver(loop, List.of(layout), cluster.getCredentials(), connectionCount, 1, HttpProtocol::new);
+        return new ClientDriver(
+                loop, List.of(layout), cluster.getCredentials(), connectionCount, pipelineDepth, HttpProtocol::new);
     }
 
     @Override

@@ -68,6 +68,10 @@ final class HttpProtocol implements Protocol {
         return switch (request) {
             case WriteRequest write -> {
                 OperationJson.putText(json, "request_id", write.requestId());
+                if (write.operations().size() > 1) {
+                    json.set("operations", OperationJson.encodeOperations(write.operations()));
+                    yield "batch";
+                }
                 json.setAll(OperationJson.encodeFields(write.operations().getFirst()));
                 yield OperationJson.getName(write.operations().getFirst());
             }

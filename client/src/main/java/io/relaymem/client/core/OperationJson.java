@@ -63,8 +63,12 @@ public final class OperationJson {
     }
 
     static byte[] encodeBatch(List<Operation> operations) {
+        return encodeOperations(operations).toString().getBytes(UTF_8);
+    }
+
+    public static ArrayNode encodeOperations(List<Operation> operations) {
         ArrayNode json = NODES.arrayNode();
         operations.forEach(operation -> json.add(encodeFields(operation).put("op", getName(operation))));
-        return json.toString().getBytes(UTF_8);
+        return json;
     }
 }

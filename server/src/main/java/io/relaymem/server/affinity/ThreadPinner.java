@@ -35,9 +35,9 @@ public final class ThreadPinner {
         claims = new CpuClaims(claimsFile);
     }
 
-    /** Manages the threads of this process from now on. */
+    /** Manages the threads of this process from now on, unless the property {@code relaymem.noCpuPinning} is true. */
     public static void start() {
-        if (!STARTED.getAndSet(true)) {
+        if (!Boolean.getBoolean("relaymem.noCpuPinning") && !STARTED.getAndSet(true)) {
             Thread.ofPlatform().name("affinity").daemon().start(ThreadPinner::runUpdates);
         }
     }

@@ -20,6 +20,7 @@ enum ThreadRole {
             "engine-",
             "load",
             "warm-up",
+            "ForkJoinPool.co",
             "ZWorker"),
     OTHER(0);
 
