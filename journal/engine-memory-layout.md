@@ -72,6 +72,9 @@ Asking for large blocks of a batch's whole size made a small engine compact in v
 times longer. The demand is now at most a quarter of the free space, and the work is bounded by the store's size.
 
 **1.25 is still missed** where namespaces have a vector index. Of 520 logical bytes, the overhead is about 138: 86 for the
-vector index, 23 for the record, and 14 each for the id and version indexes. Gaps add 2 to 7%, and request ids up to a
+vector index, 23 for the record, and 14 each for the id and version indexes. Gaps and spare chunks add 2 to 15%, and request ids up to a
 tenth of `max-memory` at mean load. Dropping the fine codes would save 6%, but makes searches 25 to 100% slower, and the target
 would still be missed once the request-id table is full.
+
+With 10,000 namespaces of 96 memories, the resident ratio was 1.35 after loading and 1.40 after the size change, at 494 MB. A
+run with 37,500 namespaces of 192 memories was stopped after 80 s, without a result.
