@@ -382,6 +382,22 @@
       from: "state.getLog(position.layer()).contains(position)"
       to: "position.index() <= state.getEnd().index()"
 
+- name: barrier_commits_sealed_copy
+  rule: The barrier reply of a sealed node commits no legacy entry
+  test: scenario.BarrierCommitTest#copyToASealedNodeDoesNotCompleteACommit
+  edits:
+    - in: consensus.state.ReplicaState
+      from: "&& !isRefusing(end.layer())"
+      to: ""
+
+- name: barrier_commits_with_stale_node
+  rule: A barrier reply counts for a commit only if its node is current in the entry's layer
+  test: scenario.BarrierCommitTest#nodeThatLostItsRaftVoteDoesNotCompleteACommit
+  edits:
+    - in: consensus.state.ReplicaState
+      from: "&& getStatus(end.layer()) == DiskStatus.CURRENT"
+      to: ""
+
 - name: read_joins_round
   rule: A round serves only the recalls that preceded it
   test: scenario.RecallTest#recallDoesNotJoinARoundInProgress

@@ -1,10 +1,16 @@
 package io.relaymem.simulator.scenario;
 
+import static io.relaymem.consensus.log.Layer.LEGACY;
 import static io.relaymem.consensus.log.Layer.RAFT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.simulator.cluster.RecallAttempt;
 import io.relaymem.simulator.cluster.WriteAttempt;
+import io.relaymem.simulator.network.Interceptor;
+import io.relaymem.simulator.network.MessageFilter;
 import org.junit.jupiter.api.Test;
 
 /** What a node may conclude from the replies to a read barrier, without the leader. */
@@ -62,6 +68,84 @@ class BarrierCommitTest extends Scenario {
         recallBriefly(B);
 
         assertThat(write.isCommitted()).isFalse();
+    }
+
+    @Test
+    void copyToASealedNodeDoesNotCompleteACommit() {
+        script.enterShadowPhase(A, E);
+        WriteAttempt write = appendOnAAndB();
+        Position writePosition = getState(A).getEnd();
+        appendFenceWithoutAAndB();
+        holdMessages(selectAppends(RAFT).from(C).to(A, B));
+        script.runOnly(A, B, C).electLeader(C, RAFT);
+        waitForFence(C);
+        script.runOnly(C, D)
+                .runUntil("D receives the copy", () -> getState(D).getEnd().equals(writePosition));
+
+        recallWithDurableEnd(writePosition, D, A, B);
+        assertThat(write.isCommitted()).isFalse();
+
+        // The first fence, which excludes the write, can still commit.
+        script.runOnly(A, B, E);
+        restartAndElect(E, RAFT);
+        script.commitWrite(E);
+        assertThat(write.isCommitted()).isFalse();
+    }
+
+    @Test
+    void nodeThatLostItsRaftVoteDoesNotCompleteACommit() {
+        script.enterShadowPhase(B, A);
+        Interceptor intentReplies = replicateIntentWithoutCommit();
+        Interceptor appendsOfE = holdMessages(selectAppends(RAFT).from(E));
+        script.runOnly(C, D, E).electLeader(E, RAFT);
+        restartWithEmptyDisk(C);
+        script.runOnly(B, C, D, E);
+        waitUntilCurrent(C, LEGACY);
+        script.runOnly(A, B, C);
+        deliverHeldMessages(intentReplies, A);
+        intentReplies.stopIntercepting();
+        waitForFence(C);
+        script.replicateLogs();
+
+        recallWithDurableEnd(getState(A).getEnd(), B, A, C);
+        assertThat(getState(B).getApplied().hasFence()).isFalse();
+
+        // E won its term with the lost vote, and removes the fence.
+        appendsOfE.stopIntercepting();
+        script.runOnly(B, D, E)
+                .runUntil("B removes the fence", () -> getState(B).getFence() == null);
+    }
+
+    /** Leaves a fence only at E, from the seals of C, D and E. */
+    private void appendFenceWithoutAAndB() {
+        holdMessages(selectAppends(LEGACY));
+        script.runAll();
+        commitIntent(E).stopIntercepting();
+        script.runOnly(C, D, E);
+        waitForFence(E);
+        script.runOnly(E);
+        exchangeMessages();
+    }
+
+    /** The returned interceptor holds the acknowledgements for the Raft leader A. */
+    private Interceptor replicateIntentWithoutCommit() {
+        Interceptor replies =
+                holdMessages(MessageFilter.ofType(Message.AppendReply.class).to(A));
+        script.getCluster().submitMigration(A, MigrationStep.HANDOFF);
+        script.replicateLogs();
+        return replies;
+    }
+
+    /** Runs only {@code nodeIds}, which must all have {@code expectedEnd} on disk, and recalls at the first. */
+    private void recallWithDurableEnd(Position expectedEnd, int... nodeIds) {
+        script.runOnly(nodeIds);
+        exchangeMessages();
+        for (int nodeId : nodeIds) {
+            script.requireStep(
+                    "node " + nodeId + " has stored " + expectedEnd,
+                    getState(nodeId).getDurableEnd().equals(expectedEnd));
+        }
+        recallBriefly(nodeIds[0]);
     }
 
     private WriteAttempt appendOnAAndB() {
