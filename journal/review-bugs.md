@@ -36,3 +36,44 @@ The simulator missed the first two because its liveness check lets the legacy la
 | 5985dbb | The power-loss scenario cuts the power ten times and compares log ends. | Stricter. |
 | 7d9aa44 | The liveness check accepts more equal digests than it has healthy nodes, and its timeout fell from 100 to 25 elections. | Stricter overall: each run still ends with equal digests on all nodes. |
 | b2e98c5 | The half-close test has 10 dependent rounds instead of 200, each with 2,500 pings. | Equal for half-closing. It no longer shows that a long alternating pipeline succeeds; that now gets `OVERLOADED` after 1.3 s. |
+
+## Second review: the changes after 5f73acb
+
+Another model that had written none of them read barrier commits, generations, leader transfer, compaction, the bounded
+log, the parallel snapshot load, backup, the freeing of log chunks, the 4-bit search bound, prefetching, tokens, TLS and
+the fleet's role query. It found no wrong answer, data loss, use after free or access outside a token. Except for the runs
+named here, that is reasoned. It did not read the MCP server, the Python client, the HTTP reader or the CPU pinning.
+
+### Barrier commits (ef847f2)
+
+All three guards of `acknowledged` in `ReplicaState.requestSync` are needed. Two had no test:
+
+| Guard | Counterexample without it | Mutation |
+|---|---|---|
+| Not sealed | A and B hold a legacy write, and only E holds a fence that excludes it. A second Raft leader copies the write to the sealed D, which counts A, B and itself and applies it. E then wins and commits its fence. | `barrier_commits_sealed_copy` |
+| Current in the entry's layer | C votes for E, loses its disk, and rejoins only the legacy layer. The deposed A stores a fence on A, B and C. B counts all three and applies it. E then removes that fence. | `barrier_commits_with_stale_node` |
+
+The status guard looks redundant, because a round ignores replies that are not `current`. That status is the legacy
+layer's, however. Both scenarios are in `BarrierCommitTest`; each passes, and fails under its mutation. A single run of
+`PerturbedScenariosTest` on only that class's six scenarios passed 600 seeds. The class is not in its committed list.
+
+### Tests that changed
+
+| Test | Change | As strict? |
+|---|---|---|
+| `RecallTest`: `followerThatHoldsAnUnappliedWriteWaitsForIt`, `expiryCountsAsAWrite` | The entry commits on three nodes instead of five, and the leader is absent during the follower's recall. | Yes. In the old schedules the follower may now commit and answer correctly. The assertions are the same, and `no_namespace_wait` and `expiry_is_not_a_write` still fail with a stale recall. |
+| `RecallTest`: `namespaceListingWaitsForAnUnappliedWrite` | The same schedule. | Yes (reasoned). No mutation names this test. |
+| `ReplicationTest`: Raft's figure 8 | The setup moved to a method. | Same schedule and assertions. |
+| `HttpProtocolTest`: incomplete requests | Moved to `BadInputTest`. | The same three cases and the idle connection, plus an anonymous one. |
+| `ErrorBoundTest` | Checks both passes. The tight case has new vectors, and permits a slack of 0.0032 (fine) or 0.0067 (coarse) instead of 0.0003. | Equal for exactness: the slack must not be negative. **Weaker** at detecting a bound that is slightly too small, because the rounding allowance of 0.002 can hide it. |
+| Engine `RequestGenerator`, `PinnedScanTest` | Recalls also draw counts, filters and listings. | Wider, but searches fell from 1/3 to 2/7 of the generator's recalls, and gets to 1/7. |
+| Simulator invariants | State is kept for each machine instead of each node id. | Equal, with one more invariant. |
+| Simulator random settings | Add a log limit and compaction. Only seeds that end in 8 get replacements and operator transfers. | Wider. The new settings can change a recorded seed's schedule, so it may no longer reach its original failure. |
+
+### Chaos run
+
+`./relaymem chaos --seed 80517 --duration 120` at c91bedd, once, on 8 shared cores whose load average rose from 13 to 33:
+**failed**, with 19 of 20 promises passed over 592,418 requests. No answer was wrong and no write was lost. Six replies
+exceeded 2 s. The five that the summary lists took 2,113 to 2,203 ms. They were HTTP errors (`OUTCOME_UNKNOWN`,
+`REPLICA_BEHIND`) for requests sent within 3 s after a restarted node opened its ports. The request timeout of up to 1,650 ms
+leaves 350 ms, which a cold JVM on a saturated machine probably used up. That cause is not confirmed.
