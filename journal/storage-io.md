@@ -54,7 +54,8 @@ The CPU column divides the whole run's CPU time by the syncs after its first 3 s
   syncs/s. Against that, they need a JDK option that compiles without a warning only through reflection, and a fallback
   for file systems without them. They also bypass the page cache, so a power-loss test that drops the page cache could
   not catch a build without fsync. Commit e7e3398 removes them.
-- **Background writes are buffered and throttled.** Throttling lowered p99 in all three rounds of the first attempt, and
+- **Background writes are buffered and throttled** (snapshot parts later [became direct](large-nodes.md)).
+  Throttling lowered p99 in all three rounds of the first attempt, and
   removed the snapshot's effect in one run of the second, but not in the other. Direct writes with pauses did about as
   well, and would need the same fallback. The cost is a snapshot that takes up to four times as long. The final code
   pauses only for the duration of the fsync, because copying into the page cache does not occupy the device; that

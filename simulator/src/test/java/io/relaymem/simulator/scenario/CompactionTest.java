@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.relaymem.api.Operation;
 import io.relaymem.consensus.config.SnapshotLimits;
 import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.request.CompactionOutcome;
 import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.cluster.CrashKind;
@@ -63,6 +64,20 @@ class CompactionTest extends Scenario {
         compactFiles(A);
 
         assertThat(findSecret(A)).isEmpty();
+    }
+
+    @Test
+    void unappliedEntryOutlivesACompaction() {
+        useSettings(SETTINGS);
+        script.enterRaftPhase(A);
+        appendInIsolation(A);
+        Position expectedEnd = getState(A).getEnd();
+
+        getNode(A).callReplica(replica -> replica.getStorageCommands().compactFiles(_ -> {}));
+        script.runFor(SECOND);
+        getNode(A).restartProcess(CrashKind.PROCESS);
+
+        assertThat(getState(A).getEnd()).isEqualTo(expectedEnd);
     }
 
     @Test
