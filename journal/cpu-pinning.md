@@ -42,7 +42,7 @@ so another load generator on the same machine will gain less.
 
 In design 3, a loop that had to wait was at first not pinned, so the restarted node's loop disturbed the others. With that
 changed, and the machine's count of runnable threads as the guard, `main-job` at 260,000/s went from 7.6 to 5.5 ms (one
-run each).
+run each). A released loop is now pinned again at once, elsewhere, so its test looks at the interval of the release.
 
 ## Costs and failures
 

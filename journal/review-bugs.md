@@ -13,7 +13,9 @@ failed before its fix. The crashes are reasoned from the default limits; none wa
 
 The simulator missed the first two because its liveness check lets the legacy layer elect a new holder.
 
-## Known and not fixed
+## Left by the first review
+
+All six were addressed later. The content hash now has 51 bits.
 
 - While a node loads, its status says `phase=legacy` and `owner=legacy`, also after the fence. `leader` is null.
 - Nothing slows writes while a snapshot is written. With many gigabytes of memories and a high write rate, the log can
