@@ -53,7 +53,9 @@ which made the leader slower still. Run 2's logs show the same in milder form. T
 the second attempt changed nothing.
 
 The client now never sends a write to a node that holds an unanswered attempt of it. In the regression test, a slow leader receives
-5 commands for 5 writes instead of 9. **400 nodes have not been run with this fix**, so the full rate remains unproven.
+5 commands for 5 writes instead of 9. With 15 nodes confined to one core, 25 s of loading stored 11,524 memories at 1.3 log
+entries each; the old client, run next on the same nodes, stored 7,579 at 11.8 each.
+**400 nodes have not been run with this fix**, so the full rate remains unproven.
 
 Reading the client for this also showed that its pending limit and retry budget were shared by all clusters, so a dead cluster
 could fail requests to healthy ones. Both are now per cluster.
