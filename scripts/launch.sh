@@ -20,6 +20,8 @@ launch_command() {
       jvm_options=(-XX:+UseZGC -Xms1g -XX:SoftMaxHeapSize=1g -XX:+AlwaysPreTouch -XX:PerMethodTrapLimit=0
         -XX:PerBytecodeTrapLimit=0 -Dio.netty.leakDetection.level=disabled)
       ;;
+    # The demo's rate is low, so C2 would cost more CPU than it saves.
+    demo) jvm_options=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC) ;;
     simulate) jvm_options=(--add-modules=jdk.incubator.vector -XX:+UseParallelGC) ;;
     # These commands are short, so start-up time matters most.
     cluster | fleet | migrate | leader | recover | compact | token | remember | recall | forget | namespaces)

@@ -17,17 +17,39 @@ final class NodeCommandLine {
     private static final String CLASS_PATH_PREFIX_VARIABLE = "RELAYMEM_NODE_CLASS_PATH_PREFIX";
     private static final String MAIN_CLASS = "io.relaymem.server.NodeMain";
 
+    /** Replaces itself with the JVM, in a session that the terminal's SIGINT and SIGHUP do not reach. */
+    private static final List<String> OWN_SESSION_PREFIX = List.of("setsid");
+
+    /**
+     * For nodes that depend on the peer proxy in this process. Linux divides a saturated CPU equally among sessions, so
+     * this process would otherwise get one node's share for the traffic of all nodes and clients.
+     */
+    private static final List<String> SHARED_SESSION_PREFIX = List.of("env", "--ignore-signal=INT");
+
+    /**
+     * Four times C2's default thresholds, for nodes without a core each, whose compiler takes its CPU time from the
+     * event loop. The methods that use the Vector API keep their absolute thresholds. See journal/cold-start.md.
+     */
+    private static final List<String> DELAYED_OPTIMIZATION_OPTIONS = List.of(
+            "-XX:Tier4InvocationThreshold=20000",
+            "-XX:Tier4MinInvocationThreshold=2400",
+            "-XX:Tier4CompileThreshold=60000",
+            "-XX:Tier4BackEdgeThreshold=160000",
+            "-XX:CompileCommand=CompileThresholdScaling,io.relaymem.engine.vector.VectorBlock::computeLane*,0.005",
+            "-XX:CompileCommand=CompileThresholdScaling,io.relaymem.engine.vector.UpperBounds::*AtLeast,0.005");
+
     private NodeCommandLine() {}
 
     static List<String> buildCommand(ClusterOptions options, Path configFile) {
-        // setsid replaces itself with the JVM, in a session that the terminal's SIGINT and SIGHUP do not reach.
-        List<String> command = new ArrayList<>(List.of(
-                "setsid",
-                Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+        List<String> command = new ArrayList<>(options.proxyPeers() ? SHARED_SESSION_PREFIX : OWN_SESSION_PREFIX);
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(readDefaultJvmOptions());
         command.add("-Dlogback.configurationFile=io/relaymem/cluster/node-logback.xml");
-        command.addAll(
-                NodeFootprint.listJvmOptions(options, Runtime.getRuntime().availableProcessors()));
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        if (options.nodeCount() > coreCount) {
+            command.addAll(DELAYED_OPTIMIZATION_OPTIONS);
+        }
+        command.addAll(NodeFootprint.listJvmOptions(options, coreCount));
         command.addAll(options.jvmOptions());
         splitValues(readVariable(JVM_OPTIONS_VARIABLE), "\\s+").forEach(command::add);
         command.addAll(List.of("-cp", buildClassPath(options), MAIN_CLASS, "--config", configFile.toString()));

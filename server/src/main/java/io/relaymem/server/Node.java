@@ -1,5 +1,6 @@
 package io.relaymem.server;
 
+import com.google.common.base.Stopwatch;
 import io.netty.channel.Channel;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
@@ -16,6 +17,7 @@ import io.relaymem.server.resp.RespConnection;
 import io.relaymem.server.security.ClientSecurity;
 import io.relaymem.server.status.EventCounters;
 import io.relaymem.server.status.NodeMetrics;
+import io.relaymem.server.warmup.RequestWarmup;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,9 +32,6 @@ import org.slf4j.LoggerFactory;
 /** One running node: its event loops, its three listeners and its replica. */
 public final class Node implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
-
-    /** How long a loop executes recalls before it returns to its sockets. */
-    private static final long RECALL_TIME_SLICE_NANOS = 400_000;
 
     /** The time slice while the replica has more to do, which gives applying priority over recalls. */
     private static final long REDUCED_TIME_SLICE_NANOS = 50_000;
@@ -73,18 +72,24 @@ public final class Node implements AutoCloseable {
         operatorEndpoints = new OperatorEndpoints(host, host, new NodeMetrics(counters, budget, events));
     }
 
+    /** Starts the node without a warm-up. */
+    public void start() {
+        start(() -> {});
+    }
+
     /**
      * Starts the node, and returns when its data is loaded. Clients are accepted once it is, or after a short delay, so
-     * that a node with much data can report its progress.
+     * that a node with much data can report its progress. In both cases, {@code warmup} runs first.
      */
-    public void start() {
+    public void start(Runnable warmup) {
         connectPeers();
         CompletableFuture<?> loading = CompletableFuture.runAsync(
                 this::loadData, Thread.ofPlatform().name("load").daemon()::start);
         try {
-            loading.copy()
-                    .completeOnTimeout(null, MAX_LISTEN_DELAY_MS, TimeUnit.MILLISECONDS)
-                    .join();
+            CompletableFuture<?> listenDelay =
+                    loading.copy().completeOnTimeout(null, MAX_LISTEN_DELAY_MS, TimeUnit.MILLISECONDS);
+            warmup.run();
+            listenDelay.join();
             listenForClients();
             loading.join();
         } catch (CompletionException e) {
@@ -95,15 +100,21 @@ public final class Node implements AutoCloseable {
     /** Starts the event loops and the peer connections. */
     public void connectPeers() {
         loops.getFirst().start(this::runReplicaIteration);
-        processors.stream()
-                .skip(1)
-                .forEach(processor -> processor.getLoop().start(() -> runClientIteration(processor)));
+        processors.stream().skip(1).forEach(processor -> processor.getLoop().start(processor::runClientIteration));
 
         loops.getFirst()
                 .scheduleRepeatedly(
                         new LeaderWarmup(host, config.settings().dimension())::checkLoad,
                         LeaderWarmup.CHECK_INTERVAL_MS);
         host.connectPeers();
+    }
+
+    /** Runs a {@link RequestWarmup}, and returns its counters. */
+    public RequestCounters warmUpRequests() {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        RequestCounters counters = new RequestWarmup(host, operatorEndpoints, onFatalError).runRequests();
+        LOGGER.info("Warmed up the request path in {}", stopwatch);
+        return counters;
     }
 
     /** Opens the client ports. The node answers status, and refuses data requests until {@link #loadData} has finished. */
@@ -162,14 +173,9 @@ public final class Node implements AutoCloseable {
         for (int index = processors.size() - 1; index >= 0; index--) {
             processors.get(index).flushCompletions();
         }
-        boolean hasMoreWork =
-                local.processRequests(waitNanos == 0 ? REDUCED_TIME_SLICE_NANOS : RECALL_TIME_SLICE_NANOS);
+        boolean hasMoreWork = local.processRequests(
+                waitNanos == 0 ? REDUCED_TIME_SLICE_NANOS : RequestProcessor.RECALL_TIME_SLICE_NANOS);
         return hasMoreWork ? 0 : waitNanos;
-    }
-
-    private static long runClientIteration(RequestProcessor processor) {
-        processor.flushSubmissions();
-        return processor.processRequests(RECALL_TIME_SLICE_NANOS) ? 0 : Long.MAX_VALUE;
     }
 
     private List<IoLoop> getClientLoops() {

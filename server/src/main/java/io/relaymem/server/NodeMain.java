@@ -40,12 +40,14 @@ public final class NodeMain {
         Node node;
         try {
             NodeConfig config = NodeConfigFile.readConfig(configFile);
+            CompletableFuture<?> warmup = CompletableFuture.runAsync(
+                    () -> NodeWarmup.warmUp(config.settings().dimension()),
+                    Thread.ofPlatform().name("warm-up").daemon()::start);
             node = new Node(config, NodeMain::haltProcess);
-            node.start();
-            Thread.ofPlatform()
-                    .name("warm-up")
-                    .daemon()
-                    .start(() -> NodeWarmup.warmUp(config.settings().dimension()));
+            node.start(() -> {
+                warmup.join();
+                node.warmUpRequests();
+            });
         } catch (ConfigException | StorageException e) {
             System.err.println("relaymem: " + e.getMessage());
             return EXIT_FAILURE;

@@ -7,7 +7,7 @@ import io.relaymem.engine.MemoryEngine;
 import java.nio.ByteBuffer;
 
 /** Adapts the engine to the replica's port; neither module depends on the other. */
-record EngineStateMachine(MemoryEngine engine) implements StateMachine {
+public record EngineStateMachine(MemoryEngine engine) implements StateMachine {
     @Override
     public void prefetchWrite(ByteBuffer buffer, int offset, int length) {
         engine.prefetchWrite(buffer, offset, length);

@@ -19,7 +19,7 @@ final class RecallScheduler {
     private static final int MAX_QUIET_IN_FLIGHT_COUNT = 4;
 
     private final RequestProcessor processor;
-    private final ReplicaGateway replica;
+    private final RequestGateway replica;
     private final RecallWorkers workers;
     private final ArrayDeque<PendingRecall> busyQueue = new ArrayDeque<>();
     private final ArrayDeque<PendingRecall> quietQueue = new ArrayDeque<>();
@@ -29,7 +29,7 @@ final class RecallScheduler {
     private int workerRecallCount;
     private boolean quietQueueSelected;
 
-    RecallScheduler(RequestProcessor processor, ReplicaGateway replica, RecallWorkers workers) {
+    RecallScheduler(RequestProcessor processor, RequestGateway replica, RecallWorkers workers) {
         this.processor = processor;
         this.replica = replica;
         this.workers = workers;

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * which cross no thread on the replica's own loop. Methods run on this loop unless they say otherwise.
  */
 public final class RequestProcessor {
+    /** How long a loop executes recalls before it returns to its sockets. */
+    public static final long RECALL_TIME_SLICE_NANOS = 400_000;
+
     /** With less time left, the replica would report a timeout in a local queue as a lost leader or quorum. */
     private static final long MIN_REPLICA_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
 
@@ -38,7 +41,7 @@ public final class RequestProcessor {
 
     private final IoLoop loop;
 
-    private final ReplicaGateway replica;
+    private final RequestGateway replica;
     private final RequestCounters counters = new RequestCounters();
     private final ArrayDeque<PendingRequest> unblockedRequests = new ArrayDeque<>();
     private final BatchQueue<PendingRequest> submissions;
@@ -47,7 +50,7 @@ public final class RequestProcessor {
     private boolean parsingTimed;
     private long parsingStartNanos;
 
-    public RequestProcessor(IoLoop loop, ReplicaGateway replica, ClientBudget budget, RecallWorkers workers) {
+    public RequestProcessor(IoLoop loop, RequestGateway replica, ClientBudget budget, RecallWorkers workers) {
         this.loop = loop;
         this.replica = replica;
         this.budget = budget;
@@ -107,6 +110,12 @@ public final class RequestProcessor {
         refreshTime();
         timeout.endIteration();
         return recalls.hasQueuedRecalls() || !submissions.isEmpty() || connections.hasScheduledFlush();
+    }
+
+    /** The step of a loop that has no replica. Returns the nanoseconds for which the loop may then block. */
+    public long runClientIteration() {
+        flushSubmissions();
+        return processRequests(RECALL_TIME_SLICE_NANOS) ? 0 : Long.MAX_VALUE;
     }
 
     /** Stops reading requests, and closes each connection once its admitted requests are answered. */

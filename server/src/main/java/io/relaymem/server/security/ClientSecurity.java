@@ -15,6 +15,9 @@ import org.slf4j.LoggerFactory;
 
 /** Applies a node's {@link SecurityConfig} to its client connections. */
 public final class ClientSecurity implements AutoCloseable {
+    /** No TLS and no tokens, for connections that are known to come from this process. */
+    public static final ClientSecurity UNRESTRICTED = new ClientSecurity();
+
     private static final Logger LOGGER = LoggerFactory.getLogger(ClientSecurity.class);
     private static final long AUTHENTICATION_TIMEOUT_SECONDS = 10;
 
@@ -27,6 +30,11 @@ public final class ClientSecurity implements AutoCloseable {
         tls = NodeTls.loadIfConfigured(config, ClientAuth.NONE);
         Path tokensFile = config.security().tokensFile();
         tokens = tokensFile == null ? null : new TokenStore(tokensFile);
+    }
+
+    private ClientSecurity() {
+        tls = null;
+        tokens = null;
     }
 
     /**

@@ -1,0 +1,57 @@
+package io.relaymem.server.warmup;
+
+import io.relaymem.consensus.request.ReadSubmission;
+import io.relaymem.consensus.request.WriteSubmission;
+import io.relaymem.engine.MemoryEngine;
+import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.core.EngineStateMachine;
+import io.relaymem.server.loop.IoLoop;
+import io.relaymem.server.request.RequestGateway;
+import java.nio.ByteBuffer;
+
+/** Applies warm-up requests directly to a temporary engine, without a log or peers. */
+final class WarmupGateway implements RequestGateway {
+    private final NodeConfig config;
+    private final IoLoop loop;
+    private final EngineStateMachine stateMachine;
+    private long lastIndex;
+
+    WarmupGateway(NodeConfig config, IoLoop loop, MemoryEngine engine) {
+        this.config = config;
+        this.loop = loop;
+        stateMachine = new EngineStateMachine(engine);
+    }
+
+    @Override
+    public IoLoop getLoop() {
+        return loop;
+    }
+
+    @Override
+    public NodeConfig getConfig() {
+        return config;
+    }
+
+    @Override
+    public boolean isLoaded() {
+        return true;
+    }
+
+    @Override
+    public MemoryEngine getEngine() {
+        return stateMachine.engine();
+    }
+
+    @Override
+    public void submitWrite(WriteSubmission write) {
+        ByteBuffer command = ByteBuffer.wrap(write.getCommand());
+        stateMachine.prefetchWrite(command, 0, command.limit());
+        write.complete(
+                stateMachine.applyWrite(1, ++lastIndex, System.currentTimeMillis(), command, 0, command.limit()));
+    }
+
+    @Override
+    public void submitRead(ReadSubmission read) {
+        read.allow();
+    }
+}

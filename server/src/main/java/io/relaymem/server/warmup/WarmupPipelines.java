@@ -1,0 +1,81 @@
+package io.relaymem.server.warmup;
+
+import java.util.Collections;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Formats pipelines of the common requests. The last request of each makes the server close the connection. */
+final class WarmupPipelines {
+    static final int ROUNDS_PER_PIPELINE = 10;
+    private static final int MEMORY_COUNT = 4;
+
+    private final String respVector;
+    private final String jsonVector;
+    private int roundCount;
+
+    WarmupPipelines(int dimension) {
+        // Each four of these ASCII characters are a float32 of about 0.76.
+        respVector = "AAA?".repeat(dimension);
+        jsonVector = Collections.nCopies(dimension, "0.12345678").toString();
+    }
+
+    String formatRespPipeline() {
+        return formatRounds(this::formatRespRound) + formatCommand("QUIT");
+    }
+
+    String formatHttpPipeline() {
+        return formatRounds(this::formatHttpRound)
+                + "GET /v1/status HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+    }
+
+    private String formatRounds(IntFunction<String> formatter) {
+        roundCount += ROUNDS_PER_PIPELINE;
+        return IntStream.range(roundCount - ROUNDS_PER_PIPELINE, roundCount)
+                .mapToObj(formatter)
+                .collect(Collectors.joining());
+    }
+
+    private String formatRespRound(int round) {
+        String id = formatMemoryId(round);
+        return formatCommand("MEM.REMEMBER n " + id + " REQID r" + round + " TEXT text TAG t META {\"k\":1} VECTOR "
+                        + respVector)
+                + formatCommand("MEM.GET n " + id + " FULL")
+                + formatCommand("MEM.LIST n TAG t LIMIT 10")
+                + formatCommand("MEM.SEARCH n VECTOR " + respVector + " K 10")
+                + formatCommand("MEM.FORGET n " + formatMemoryId(round + 1) + " REQID f" + round);
+    }
+
+    private String formatHttpRound(int round) {
+        String id = "'id':'" + formatMemoryId(round) + "'";
+        return formatPost(
+                        "remember",
+                        id + ",'request_id':'r" + round + "','text':'text','tags':['t'],'vector':" + jsonVector)
+                + formatPost("get", id + ",'with_vector':true")
+                + formatPost("list", "'tags':['t'],'limit':1")
+                + formatPost("search", "'k':1,'vector':" + jsonVector);
+    }
+
+    private static String formatMemoryId(int round) {
+        return "m" + round % MEMORY_COUNT;
+    }
+
+    private static String formatCommand(String spaceSeparatedArguments) {
+        String[] arguments = spaceSeparatedArguments.split(" ", -1);
+        StringBuilder command = new StringBuilder("*" + arguments.length + "\r\n");
+        for (String argument : arguments) {
+            command.append('$')
+                    .append(argument.length())
+                    .append("\r\n")
+                    .append(argument)
+                    .append("\r\n");
+        }
+        return command.toString();
+    }
+
+    private static String formatPost(String operation, String singleQuotedFields) {
+        String body = ("{'namespace':'n'," + singleQuotedFields + "}").replace('\'', '"');
+        return "POST /v1/" + operation + " HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n"
+                + "Content-Length: " + body.length() + "\r\n\r\n" + body;
+    }
+}

@@ -1,0 +1,67 @@
+package io.relaymem.server.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.relaymem.api.ErrorCode;
+import io.relaymem.api.parse.RequestKind;
+import io.relaymem.server.loop.IoLoop;
+import io.relaymem.server.request.RequestCounters;
+import io.relaymem.server.testing.InProcessCluster;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The warm-up executes valid requests, and neither clients nor the node's data are affected by it. */
+final class RequestWarmupTest {
+    @Test
+    void requestsSucceedWithoutReachingTheReplica(@TempDir Path directory) throws Exception {
+        try (InProcessCluster cluster = InProcessCluster.startServing(directory, 1)) {
+            RequestCounters counters = cluster.getNode(1).warmUpRequests();
+
+            assertThat(ErrorCode.values()).allMatch(code -> counters.getErrorCount(code) == 0);
+            assertThat(List.of(
+                            RequestKind.REMEMBER,
+                            RequestKind.FORGET,
+                            RequestKind.GET,
+                            RequestKind.LIST,
+                            RequestKind.SEARCH))
+                    .allMatch(kind -> countRequests(counters, kind) > 256);
+            assertThat(cluster.getStatus(1).required("commit_index").asLong()).isLessThan(10);
+        }
+    }
+
+    @Test
+    void listenerAcceptsOnlyItsOwnConnections() throws Exception {
+        List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+        AtomicInteger acceptedCount = new AtomicInteger();
+        IoLoop loop = new IoLoop("test", fatalErrors::add);
+        loop.start(() -> Long.MAX_VALUE);
+        try (Socket otherClient = new Socket()) {
+            PrivateListener listener = new PrivateListener(loop, channel -> {
+                acceptedCount.incrementAndGet();
+                var _ = channel.close();
+            });
+
+            otherClient.connect(listener.getAddress());
+            assertThat(otherClient.getInputStream().read()).isEqualTo(-1);
+            assertThat(acceptedCount).hasValue(0);
+
+            listener.sendRequests("");
+            assertThat(acceptedCount).hasValue(1);
+        } finally {
+            loop.stop();
+        }
+        assertThat(fatalErrors).isEmpty();
+    }
+
+    private static long countRequests(RequestCounters counters, RequestKind kind) {
+        return IntStream.range(0, RequestCounters.BUCKET_COUNT)
+                .mapToLong(bucket -> counters.getRequestCount(kind, bucket))
+                .sum();
+    }
+}
