@@ -56,7 +56,7 @@ be smaller, but needs a second channel for the addresses, and a node could then 
 
 ## Recorded seeds
 
-Replacements occur only in seeds that end in 8, which no recorded regression seed does. With generations and the `unknown`
+Replacements occur only in seeds that end in 8, which no earlier regression seed does. With generations and the `unknown`
 phase added, 16 of the 17 recorded seeds kept their event count and duration; 927811 did not. By commit 8ff4e78, which also
 includes changes to snapshots and their random limits, none did. The three recorded bugs that had no scenario therefore got
 one each in `SeedRegressionTest`, with a mutation that restores the bug.

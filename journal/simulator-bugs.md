@@ -65,6 +65,15 @@ Random runs have found no violation of safety so far. The bug that a scenario fo
   whole log. All five seeds pass. The flag also protects against two undetectable old disks, so that protection now ends if the
   current nodes cannot commit for that long (reasoned).
 
+## Pre-votes of hung disks prevented a lease
+
+- **How it showed.** Seed 4638 on commit 4bcc4b2, one of 5,939: with two hung disks, the three healthy nodes held nine lease
+  elections in 7 s, and none had a winner.
+- **Cause.** The hung nodes granted pre-votes, so a campaign began while one healthy node still supported the previous
+  candidate. The other healthy node granted, and refused the next candidate in its turn. The election backoff had made that
+  support long enough for the rotation to be stable.
+- **Fix.** A node whose fsync is stalled grants no pre-vote.
+
 ## False alarms
 
 - **Leader completeness** (seeds 4274, 19816 and 21749). The invariant required a new leader to hold every committed entry of

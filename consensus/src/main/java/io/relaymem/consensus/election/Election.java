@@ -143,7 +143,9 @@ public final class Election {
             return;
         }
         long nowNanos = context.getNowNanos();
+        // A node with a hung disk never sends its vote, so its pre-vote would start an election that cannot succeed.
         boolean granted = !supportsOther(candidateId)
+                && !state.getSyncQueue().isStalled()
                 && !round.isProgressing(nowNanos)
                 && rules.acceptsCandidateLog(request.logEnd());
         // Of two nodes that ask at the same time, the higher id yields, so that they do not split the vote.

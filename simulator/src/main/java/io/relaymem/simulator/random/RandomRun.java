@@ -54,7 +54,7 @@ public final class RandomRun {
         }
     }
 
-    /** No recorded regression seed ends in 8, so these faults change none of their runs. */
+    /** Decided by the number instead of a draw, so that these faults do not change the runs of other seeds. */
     private static boolean hasMaintenanceFaults(long seed) {
         return Math.floorMod(seed, 10) == 8;
     }

@@ -74,6 +74,20 @@ class SeedRegressionTest extends Scenario {
         assertThat(getNode(D).getLowestStatus()).isEqualTo(DiskStatus.CURRENT);
     }
 
+    @Test
+    void nodeWithAHungDiskGrantsNoPreVote() {
+        script.enterLegacyPhase(A);
+        getNode(E).setDiskStalled(true);
+        script.commitWrite(A);
+        script.runOnly(C, D, E).runFor(2 * SECOND);
+        long epoch = getState(C).getEpoch(LEGACY);
+
+        script.allowElections();
+        script.runFor(2 * SECOND);
+
+        assertThat(getState(C).getEpoch(LEGACY)).isEqualTo(epoch);
+    }
+
     private static Packet limitAcknowledgement(Packet packet, long index) {
         Message.AppendReply reply = (Message.AppendReply) packet.message();
         return packet.withMessage(new Message.AppendReply(
