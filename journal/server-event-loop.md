@@ -36,3 +36,9 @@ Every phase of an iteration needs a bound, or clients can cause an election. The
 
 An idle node of a five-node cluster in the Raft phase used 3.2 to 4.2% of a core in its first half minute, and 0.6 to
 0.8% after five minutes, with 70 wake-ups of the loop per second.
+
+## Growth of the descriptor table
+
+Writes stalled for about 100 ms when 800 clients connected to the leader or left it, and a CPU profile showed nothing. In a
+process with threads, Linux waits for an RCU grace period whenever it doubles the table of file descriptors. A loop of
+`dup` calls measured 15 to 31 ms for each doubling. A node now grows the table once, at its start.

@@ -7,6 +7,7 @@ import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.fleet.FleetRouter;
 import io.relaymem.server.http.HttpConnection;
 import io.relaymem.server.http.OperatorEndpoints;
+import io.relaymem.server.loop.DescriptorTable;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.loop.Sockets;
 import io.relaymem.server.request.ClientBudget;
@@ -61,6 +62,7 @@ public final class Node implements AutoCloseable {
                 .toList();
         EventCounters events = new EventCounters();
         ClientBudget budget = new ClientBudget(config.settings());
+        DescriptorTable.reserveDescriptors(budget.getMaxConnections());
         host = new ReplicaHost(config, loops.getFirst(), events, onFatalError);
         recallWorkers = new RecallWorkers(onFatalError);
         processors = loops.stream()

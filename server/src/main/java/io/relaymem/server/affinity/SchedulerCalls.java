@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.relaymem.server.loop.CLibrary;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -29,12 +30,12 @@ final class SchedulerCalls {
 
     private static final FunctionDescriptor AFFINITY_SIGNATURE =
             FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
-    private static final MethodHandle SYSTEM_CALL = linkFunction(
+    private static final MethodHandle SYSTEM_CALL = CLibrary.linkFunction(
             "syscall",
             FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_LONG),
             Linker.Option.firstVariadicArg(1));
-    private static final MethodHandle GET_AFFINITY = linkFunction("sched_getaffinity", AFFINITY_SIGNATURE);
-    private static final MethodHandle SET_AFFINITY = linkFunction("sched_setaffinity", AFFINITY_SIGNATURE);
+    private static final MethodHandle GET_AFFINITY = CLibrary.linkFunction("sched_getaffinity", AFFINITY_SIGNATURE);
+    private static final MethodHandle SET_AFFINITY = CLibrary.linkFunction("sched_setaffinity", AFFINITY_SIGNATURE);
 
     private SchedulerCalls() {}
 
@@ -70,10 +71,5 @@ final class SchedulerCalls {
         } catch (Throwable cause) {
             throw new IllegalStateException("cannot access the CPU affinity of thread " + threadId, cause);
         }
-    }
-
-    private static MethodHandle linkFunction(String name, FunctionDescriptor signature, Linker.Option... options) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
     }
 }

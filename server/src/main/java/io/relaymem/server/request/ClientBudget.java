@@ -26,6 +26,10 @@ public final class ClientBudget {
         maxConnections = Math.min(settings.maxConnections(), getAvailableDescriptors());
     }
 
+    public int getMaxConnections() {
+        return (int) maxConnections;
+    }
+
     public int getConnectionCount() {
         return connectionCount.get();
     }
