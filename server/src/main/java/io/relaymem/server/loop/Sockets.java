@@ -66,6 +66,7 @@ public final class Sockets {
                 .group(loops.getFirst().getEventLoop(), createGroup(loops))
                 .channel(USE_EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .option(ChannelOption.RECVBUF_ALLOCATOR, AcceptBatchHandle::new)
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
