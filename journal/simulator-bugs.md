@@ -89,3 +89,14 @@ Random runs have found no violation of safety so far. The bug that a scenario fo
 - **Tied expiries** (seed 351959). With one expiry per entry, two memories of one batch were due, and a recall read the state
   between their entries. The engine removes the highest id first on every replica, and the model removed the lowest. The model
   now uses the engine's order, and the comparison remains exact.
+
+## After generations and pipelined downloads
+
+Seeds 1 to 1,000,000 on commit 2700e6b had 103 failures. The 50 that were printed were all liveness timeouts, and 48 of
+them passed once a node with a stalled fsync granted no pre-vote. The other two:
+
+- **440316, a bug.** When a whole window of chunk requests was lost, a download repeated one request for each timeout, so it
+  crawled at eight chunks a second. Each reply now triggers the next repetition.
+- **286748, an error in the model.** All three machines were replaced in turn, but each got the original addresses, so the
+  last could reach nobody. `recover replace-node` writes current addresses, and the manual requires at least one. The model
+  now gives exactly one in that case, and is unchanged otherwise.

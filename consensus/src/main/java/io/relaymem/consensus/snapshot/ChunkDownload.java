@@ -29,6 +29,10 @@ final class ChunkDownload {
     private long requestedBytes;
     private long receivedBytes;
     private long storedBytes;
+
+    /** The requests below this offset preceded a timeout, so they may all be lost. */
+    private long suspectBytes;
+
     private long progressNanos;
     private long retransmissionNanos;
     private boolean failed;
@@ -75,6 +79,7 @@ final class ChunkDownload {
         } else if (nowNanos - retransmissionNanos > 2 * context.getTimeouts().heartbeatNanos()) {
             // Only one, because on a slow network the others are merely late.
             retransmissionNanos = nowNanos;
+            suspectBytes = requestedBytes;
             context.send(sourceId, new Message.ChunkRequest(snapshot.id(), receivedBytes));
         }
     }
@@ -98,6 +103,9 @@ final class ChunkDownload {
                     .snapshots()
                     .writeChunk(snapshot, receivedBytes, chunk, stored -> onChunkStored(endOffset, stored));
             receivedBytes = endOffset;
+        }
+        if (offset < receivedBytes && receivedBytes < suspectBytes) {
+            context.send(sourceId, new Message.ChunkRequest(snapshot.id(), receivedBytes));
         }
     }
 

@@ -1,6 +1,5 @@
 package io.relaymem.simulator.cluster;
 
-import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.consensus.port.StateMachine;
@@ -67,7 +66,7 @@ final class NodeProcess implements StateMachineHook {
         ClusterSettings settings = cluster.getSettings();
         NodeCoreConfig config = new NodeCoreConfig(
                 settings.createReplicaConfig(node.getNodeId()),
-                Generations.INITIAL.merge(node.getNodeId(), node.getGeneration()),
+                cluster.getConfiguredGenerations(node),
                 node.getStorageConfig(),
                 settings.engine().withHashSeed(cluster.getRandom().nextLong()));
         NodePorts ports = new NodePorts(

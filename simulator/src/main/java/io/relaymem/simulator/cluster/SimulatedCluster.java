@@ -6,6 +6,7 @@ import io.relaymem.api.RecallRequest;
 import io.relaymem.api.RequestIds;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.consensus.config.Generation;
+import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.request.MigrationStep;
@@ -112,6 +113,17 @@ public final class SimulatedCluster implements AutoCloseable {
         nodes.set(nodeId - 1, replacement);
         machines.set(nodeId - 1, replacement);
         return oldMachine.getId();
+    }
+
+    /** Returns the oldest configuration that an operator may leave: at least one peer's address in it is current. */
+    Generations getConfiguredGenerations(SimulatedNode machine) {
+        Generations own = Generations.INITIAL.merge(machine.getNodeId(), machine.getGeneration());
+        List<SimulatedNode> peers = nodes.stream()
+                .filter(node -> node.getNodeId() != machine.getNodeId())
+                .toList();
+        return peers.stream().anyMatch(peer -> peer.getGeneration().equals(Generation.INITIAL))
+                ? own
+                : own.merge(peers.getFirst().getNodeId(), peers.getFirst().getGeneration());
     }
 
     /** Returns each entry as the first node applied it. The entry with index i is element i - 1. */
