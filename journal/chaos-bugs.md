@@ -115,3 +115,8 @@ than 25 writes/s for its first 10 s of load, and needed over 20 s to restart a n
 | 2 | Nodes and recorder | 700 and 1,091 | 78 and 77 s |
 | 4 | No | 1,339 | 71 s |
 | 8 | No | 0 | 57 s |
+
+## Recalls served under a view that denied them
+
+`DiskLossTest` once found 30 correct answers from a node whose view said `serves_recalls: false`. The view counted peers by
+their periodic reports, but on a new connection a barrier reply can come first. The view now counts both.

@@ -110,7 +110,10 @@ public final class Replica {
         int sender = envelope.sender();
         switch (envelope.message()) {
             case Message.Barrier request -> reads.onRequest(sender, request);
-            case Message.BarrierReply reply -> reads.onReply(sender, reply);
+            case Message.BarrierReply reply -> {
+                peers.onBarrierReply(sender, reply);
+                reads.onReply(sender, reply);
+            }
             case Message.Append append -> follower.onAppend(envelope, append);
             case Message.AppendReply reply -> getLeader(reply.layer()).onReply(envelope, reply);
             case Message.Forward forward -> writes.onForward(envelope, forward);

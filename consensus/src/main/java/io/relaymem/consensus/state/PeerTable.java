@@ -16,6 +16,8 @@ public final class PeerTable {
         long incarnation;
         long reportNanos;
         boolean connected;
+        boolean repliedAsCurrent;
+        long replyNanos;
     }
 
     private final ReplicaState state;
@@ -65,6 +67,18 @@ public final class PeerTable {
 
     public void onDisconnected(int nodeId) {
         peers[nodeId].connected = false;
+        peers[nodeId].repliedAsCurrent = false;
+    }
+
+    public void onBarrierReply(int nodeId, Message.BarrierReply reply) {
+        peers[nodeId].repliedAsCurrent = reply.status() == DiskStatus.CURRENT;
+        peers[nodeId].replyNanos = context.getNowNanos();
+    }
+
+    /** On a new connection, a barrier reply can precede the first report. The view must count it, as the barrier does. */
+    public boolean hasRecentCurrentReply(int nodeId, long nowNanos) {
+        return peers[nodeId].repliedAsCurrent
+                && nowNanos - peers[nodeId].replyNanos < context.getTimeouts().getContactNanos();
     }
 
     public boolean isReachable(int nodeId, long nowNanos) {

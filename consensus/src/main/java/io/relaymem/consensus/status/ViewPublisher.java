@@ -128,8 +128,18 @@ public final class ViewPublisher {
     private boolean canServeRecalls(long nowNanos) {
         return state.getStatus(Layer.LEGACY) == DiskStatus.CURRENT
                 && !snapshots.isLoading()
-                && countReachable(Layer.LEGACY, nowNanos).hasCurrentMajority()
+                && hasBarrierQuorum(nowNanos)
                 && peers.getApplyLag(nowNanos) <= ReadBarrier.MAX_LAG;
+    }
+
+    private boolean hasBarrierQuorum(long nowNanos) {
+        Quorum quorum = countReachable(Layer.LEGACY, nowNanos);
+        for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
+            if (peers.hasRecentCurrentReply(nodeId, nowNanos)) {
+                quorum.add(nodeId, DiskStatus.CURRENT);
+            }
+        }
+        return quorum.hasCurrentMajority();
     }
 
     private Quorum countReachable(Layer layer, long nowNanos) {

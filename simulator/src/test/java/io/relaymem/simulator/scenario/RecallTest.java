@@ -40,6 +40,16 @@ class RecallTest extends Scenario {
     }
 
     @Test
+    void viewCountsBarrierRepliesThatPrecedeThePeersReports() {
+        script.enterRaftPhase(A);
+        holdMessages(MessageFilter.ofType(Message.PeerReport.class).to(E));
+        script.runUntil("E has no recent reports", () -> !getNode(E).getView().servesRecalls());
+
+        assertThat(script.waitForAnswer(script.submitRecall(E)).isServed()).isTrue();
+        assertThat(getNode(E).getView().servesRecalls()).isTrue();
+    }
+
+    @Test
     void recallDoesNotJoinARoundInProgress() {
         script.enterRaftPhase(A);
         Interceptor replies = holdMessages(MessageFilter.ofType(Message.BarrierReply.class));
