@@ -20,8 +20,11 @@ public final class RequestIdTable {
     /** What an entry counts towards the table's size: its own bytes and its mean share of the hash index. */
     private static final int LOGICAL_ENTRY_BYTES = RequestIdEntry.BYTES + 16;
 
-    /** More than the one entry that a write adds, so that the table shrinks after a burst. */
-    private static final int MAX_EVICTIONS_PER_WRITE = 8;
+    /**
+     * More than the one entry that a write adds, so that the table shrinks after a burst. All entries of one second
+     * expire together, so a higher limit concentrates their cache misses in a few batches, which delays recalls.
+     */
+    private static final int MAX_EVICTIONS_PER_WRITE = 2;
 
     /** The restored entries whose cache misses in the hash table overlap. */
     private static final int RESTORE_BATCH_BYTES = 64 * RequestIdEntry.BYTES;
