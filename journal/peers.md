@@ -47,8 +47,67 @@ The JVMs were probably still compiling, so these rows do not settle either choic
 
 ## The comparison on an idle machine
 
-[docs/peers.md](../docs/peers.md#results) has every run, the commands and the hardware. The systems ran one at a time on 8
+This is the first comparison; [measurements.md](measurements.md#beside-redis) has a later one. The systems ran one at a time on 8
 vCPUs. The first round at saturation ran on one virtual machine; the repeats and most fixed rates ran on a second of the same type.
+
+The five nodes and the generator shared 8 vCPUs of a virtual machine with 32 AMD EPYC vCPUs, 128 GiB and a virtual disk.
+Steal time was under 0.1%, and relaymem was at commit `51148a6`. No completed run had a failed request or a wrong answer.
+Runs last 8 s, so they say little about snapshots or compaction.
+
+```sh
+# Redis and etcd use warmup_seconds=4. For a fixed rate, replace --saturate with --rate N.
+taskset -c 0-7 ./relaymem bench --workload point --saturate --duration 8 --set warmup_seconds=12
+taskset -c 0-7 ./relaymem peers sofajraft --workload point --saturate --duration 8 --set warmup_seconds=12
+```
+
+### At saturation
+
+Thousands of requests/s, one figure for each run. The ratio is that of the medians.
+
+| Workload | relaymem | Redis | SOFAJRaft | etcd | relaymem / best peer |
+|---|---|---|---|---|---|
+| `steady` | **397, 373, 389** | 26.9, 27.7, 25.2 | no search | no search | 14 |
+| `point` | 740, 712, 925 | **1247, 1261, 1313** ¹ | 523, 499, 573 | 126, 127, 130 | 0.59 |
+| `write-only` | 101, 119, 125 | **308, 345** | 164, 166 | 64, 65 | 0.37 |
+| `many-clients` | **140, 145** ¹ | 21, 23 ² | 62, 54 | 16 ³ | 2.5 |
+
+1. The generator's two threads were over 90% busy, so this is a lower bound.
+2. With `RELAYMEM_REDIS_IO_THREADS=3`. One run with the default gave 18.
+3. With 30,000 memories. A run with all 300,000 was stopped after 85 s, during its final checks.
+
+CPU µs per request in those runs, over the five nodes:
+
+| Workload | relaymem | Redis | SOFAJRaft | etcd |
+|---|---|---|---|---|
+| `steady` | 13.8 to 14.7 | 122 to 129 | | |
+| `point` | 5.4 to 7.4 | 1.9 to 2.0 | 10.3 to 12.2 | 53 to 54 |
+| `write-only` | 33 to 41 | 11 to 12 | 32 to 34 | 101 to 104 |
+| `many-clients` | 33 to 35 | 193 to 214 | 91 to 108 | 379 |
+
+### At fixed rates
+
+One run each. The highest rate within the limits was not searched for.
+
+| Workload | System | Requests/s | Recall p99, ms | Write p99, ms | Within the limits |
+|---|---|---|---|---|---|
+| `point` | relaymem | 100,000 | 1.3 | 3.1 | yes |
+| `point` | relaymem | 300,000 | 3.3 | 6.2 | yes |
+| `point` | relaymem | 500,000 | 4.1 | 6.7 | yes |
+| `point` | Redis | 100,000 | 0.8 | 2.5 | yes |
+| `point` | Redis | 500,000 | 1.3 | 3.5 | yes |
+| `point` | Redis | 900,000 | 4.0 | 7.7 | yes |
+| `point` | SOFAJRaft | 10,000 | 8.3 | 7.6 | no |
+| `point` | SOFAJRaft | 100,000 | 12.2 | 9.1 | no |
+| `point` | SOFAJRaft | 300,000 | 26.9 | 21.8 | no |
+| `point` | etcd | 2,000 | 10.8 | 11.0 | no |
+| `point` | etcd | 10,000 | 29.7 | 21.5 | no |
+| `point` | etcd | 50,000 | 60.7 | 39.7 | no |
+| `steady` | relaymem | 200,000 | 6.2 | 7.8 | no |
+| `steady` | relaymem | 280,000 | 8.4 | 9.2 | no |
+| `steady` | Redis | 5,000 | 2.3 | 6.1 | yes |
+| `steady` | Redis | 12,000 | 4.3 | 11.3 | yes |
+
+### Conclusions
 
 The goal was twice the best peer on four workloads. At saturation it is met on `steady` (14 times) and `many-clients`
 (2.5 times), and **missed on `point` (0.59) and `write-only` (0.37)**. The ratios within the limits are not established,
