@@ -1,0 +1,93 @@
+# Long and side-by-side measurements
+
+**Problem.** Short runs on a shared machine show neither what happens after the request id retention nor how two systems compare.
+
+Every run is listed. Both machines are virtual, with 32 AMD EPYC vCPUs and one virtual disk. Machine A has CPU family 26
+and 64 GiB. Machine B has family 25 and 128 GiB, and was a new instance for each series. "8 cores" means `taskset -c 0-7`
+for the five nodes and the generator together. No run had a wrong answer.
+
+## Fifteen minutes of `steady`
+
+Machine A, 8 cores: `./relaymem bench --workload steady --rate 280000 --duration 900`. Each run checked 257 million answers,
+with no failed request and no election. Times are in ms.
+
+| Run | Commit | Evictions per write | Steal, % | Recall p50 / p99 / p99.9 | Write p50 / p99 / p99.9 | Within the limits | Node CPU µs per request |
+|---|---|---|---|---|---|---|---|
+| 1 | `a970ccc` | 8 | 0.13 | 1.12 / 6.18 / 16.6 | 4.05 / 9.47 / 13.9 | no | 17.6 |
+| 2 | `aff3704` with the change of `440bd0a` | 2 | 0.28 | 1.16 / 4.64 / 9.5 | 4.16 / 9.15 / 13.6 | yes | 17.5 |
+| 3 | `440bd0a` | 2 | 0.30 | 1.52 / 8.19 / 24.6 | 4.80 / 10.75 / 14.8 | no | 17.9 |
+
+The median of the seconds' recall p99, for each minute:
+
+| Run | Minutes 1 to 10 | Minutes 11 to 15 |
+|---|---|---|
+| 1 | 3.2, 2.6, 1.8, 2.0, 2.0, 1.9, 2.6, 3.0, 2.6, 3.2 | 5.8, 9.0, 4.4, 4.9, 8.5 |
+| 2 | 2.4, 2.1, 2.8, 2.6, 6.6, 5.4, 4.7, 2.6, 2.2, 2.9 | 2.4, 2.7, 3.5, 2.8, 2.3 |
+| 3 | 2.1, 2.8, 5.4, 5.8, 7.9, 5.4, 4.7, 4.4, 4.8, 5.2 | 4.8, 3.9, 5.4, 3.5, 4.2 |
+
+- **The rate is not held reliably:** one run of three, and one of the two with the change. Run 3 was slow from its third minute,
+  long before any eviction. Steal time explains only part: 97 of its 418 seconds with under 0.1% steal also exceeded 5 ms, against
+  21 of 589 in run 2. Other load on the host and the commits `74ee31d` and `e6770ba` are both possible causes, and were not separated.
+- **Eviction doubled recall p99.** In run 1 the step came when the first request ids expired, with p50 and CPU time unchanged.
+  Entry times are rounded to seconds, so 30,000 ids expire together. At 8 for each write, their cache misses fall into
+  the first 125 ms of the second. With 2, the step is gone. The mechanism is reasoned, not profiled, and runs 1 and 2 also differ in other commits.
+- **Cost (reasoned).** After a burst the table shrinks by 1 entry for each write instead of 7. Prefetching the evicted slots was not tried.
+- **Steal time uses up the margin.** Minutes 5 and 6 of run 2 had 1.3% and 1.2%. That run's median p99 was 2.4 ms in seconds with
+  under 0.1% steal, and 6.5 ms in those with over 0.5%.
+- **Memory is bounded.** The five nodes grow from 3.5 GiB after one minute to 7.8 GiB after ten, and stay there. In run 1 their files stayed near 5 GiB from then on.
+
+## `main-job` against the baseline
+
+Machine B, 32 cores, in the order of the rows: `./relaymem bench --workload main-job --rate 500000 --threads 4`. Times are in ms.
+
+| Commit | Steal, % | Recall p50 / p99 | Write p50 / p99 | Failed | Handoff: write / recall gap | Kill: write / recall gap | Node CPU µs per request | Resident GB | Within the limits |
+|---|---|---|---|---|---|---|---|---|---|
+| `baseline` | 0.05 | 4.64 / 692 | 6.82 / 410 | 240,749 | 68 / 20.9 | 184 / 16.1 | 23.6 | 8.4 | no |
+| `7892d82` | 0.04 | 1.05 / 3.01 | 3.82 / 8.16 | 0 | 15 / 1.5 | 61 / 2.6 | 23.5 | 5.4 | yes |
+| `baseline` | 0.05 | 3.97 / 223 | 6.24 / 297 | 0 | 63 / 2.2 | 224 / 7.6 | 23.1 | 7.3 | no |
+| `7892d82` | 0.06 | 1.13 / 3.25 | 3.98 / 7.71 | 0 | 23 / 2.3 | 85 / 8.0 | 24.0 | 5.4 | yes |
+| `baseline` | 0.07 | 3.76 / 222 | 6.11 / 235 | 168,900 | 61 / 3.0 | 188 / 5.7 | 23.3 | 7.3 | no |
+| `7892d82` | 0.08 | 1.04 / 2.98 | 3.90 / 7.46 | 0 | 39 / 1.3 | 58 / 3.7 | 23.8 | 5.2 | yes |
+
+A gap is the longest one between the event and the next event; after the handoff it exceeded the goal of 20 ms in two runs.
+No higher rate was run, so 500,000 is a lower bound, far below the goal of 1,400,000. The nodes used 12 of the 32 cores.
+
+## Beside Redis
+
+Machine B, 8 cores, alternately, with at most 0.02% steal time. relaymem was at `aff3704` for `steady` and `point`, and at `440bd0a` for
+the others. [docs/peers.md](../docs/peers.md#results) has the commands and the saturation figures. Each row is one rate search, and
+each entry is "thousands of requests/s: recall p99 / write p99", in ms.
+
+| Workload | System | Probes of 4 s | Confirmations |
+|---|---|---|---|
+| `steady` | Redis | 25.5: 651 / 348; 21.0: 350 / 193; 16.5: 23.42 / 45.82; 12.0: 9.41 / 27.14; 8.4: 5.66 / 13.12; 5.4: 4.03 / 12.54; 6.9: 5.34 / 12.54; 6.2: 4.48 / 12.42 | 5.8: 4.19 / 11.14 |
+| `steady` | relaymem | 461.1: 5.86 / 7.97; 379.7: 2.83 / 5.89; 420.4: 3.81 / 7.01; 440.8: 5.92 / 7.94 | 399.4: 2.78 / 5.98 |
+| `steady` | Redis | 24.8: 37.63 / 57.86; 20.4: 10.62 / 27.90; 16.1: 9.15 / 23.04; 11.7: 7.14 / 16.64; 8.2: 5.06 / 14.02; 5.3: 3.14 / 9.86; 6.8: 4.02 / 10.94; 7.5: 4.61 / 11.90 | 7.1: 5.09 / 12.54; 5.6: 3.46 / 9.66 |
+| `steady` | relaymem | 446.3: 6.21 / 8.90; 367.5: 4.51 / 7.90; 406.9: 27.01 / 9.47; 387.2: 135 / 23.04 | 349.1: 2.22 / 5.79 |
+| `steady` | Redis | 20.8: 119 / 94.21; 17.1: 19.84 / 44.29; 13.4: 7.33 / 19.84; 9.8: 4.13 / 11.14; 11.6: 5.70 / 15.10; 10.7: 4.86 / 12.29 | 10.2: 3.94 / 10.37 |
+| `steady` | relaymem | 465.8: 6.69 / 8.58; 383.6: 2.56 / 6.62; 424.7: 259 / 51.71; 404.1: 34.56 / 9.73 | 364.4: 3.87 / 6.82 |
+| `point` | Redis | 982.3: 41.73 / 44.54; 808.9: 3.65 / 7.97; 895.6: 7.26 / 14.85; 852.2: 4.86 / 10.37 | 809.6: 2.77 / 5.22 |
+| `point` | relaymem | 1108.1: 56.58 / 29.31; 912.6: 3.73 / 7.58; 1010.4: 6.14 / 11.20; 961.5: 5.95 / 38.91 | 867.0: 3.78 / 9.22 |
+| `point` | Redis | 1239.0: 20.35 / 24.96; 1020.4: 3.15 / 8.13; 1129.7: 4.83 / 8.51; 1184.3: 9.02 / 12.99 | 1073.2: 7.65 / 13.76; 847.3: 3.98 / 9.09 |
+| `point` | relaymem | 1049.7: 102 / 204; 864.5: 3.12 / 7.65; 957.1: 4.05 / 10.62; 1003.4: 6.43 / 12.35 | 909.2: 3.87 / 8.26 |
+| `point` | Redis | 1337.8: 50.69 / 47.87; 1101.7: 4.83 / 8.96; 1219.8: 6.50 / 12.86; 1160.7: 39.42 / 45.31 | 1046.6: 5.57 / 10.88; 826.3: 4.19 / 9.41 |
+| `point` | relaymem | 928.9: 44.54 / 144; 765.0: 4.90 / 9.41; 847.0: 2.51 / 6.27; 887.9: 4.67 / 13.63 | 843.5: 3.12 / 13.18 |
+| `write-only` | Redis | 180.7: 23.94; 148.8: 13.50; 164.8: 12.80; 172.7: 15.04 | 164.1: 11.90 |
+| `write-only` | relaymem | 89.9: 10.11; 97.8: 96.77; 93.9: 9.79 | 89.2: 25.47; 70.4: 5.82 |
+| `many-clients` | Redis | 14.7: 41.47 / 206; 12.1: 14.40 / 64.00; 9.5: 6.53 / 24.83; 6.9: 7.33 / 23.17; 4.8: 4.00 / 14.78; 5.8: 5.22 / 17.54; 5.3: 5.25 / 17.66 | 4.6: 5.09 / 16.19; 3.6: 4.29 / 15.49; 2.4: 5.28 / 17.15 |
+| `many-clients` | relaymem | 105.9: 38.91 / 19.20; 87.2: 2.78 / 4.80; 96.5: 33.02 / 21.12; 91.9: 38.14 / 22.40 | 82.8: 2.27 / 5.02 |
+
+- The goal of twice the best peer is met on `steady` and `many-clients`, and **missed on `point` and `write-only`**.
+- `write-only` and `many-clients` had one search each. Their second and third saturation figures are from `--saturate --duration 4`.
+- SOFAJRaft, the best peer on `many-clients`, was not run again, so that ratio is not from side-by-side runs.
+- Four of relaymem's `steady` probes between 387,000 and 425,000 had a recall p99 of 27 to 259 ms, worse than earlier probes at higher rates. The cause was not found.
+
+## Simulator
+
+Machine A, 32 cores: `./relaymem simulate --seed 1 --seeds N --threads 32`.
+
+| Commit | Seeds | Result |
+|---|---|---|
+| `2700e6b` | 1 to 1,000,000, in 6 min 34 s | 103 failed. The 50 that are printed were all liveness timeouts. |
+| `aff3704` with the change of `440bd0a` | Those 50 | 286748 and 440316 failed. |
+| `440bd0a` | 1 to 650,000, in two parts | None failed. |
