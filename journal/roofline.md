@@ -34,7 +34,7 @@ shortly after `baseline`, beside other load; the times scale them to 16.4 µs.
 Half of the tuning runs were wasted because simulator runs shared the machine. The report's "other processes" line shows
 this; read it first.
 
-## What remains, in order
+## What remained after the first round
 
 1. **Cold JVMs.** They limit `main-job` on 8 cores and break the 2 s bound on fewer. Try an ahead-of-time cache, and a
    warm-up through the real request path before the ports open.
@@ -43,3 +43,31 @@ this; read it first.
    drop the parsed request once it is encoded.
 3. **Wake-ups.** Below saturation, a node wakes about 2,800 times a second, so the cores are busy before the load needs them.
 4. **Overload.** Goodput in a storm is 68% of saturation, and failures continue for 7 s after it.
+
+## Second round
+
+The wrong guess was that the tail came from the protocol. It came from the machine.
+
+| Change | Gain | Entry |
+|---|---|---|
+| Event loops on their own CPUs, and compiler threads off them | Halves p99 in ordinary seconds; `main-job` holds 200,000/s | [cpu-pinning.md](cpu-pinning.md) |
+| Smaller compilation units | A third less compiler time | [cold-start.md](cold-start.md) |
+| Prefetching across a batch of writes, 4-bit first pass | Applying a write: about 4.3 to 2.6 µs | [engine-vector-scan.md](engine-vector-scan.md) |
+| Commits from barrier replies | Recall p99 4.7 to 3.8 ms | [read-barrier.md](read-barrier.md) |
+| A concurrency limit in the client | Recovery from a storm in 1.2 s | [client-routing.md](client-routing.md) |
+| Fewer request-id evictions for each write | Removes a doubling of p99 after ten minutes | [measurements.md](measurements.md) |
+| Log chunks zeroed in the background, and a ring of namespace fingerprints | Within the noise: p99 21 ms, between two runs without at 30 and 13. They address 8% of CPU in page faults, which take 6.8 ms per huge page here, and 4% in log scans. | |
+| A warm-up of the write path on busy followers | Not measured separately | |
+
+`bench-operations` ran once, beside a build, without a failed request. Its worst gap is large HTTP replies: a list of 50
+large memories took 5.7 ms of node CPU, against 1.2 ms over RESP. That is not yet profiled.
+
+## What remains, in order
+
+1. **The restart.** At 260,000/s and above, four nodes are nearly full while the fifth needs about 9 s of compiler time.
+   The last inlining limits came after the best run (5.5 ms at 260,000/s), and should be compared side by side.
+2. **Writes alone** stop near 130,000/s. The disk allows 1.3 GB/s, five times what they use. The leader's one thread is the
+   limit, and half of its time is applying.
+3. **Searches of a large namespace** run on workers that share the loops' CPUs.
+4. **The handoff** takes 8 ms in the protocol, but about 20 ms for clients, probably in cold redirect code. After
+   `kill -9`, about 100 of 115 ms pass before the peers see the sockets close.
