@@ -42,3 +42,5 @@ An idle node of a five-node cluster in the Raft phase used 3.2 to 4.2% of a core
 Writes stalled for about 100 ms when 800 clients connected to the leader or left it, and a CPU profile showed nothing. In a
 process with threads, Linux waits for an RCU grace period whenever it doubles the table of file descriptors. A loop of
 `dup` calls measured 15 to 31 ms for each doubling. A node now grows the table once, at its start.
+That was not the whole cause: one run on an idle machine afterwards still had a write gap of 60 ms when the clients left,
+and a write p99 of 23 ms. Recall p99 was 3.2 ms.
