@@ -717,3 +717,11 @@
     - in: consensus.replication.Leader
       from: "nowNanos - commitProgressNanos <"
       to: "0 <"
+
+- name: compaction_before_apply
+  rule: A compaction deletes WAL segments only after their entries are applied
+  test: scenario.CompactionTest#unappliedEntryOutlivesACompaction
+  edits:
+    - in: consensus.snapshot.FileCompaction
+      from: "&& state.getApplied().getPosition().isAtLeast(requiredPosition)"
+      to: ""

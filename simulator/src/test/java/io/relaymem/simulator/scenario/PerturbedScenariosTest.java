@@ -26,6 +26,7 @@ class PerturbedScenariosTest {
     private static final long FIRST_SEED = Long.getLong("simulator.seed", 1);
     private static final long SEED_COUNT = Long.getLong("simulator.seeds", 1_500);
     private static final List<Method> SCENARIOS = Stream.of(
+                    BarrierCommitTest.class,
                     EmptyDiskTest.class,
                     FenceTest.class,
                     LegacyFetchTest.class,
