@@ -212,6 +212,11 @@
         <configuration>
           <argLine>--add-modules=jdk.incubator.vector --add-opens=java.base/jdk.internal.misc=ALL-UNNAMED --enable-native-access=ALL-UNNAMED -Xmx3g</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- The long scenarios run first, so that parallel JVMs finish at about the same time. -->
+          <runOrder>reversealphabetical</runOrder>
+          <systemPropertyVariables>
+            <test.forkNumber>$${surefire.forkNumber}</test.forkNumber>
+          </systemPropertyVariables>
           <!-- Tests start node processes with the class path of the test JVM. -->
           <useManifestOnlyJar>false</useManifestOnlyJar>
         </configuration>

@@ -51,6 +51,11 @@ prepare_distribution() {
   fi
 }
 
+# Prints how many test classes run at once. A cluster mostly waits, but uses several cores while its nodes start.
+count_test_jvms() {
+  echo $(($(nproc) >= 8 ? 2 : 1))
+}
+
 run_tests() {
   if [[ ${1:-} == --help || ${1:-} == -h ]]; then
     echo "Usage: relaymem test [MAVEN_OPTION]..."
@@ -69,5 +74,7 @@ run_tests() {
   run_maven --quiet spotless:check
   # The linters run inside the compiler, which skips the classes that an earlier build left.
   rm -rf ./*/target/classes ./*/target/test-classes ./*/target/maven-status
-  run_maven -Plint -Dsurefire.failIfNoSpecifiedTests=false test "$@"
+  run_maven --quiet --threads 1C -Plint test-compile
+  # One module at a time, because the simulator's tests use every core and would delay the replies of real nodes.
+  run_maven -DforkCount="$(count_test_jvms)" test "$@"
 }

@@ -8,7 +8,8 @@ import java.nio.file.Path;
 /** A new virtual environment into which pip has installed the Python client. It inherits redis-py and the test tools. */
 final class PythonEnvironment {
     private static final Path BASE_INTERPRETER = Path.of("../target/python/bin/python");
-    private static final Path DIRECTORY = Path.of("target/venv").toAbsolutePath();
+    private static final Path DIRECTORY =
+            Path.of("target/venv" + Integer.getInteger("test.forkNumber", 1)).toAbsolutePath();
 
     static final String INTERPRETER = createEnvironment();
 

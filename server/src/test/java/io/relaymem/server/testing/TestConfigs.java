@@ -19,9 +19,15 @@ import java.util.stream.IntStream;
 public final class TestConfigs {
     public static final int DIMENSION = 2;
 
-    // Below the ephemeral range, so that no outgoing connection takes a port between its check and its use.
+    private static final int PORTS_PER_FORK = 3_000;
+
+    /**
+     * Each test JVM has its own range below the ephemeral ports, so that neither a parallel test nor an outgoing
+     * connection takes a port between its check and its use.
+     */
     private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt(2_000, 4_000));
+            new AtomicInteger(PORTS_PER_FORK * Integer.getInteger("test.forkNumber", 1)
+                    + ThreadLocalRandom.current().nextInt(PORTS_PER_FORK / 2));
 
     private TestConfigs() {}
 
