@@ -19,6 +19,10 @@
     </dependency>
     <dependency>
       <groupId>io.relaymem</groupId>
+      <artifactId>relaymem-bench</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.relaymem</groupId>
       <artifactId>relaymem-cluster</artifactId>
     </dependency>
     <dependency>

@@ -1,6 +1,6 @@
 package io.relaymem.cli;
 
-import static io.relaymem.cli.support.FileSearch.findFilesContaining;
+import static io.relaymem.verification.FileSearch.findFilesContaining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.cli.support.ClusterFixture;

@@ -99,6 +99,10 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
         return getNodes().get(nodeId - 1);
     }
 
+    public Path getConfigFile(int nodeId) {
+        return directory.getConfigFile(nodeId);
+    }
+
     public Path getLogFile(int nodeId) {
         return directory.getLogFile(nodeId);
     }

@@ -8,6 +8,7 @@ import io.relaymem.cluster.Polling;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.verification.check.CheckReport;
 import io.relaymem.verification.check.HistoryChecker;
+import io.relaymem.verification.history.ActionResult;
 import io.relaymem.verification.history.DigestSample;
 import io.relaymem.verification.history.Event;
 import io.relaymem.verification.history.EventKind;
@@ -22,6 +23,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A recorded workload on a running cluster, whose history is checked at the end. */
 public final class CheckedRun implements AutoCloseable {
@@ -72,6 +74,10 @@ public final class CheckedRun implements AutoCloseable {
         recordEvent(kind, List.of(nodeId), "");
     }
 
+    public void recordResult(ActionResult result) {
+        history.append(result);
+    }
+
     /** Records that {@code minority} is cut off from all other nodes until the next {@link EventKind#HEAL}. */
     public void recordIsolation(Collection<Integer> minority) {
         recordEvent(EventKind.ISOLATE, minority, "");
@@ -99,12 +105,17 @@ public final class CheckedRun implements AutoCloseable {
     public NodeStatus migrate(String stepName, Duration timeout) {
         MigrationStep step = MigrationStep.valueOf(stepName.toUpperCase(Locale.ROOT));
         recordEvent(EventKind.MIGRATION, List.of(), stepName + " requested");
+        NodeStatus status = repeatUntilSuccess(timeout, () -> cluster.migrate(step));
+        recordEvent(EventKind.MIGRATION, List.of(), stepName + " done");
+        return status;
+    }
+
+    /** Repeats an operator's command after any failure, which a concurrent fault may cause, until {@code timeout}. */
+    public static <T> T repeatUntilSuccess(Duration timeout, Supplier<T> command) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (true) {
             try {
-                NodeStatus status = cluster.migrate(step);
-                recordEvent(EventKind.MIGRATION, List.of(), stepName + " done");
-                return status;
+                return command.get();
             } catch (ClusterException e) {
                 if (System.nanoTime() > deadlineNanos) {
                     throw e;

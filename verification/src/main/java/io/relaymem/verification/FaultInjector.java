@@ -1,6 +1,7 @@
 package io.relaymem.verification;
 
 import io.relaymem.cluster.LocalCluster;
+import io.relaymem.verification.history.ActionResult;
 import io.relaymem.verification.history.EventKind;
 import io.relaymem.verification.history.HistoryClock;
 import java.util.List;
@@ -25,6 +26,18 @@ public final class FaultInjector {
         return () -> {
             cluster.startNodes(ids);
             run.recordEvent(EventKind.START, nodeIds, "");
+        };
+    }
+
+    /** Sends SIGTERM, and returns once the node has exited. */
+    public Runnable stopNode(int nodeId) {
+        run.recordEvent(EventKind.STOP, nodeId);
+        long start = HistoryClock.getMicros();
+        cluster.stopNode(nodeId);
+        run.recordResult(new ActionResult.Stop(start, HistoryClock.getMicros(), nodeId));
+        return () -> {
+            cluster.startNode(nodeId);
+            run.recordEvent(EventKind.START, nodeId);
         };
     }
 

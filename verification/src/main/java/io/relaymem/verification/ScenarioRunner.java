@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,10 +51,7 @@ public final class ScenarioRunner {
 
     /** Runs {@code scenario}, which must repair its faults, and gives each history record to {@code observer}. */
     public RunResult runScenario(
-            ClusterOptions clusterOptions,
-            WorkloadOptions load,
-            BiConsumer<LocalCluster, CheckedRun> scenario,
-            Consumer<HistoryRecord> observer)
+            ClusterOptions clusterOptions, WorkloadOptions load, Scenario scenario, Consumer<HistoryRecord> observer)
             throws IOException {
         CountDownLatch destroyed = interruptOnShutdown();
         String failure;
@@ -66,7 +62,7 @@ public final class ScenarioRunner {
                 saveLogs(cluster);
             }
         } finally {
-            destroyCluster();
+            destroyCluster(scenario);
             destroyed.countDown();
         }
         progress.accept("Checking the recorded history");
@@ -86,12 +82,12 @@ public final class ScenarioRunner {
     }
 
     /** Returns why the scenario did not complete, or null. The history up to a failure is still worth checking. */
-    private @Nullable String recordScenario(
-            LocalCluster cluster, WorkloadOptions load, BiConsumer<LocalCluster, CheckedRun> scenario) {
+    private @Nullable String recordScenario(LocalCluster cluster, WorkloadOptions load, Scenario scenario) {
         try (CheckedRun run = CheckedRun.start(cluster, load, getHistoryFile())) {
-            scenario.accept(cluster, run);
+            scenario.runUnderLoad(cluster, run);
             progress.accept("Resolving unknown outcomes, reading everything back from every node, comparing digests");
             run.completeHistory();
+            scenario.runAfterLoad(cluster, run);
             return null;
         } catch (ClusterException e) {
             if (shuttingDown) {
@@ -113,7 +109,7 @@ public final class ScenarioRunner {
         }
     }
 
-    private void destroyCluster() throws IOException {
+    private void destroyCluster(Scenario scenario) throws IOException {
         // The interrupt of a shutdown must not abort the wait for the nodes' exit.
         Thread.interrupted();
         if (Files.exists(clusterDirectory.resolve("cluster.json"))) {
@@ -121,6 +117,7 @@ public final class ScenarioRunner {
                 cluster.destroy();
             }
         }
+        scenario.deleteFiles();
         if (shuttingDown) {
             deleteEvidence();
         }

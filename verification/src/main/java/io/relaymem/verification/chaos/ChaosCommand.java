@@ -7,6 +7,7 @@ import io.relaymem.verification.CheckedRun;
 import io.relaymem.verification.OutputOptions;
 import io.relaymem.verification.ProgressPrinter;
 import io.relaymem.verification.RunResult;
+import io.relaymem.verification.Scenario;
 import io.relaymem.verification.ScenarioRunner;
 import io.relaymem.verification.workload.WorkloadOptions;
 import java.io.IOException;
@@ -17,7 +18,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,6 +31,9 @@ import picocli.CommandLine.Option;
 public final class ChaosCommand implements Callable<Integer> {
     /** Far above the workload's data, because MEMORY_FULL would keep an unknown outcome from being resolved. */
     private static final long MAX_MEMORY_BYTES = 1L << 30;
+
+    /** Above this background rate, the plan's snapshot trigger would fire many times a second, so the defaults apply. */
+    private static final int MAX_RATE_FOR_PLANNED_SETTINGS = 10_000;
 
     @Option(names = "--seed", paramLabel = "N", description = "Selects the faults and the data (default: random).")
     private long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
@@ -46,6 +49,13 @@ public final class ChaosCommand implements Callable<Integer> {
             paramLabel = "N",
             description = "Requests per second; 0 is unthrottled (default: ${DEFAULT-VALUE}).")
     private int rate = 3000;
+
+    @Option(
+            names = "--background-rate",
+            paramLabel = "N",
+            description =
+                    "Further requests per second from the benchmark's generator, which checks its own answers (default: none).")
+    private int backgroundRate;
 
     @Option(
             names = "--dir",
@@ -67,6 +77,7 @@ public final class ChaosCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         output.requireAtLeast("--duration", durationSeconds, 1);
         output.requireAtLeast("--rate", rate, 0);
+        output.requireAtLeast("--background-rate", backgroundRate, 0);
         ProgressPrinter progress = output.createProgressPrinter();
         Path runDirectory = directory == null ? Files.createTempDirectory("relaymem-chaos-") : directory;
         ScenarioRunner runner = new ScenarioRunner(runDirectory, progress::printStep);
@@ -78,7 +89,8 @@ public final class ChaosCommand implements Callable<Integer> {
         RunResult result = runPlan(ChaosPlan.create(seed, durationSeconds), runner, progress, timeline);
         HtmlReport.writeReport(
                 report,
-                "chaos --seed " + seed + " --duration " + durationSeconds + " --rate " + rate,
+                "chaos --seed " + seed + " --duration " + durationSeconds + " --rate " + rate + " --background-rate "
+                        + backgroundRate,
                 result,
                 timeline);
 
@@ -93,25 +105,60 @@ public final class ChaosCommand implements Callable<Integer> {
 
     private RunResult runPlan(ChaosPlan plan, ScenarioRunner runner, ProgressPrinter progress, Timeline timeline)
             throws IOException {
-        progress.printStep("Seed %d: %d faults, lease %d ms, snapshot trigger %d KiB, I/O threads %d"
+        ClusterOptions options = createClusterOptions(plan);
+        progress.printStep("Seed %d: %d faults, %d maintenance steps, lease %d ms, snapshot trigger %s, I/O threads %d"
                 .formatted(
                         seed,
                         plan.episodes().size(),
-                        plan.leaseMs(),
-                        plan.snapshotTriggerBytes() >> 10,
-                        plan.ioThreadCount()));
-        ClusterOptions options = ClusterOptions.builder()
+                        plan.maintenanceSteps().size(),
+                        options.leaseMs(),
+                        options.snapshotTriggerBytes() == 0
+                                ? "default"
+                                : (options.snapshotTriggerBytes() >> 10) + " KiB",
+                        options.ioThreadCount()));
+        Backups backups = new Backups(runner.getHistoryFile().resolveSibling("backups"));
+        return runner.runScenario(
+                options,
+                WorkloadOptions.atRate(rate).withSeed(seed),
+                createScenario(plan, backups, progress),
+                timeline::addRecord);
+    }
+
+    private ClusterOptions createClusterOptions(ChaosPlan plan) {
+        ClusterOptions.Builder options = ClusterOptions.builder()
                 .basePort(FreePorts.findBasePort())
                 .maxMemoryBytes(MAX_MEMORY_BYTES)
                 .leaseMs(plan.leaseMs())
-                .snapshotTriggerBytes(plan.snapshotTriggerBytes())
-                .ioThreadCount(plan.ioThreadCount())
-                .proxyPeers(true)
-                .build();
-        BiConsumer<LocalCluster, CheckedRun> scenario = (cluster, run) -> {
-            run.setEventListener(event -> progress.printStep(event.describe()));
-            new ChaosScenario(cluster, run).runEpisodes(plan.episodes());
+                .proxyPeers(true);
+        if (backgroundRate <= MAX_RATE_FOR_PLANNED_SETTINGS) {
+            options.snapshotTriggerBytes(plan.snapshotTriggerBytes()).ioThreadCount(plan.ioThreadCount());
+        }
+        return options.build();
+    }
+
+    private Scenario createScenario(ChaosPlan plan, Backups backups, ProgressPrinter progress) {
+        return new Scenario() {
+            @Override
+            public void runUnderLoad(LocalCluster cluster, CheckedRun run) {
+                run.setEventListener(event -> progress.printStep(event.describe()));
+                Runnable faults = () -> new ChaosScenario(cluster, run, backups).runPlan(plan);
+                if (backgroundRate == 0) {
+                    faults.run();
+                } else {
+                    BackgroundLoad.runBeside(faults, cluster, run, backgroundRate, seed);
+                }
+            }
+
+            @Override
+            public void runAfterLoad(LocalCluster cluster, CheckedRun run) {
+                progress.printStep("Restoring backups into new clusters, and reading those");
+                backups.recordRestoredStates(cluster, run);
+            }
+
+            @Override
+            public void deleteFiles() throws IOException {
+                backups.deleteFiles();
+            }
         };
-        return runner.runScenario(options, WorkloadOptions.atRate(rate).withSeed(seed), scenario, timeline::addRecord);
     }
 }

@@ -7,8 +7,13 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** The episodes and cluster settings that a seed selects. The plan does not depend on the machine's speed. */
-record ChaosPlan(int leaseMs, int snapshotTriggerBytes, int ioThreadCount, List<Episode> episodes) {
+/** The cluster settings, episodes and maintenance that a seed selects, whatever the machine's speed. */
+record ChaosPlan(
+        int leaseMs,
+        int snapshotTriggerBytes,
+        int ioThreadCount,
+        List<Episode> episodes,
+        List<MaintenanceStep> maintenanceSteps) {
     private static final int MIN_EPISODE_COUNT = 4;
     private static final int ESTIMATED_NODE_START_MS = 800;
 
@@ -36,7 +41,11 @@ record ChaosPlan(int leaseMs, int snapshotTriggerBytes, int ioThreadCount, List<
         Collections.shuffle(episodes, random);
         addMigration(episodes, random);
         return new ChaosPlan(
-                random.nextInt(4) == 0 ? 4000 : 1000, (64 << 10) << random.nextInt(5), random.nextInt(1, 3), episodes);
+                random.nextInt(4) == 0 ? 4000 : 1000,
+                (64 << 10) << random.nextInt(5),
+                random.nextInt(1, 3),
+                episodes,
+                MaintenanceStep.drawSteps(episodes.size(), random));
     }
 
     private static Episode drawEpisode(FaultKind fault, RandomGenerator random) {

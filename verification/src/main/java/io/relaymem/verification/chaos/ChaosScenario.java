@@ -1,7 +1,7 @@
 package io.relaymem.verification.chaos;
 
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.verification.BackgroundMigration;
+import io.relaymem.verification.BackgroundTask;
 import io.relaymem.verification.CheckedRun;
 import io.relaymem.verification.FaultInjector;
 import io.relaymem.verification.HandoffTiming;
@@ -16,31 +16,57 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** Executes a {@link ChaosPlan}: faults on the calling thread, and migration steps concurrently on another. */
+/** Executes a {@link ChaosPlan}: faults on the calling thread, and migration and maintenance steps beside them. */
 final class ChaosScenario {
     private final LocalCluster cluster;
     private final CheckedRun run;
     private final FaultInjector faults;
     private final DiskFaults disks;
+    private final MaintenanceActions maintenance;
 
-    ChaosScenario(LocalCluster cluster, CheckedRun run) {
+    ChaosScenario(LocalCluster cluster, CheckedRun run, Backups backups) {
         this.cluster = cluster;
         this.run = run;
         faults = new FaultInjector(cluster, run);
         disks = new DiskFaults(cluster, run);
+        maintenance = new MaintenanceActions(cluster, run, disks, backups);
     }
 
-    void runEpisodes(List<Episode> episodes) {
+    void runPlan(ChaosPlan plan) {
         run.waitForAcknowledgedWrites(200, CheckedRun.RECOVERY_TIMEOUT);
         for (int nodeId : cluster.getNodeIds()) {
             Runnable resume = faults.pauseNodes(List.of(nodeId));
             disks.saveCopy(nodeId);
             resume.run();
         }
-        episodes.forEach(this::runEpisode);
+        for (int index = 0; index < plan.episodes().size(); index++) {
+            List<Runnable> overlappingActions = runMaintenanceBefore(index, plan.maintenanceSteps());
+            try (BackgroundTask task = new BackgroundTask(
+                    "the maintenance during episode " + index, () -> overlappingActions.forEach(Runnable::run))) {
+                runEpisode(plan.episodes().get(index), task);
+            }
+        }
     }
 
-    private void runEpisode(Episode episode) {
+    /** Runs the steps that precede the episode, and returns the prepared actions of those that overlap it. */
+    private List<Runnable> runMaintenanceBefore(int episodeIndex, List<MaintenanceStep> steps) {
+        List<Runnable> overlappingActions = new ArrayList<>();
+        for (MaintenanceStep step : steps) {
+            if (step.episodeIndex() == episodeIndex) {
+                Deque<Integer> targets =
+                        drawTargets(run.getWorkload().getLeaderId(), new SplittableRandom(step.seed()));
+                Runnable action = maintenance.prepareAction(step.kind(), targets.getFirst(), targets.getLast());
+                if (step.overlapsFault()) {
+                    overlappingActions.add(action);
+                } else {
+                    action.run();
+                }
+            }
+        }
+        return overlappingActions;
+    }
+
+    private void runEpisode(Episode episode, BackgroundTask overlappingMaintenance) {
         RandomGenerator random = new SplittableRandom(episode.seed());
         if (episode.fault() == FaultKind.REPLACE_DISK || episode.fault() == FaultKind.REBOOT_ALL) {
             disks.waitUntilAllCurrent();
@@ -53,7 +79,8 @@ final class ChaosScenario {
                         ? raftLeader
                         : run.getWorkload().getLeaderId(),
                 random);
-        try (BackgroundMigration migration = new BackgroundMigration(run, episode.migrationSteps())) {
+        try (BackgroundTask migration = BackgroundTask.createMigration(run, episode.migrationSteps())) {
+            overlappingMaintenance.start();
             if (episode.migratesFirst()) {
                 migration.start();
             }
@@ -66,6 +93,7 @@ final class ChaosScenario {
             }
             holdAndRepair(episode, repair, targets, random);
             migration.waitUntilDone();
+            overlappingMaintenance.waitUntilDone();
         }
         HistoryClock.sleepMillis(episode.gapMs());
     }

@@ -11,7 +11,7 @@ final class AnswerBoundCheck extends PromiseCheck {
     static final long BOUND_MICROS = 2_000_000;
 
     private final LongAdder timedAttempts = requireEvidence("requests timed");
-    private final LongAdder exemptAttempts = declareEvidence("exempt because their node was killed or paused");
+    private final LongAdder exemptAttempts = declareEvidence("exempt because their node was killed, stopped or paused");
     private final LongAdder stalledAttempts = declareEvidence("late only by a stall of the recorder");
 
     AnswerBoundCheck(ClusterHistory cluster) {

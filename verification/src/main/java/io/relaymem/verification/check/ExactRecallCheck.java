@@ -12,6 +12,8 @@ final class ExactRecallCheck extends PromiseCheck {
     private final LongAdder lists = requireEvidence("lists");
     private final LongAdder laterPages = declareEvidence("pages after a cursor");
     private final LongAdder searches = requireEvidence("searches");
+    private final LongAdder counts = requireEvidence("counts");
+    private final LongAdder filteredRecalls = requireEvidence("with a filter");
     private final LongAdder memories = requireEvidence("memories compared");
 
     ExactRecallCheck(ClusterHistory cluster) {
@@ -25,8 +27,14 @@ final class ExactRecallCheck extends PromiseCheck {
                 case Query.ById _ -> gets;
                 case Query.ByTags list -> list.after() == null ? lists : laterPages;
                 case Query.ByVector _ -> searches;
+                case Query.Count _ -> counts;
+                case Query.Namespaces _ ->
+                    throw new IllegalArgumentException("a listing has memories as its result: " + compared.subject());
             };
             counter.increment();
+            if (compared.subject().call().query().filter() != null) {
+                filteredRecalls.increment();
+            }
             memories.add(compared.subject().result().memories().size());
             reportErrors(compared);
         }

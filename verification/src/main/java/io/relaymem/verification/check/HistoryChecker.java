@@ -33,6 +33,7 @@ public final class HistoryChecker {
             ClusterHistory cluster = readHistory(lines, partitions, observer);
             List<PromiseCheck> checks = Stream.of(Promise.values())
                     .map(promise -> createCheck(promise, cluster))
+                    .filter(PromiseCheck::isApplicable)
                     .toList();
             checks.forEach(PromiseCheck::checkCluster);
             partitions.forEachNamespace(namespace -> checks.forEach(check -> check.checkNamespace(namespace)));
@@ -72,6 +73,7 @@ public final class HistoryChecker {
             case P7_FENCE -> new FenceCheck(cluster);
             case P8_ONE_VIEW -> new OneViewCheck(cluster);
             case EXACT_RECALLS -> new ExactRecallCheck(cluster);
+            case NAMESPACE_LISTINGS -> new NamespaceListingCheck(cluster);
             case WRITE_RESULTS -> new WriteResultCheck(cluster);
             case FAILED_CONDITIONS -> new FailedConditionCheck(cluster);
             case REAL_TIME_ORDER -> new RealTimeOrderCheck(cluster);
@@ -83,6 +85,12 @@ public final class HistoryChecker {
             case EXPIRY -> new ExpiryCheck(cluster);
             case TIMESTAMPS -> new TimestampCheck(cluster);
             case EQUAL_DIGESTS -> new DigestCheck(cluster);
+            case LEADER_TRANSFERS -> new LeaderTransferCheck(cluster);
+            case GRACEFUL_STOPS -> new GracefulStopCheck(cluster);
+            case MACHINE_REPLACEMENTS -> new ReplacementCheck(cluster);
+            case COMPACTIONS -> new CompactionCheck(cluster);
+            case BACKUPS -> new BackupCheck(cluster);
+            case BACKGROUND_ANSWERS -> new BackgroundLoadCheck(cluster);
         };
     }
 }

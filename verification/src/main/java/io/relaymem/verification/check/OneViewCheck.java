@@ -54,7 +54,7 @@ final class OneViewCheck extends PromiseCheck {
                 attempt.protocol() != Protocol.HTTP
                         && namespace.isApplyingAttempt(attempt)
                         && (!view.acceptsWrites() || result.epoch() != view.epoch());
-            case Reply.Recalled _ -> attempt.isLinearizableResult() && !view.servesRecalls();
+            case Reply.Recalled _, Reply.Listed _ -> attempt.isLinearizableResult() && !view.servesRecalls();
             case Reply.Failed failed ->
                 (failed.code() == FailureCode.NO_LEADER && view.acceptsWrites())
                         || (failed.code() == FailureCode.RECOVERING

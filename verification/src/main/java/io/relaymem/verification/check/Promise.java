@@ -10,7 +10,8 @@ public enum Promise {
     P6_MINORITY("P6 A minority partition refuses"),
     P7_FENCE("P7 No legacy write after the fence"),
     P8_ONE_VIEW("P8 Every endpoint reads one view"),
-    EXACT_RECALLS("Get, list and search are exact at their index"),
+    EXACT_RECALLS("Get, list, search and count are exact at their index"),
+    NAMESPACE_LISTINGS("Namespace listings are fresh, and exact at their index"),
     WRITE_RESULTS("Counts and accepted conditions are right"),
     FAILED_CONDITIONS("Failed conditions are justified"),
     REAL_TIME_ORDER("Indexes follow real time"),
@@ -21,7 +22,13 @@ public enum Promise {
     ANSWER_BOUND("Every request gets a valid answer within 2 s"),
     EXPIRY("Memories expire on time and stay expired"),
     TIMESTAMPS("Timestamps are equal on all nodes"),
-    EQUAL_DIGESTS("All nodes have equal state digests");
+    EQUAL_DIGESTS("All nodes have equal state digests"),
+    LEADER_TRANSFERS("A leader transfer gives the write authority to its target"),
+    GRACEFUL_STOPS("A stopping node answers every write that it executes"),
+    MACHINE_REPLACEMENTS("A replaced machine serves nothing and exits"),
+    COMPACTIONS("A compaction erases forgotten text from the node's files"),
+    BACKUPS("A backup is fresh, and restores the state at its index"),
+    BACKGROUND_ANSWERS("The Java client's answers in the background load are right");
 
     private final String title;
 

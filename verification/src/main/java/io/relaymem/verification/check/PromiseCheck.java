@@ -25,6 +25,11 @@ abstract class PromiseCheck {
         this.cluster = cluster;
     }
 
+    /** Returns whether the report includes this promise. */
+    boolean isApplicable() {
+        return true;
+    }
+
     /** Checks what spans namespaces; called once. */
     void checkCluster() {}
 

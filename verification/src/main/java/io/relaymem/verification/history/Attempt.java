@@ -10,6 +10,8 @@ public record Attempt(
 
     /** Returns whether this is a successful linearizable recall. */
     public boolean isLinearizableResult() {
-        return reply instanceof Reply.Recalled && call instanceof RecallCall recall && recall.isLinearizable();
+        return (reply instanceof Reply.Recalled || reply instanceof Reply.Listed)
+                && call instanceof RecallCall recall
+                && recall.isLinearizable();
     }
 }

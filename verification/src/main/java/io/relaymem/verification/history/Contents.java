@@ -11,6 +11,7 @@ public final class Contents {
     public static final int DIMENSION = 64;
     public static final List<String> TAGS = List.of("food", "work", "Work", "två ord");
 
+    public static final String METADATA_KEY = "n";
     private static final int LONG_TEXT_PERIOD = 256;
 
     private Contents() {}
@@ -40,9 +41,13 @@ public final class Contents {
         return vector;
     }
 
-    /** Returns a JSON object with an integer that fits neither a long nor a double. */
     public static String createMetadata(int seed) {
-        return "{\"n\":" + seed + "00000000000000000001}";
+        return "{\"" + METADATA_KEY + "\":" + createMetadataNumber(seed) + "}";
+    }
+
+    /** Returns an integer that fits neither a long nor a double, and increases with {@code seed}. */
+    public static String createMetadataNumber(int seed) {
+        return seed + "00000000000000000001";
     }
 
     /** Hashes the fields; the order of tags and the spacing of the metadata do not matter. */

@@ -4,6 +4,8 @@ package io.relaymem.verification.history;
 public enum EventKind {
     /** Before SIGKILL. */
     KILL,
+    /** Before SIGTERM. */
+    STOP,
     /** After a restarted node answers. */
     START,
     /** Before SIGSTOP. */
@@ -19,5 +21,7 @@ public enum EventKind {
     /** After the disk or witness of a stopped node was changed. */
     DISK,
     /** Before a migration step is requested, and after it is done. */
-    MIGRATION
+    MIGRATION,
+    /** Before an operator's action other than a migration step or a stop. */
+    MAINTENANCE
 }

@@ -11,6 +11,14 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(value = ViewSample.class, name = "view"),
     @JsonSubTypes.Type(value = Event.class, name = "event"),
     @JsonSubTypes.Type(value = RecorderStall.class, name = "stall"),
-    @JsonSubTypes.Type(value = DigestSample.class, name = "digests")
+    @JsonSubTypes.Type(value = DigestSample.class, name = "digests"),
+    @JsonSubTypes.Type(value = ActionResult.Transfer.class, name = "transfer"),
+    @JsonSubTypes.Type(value = ActionResult.Stop.class, name = "stop"),
+    @JsonSubTypes.Type(value = ActionResult.ReplacedMachineStart.class, name = "replaced"),
+    @JsonSubTypes.Type(value = ActionResult.Compaction.class, name = "compaction"),
+    @JsonSubTypes.Type(value = ActionResult.Backup.class, name = "backup"),
+    @JsonSubTypes.Type(value = ActionResult.RestoredRecall.class, name = "restored"),
+    @JsonSubTypes.Type(value = ActionResult.BackgroundLoad.class, name = "background")
 })
-public sealed interface HistoryRecord permits Attempt, WriteIntent, ViewSample, Event, RecorderStall, DigestSample {}
+public sealed interface HistoryRecord
+        permits Attempt, WriteIntent, ViewSample, Event, RecorderStall, DigestSample, ActionResult {}

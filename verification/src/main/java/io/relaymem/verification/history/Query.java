@@ -9,11 +9,17 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
     @JsonSubTypes.Type(value = Query.ById.class, name = "get"),
     @JsonSubTypes.Type(value = Query.ByTags.class, name = "list"),
-    @JsonSubTypes.Type(value = Query.ByVector.class, name = "search")
+    @JsonSubTypes.Type(value = Query.ByVector.class, name = "search"),
+    @JsonSubTypes.Type(value = Query.Count.class, name = "count"),
+    @JsonSubTypes.Type(value = Query.Namespaces.class, name = "namespaces")
 })
 public sealed interface Query {
-    /** Returns the maximum number of memories in the result. */
+    /** Returns the maximum number of memories or names in the result. */
     int limit();
+
+    default @Nullable Filter filter() {
+        return null;
+    }
 
     /** A get. */
     record ById(String id) implements Query {
@@ -24,14 +30,34 @@ public sealed interface Query {
     }
 
     /** One page of a list. */
-    record ByTags(int tagMask, int limit, @Nullable PageEnd after) implements Query {}
+    record ByTags(
+            int tagMask,
+            int limit,
+            @Nullable PageEnd after,
+            @Nullable Filter filter) implements Query {
+        public ByTags(int tagMask, int limit, @Nullable PageEnd after) {
+            this(tagMask, limit, after, null);
+        }
+    }
 
     /** A search. */
     record ByVector(
             int vectorSeed,
             int tagMask,
             int limit,
-            @Nullable Double minScore) implements Query {}
+            @Nullable Double minScore,
+            @Nullable Filter filter) implements Query {}
+
+    /** A count. */
+    record Count(int tagMask, @Nullable Filter filter) implements Query {
+        @Override
+        public int limit() {
+            return 0;
+        }
+    }
+
+    /** One page of the namespaces whose names start with the call's {@code namespace}. */
+    record Namespaces(int limit, @Nullable String cursor) implements Query {}
 
     /** The opaque cursor of the previous page, and the version and id of that page's last memory. */
     record PageEnd(String cursor, long version, String id) {}

@@ -9,6 +9,11 @@ public record RecallCall(String namespace, Query query, long minIndex, boolean w
         return new RecallCall(namespace, ALL_MEMORIES, 0, true);
     }
 
+    /** Returns a linearizable listing that shows whether {@code namespace} has a memory. */
+    public static RecallCall createListing(String namespace) {
+        return new RecallCall(namespace, new Query.Namespaces(2, null), 0, false);
+    }
+
     public boolean isReadBack() {
         return equals(createReadBack(namespace));
     }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
     @JsonSubTypes.Type(value = Reply.Acknowledged.class, name = "ack"),
     @JsonSubTypes.Type(value = Reply.Recalled.class, name = "result"),
+    @JsonSubTypes.Type(value = Reply.Listed.class, name = "names"),
     @JsonSubTypes.Type(value = Reply.Redirected.class, name = "moved"),
     @JsonSubTypes.Type(value = Reply.Failed.class, name = "error"),
     @JsonSubTypes.Type(value = Reply.Malformed.class, name = "malformed"),
@@ -19,8 +20,19 @@ public sealed interface Reply {
     /** A saved write. */
     record Acknowledged(long epoch, long index, long count) implements Reply {}
 
-    /** The result of a recall. */
-    record Recalled(long index, @Nullable String cursor, List<ObservedMemory> memories) implements Reply {}
+    /** The result of a recall in one namespace. A count has no {@code memories}; otherwise {@code count} is their number. */
+    record Recalled(long index, @Nullable String cursor, List<ObservedMemory> memories, long count) implements Reply {
+        public Recalled(long index, @Nullable String cursor, List<ObservedMemory> memories) {
+            this(index, cursor, memories, memories.size());
+        }
+
+        public static Recalled ofCount(long index, long count) {
+            return new Recalled(index, null, List.of(), count);
+        }
+    }
+
+    /** A page of namespace names. */
+    record Listed(long index, @Nullable String cursor, List<String> names) implements Reply {}
 
     /** {@code MOVED} to the node {@code target}. */
     record Redirected(int target) implements Reply {}

@@ -12,6 +12,17 @@ public record Comparison(List<String> errors, List<StoredMemory> present, List<S
         this(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     }
 
+    /** Checks a count. {@code maxCount} includes all of {@code expiringMemories}, and {@code minCount} none. */
+    void checkCount(long count, long minCount, long maxCount, List<StoredMemory> expiringMemories) {
+        if (count < minCount || count > maxCount) {
+            errors.add("count is " + count + ", expected " + minCount + " to " + maxCount);
+        } else if (count == minCount) {
+            expiringMemories.forEach(this::addAbsent);
+        } else if (count == maxCount) {
+            expiringMemories.forEach(this::addPresent);
+        }
+    }
+
     void addPresent(StoredMemory memory) {
         if (memory.canExpire()) {
             present.add(memory);

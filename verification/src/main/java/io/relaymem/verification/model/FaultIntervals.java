@@ -13,7 +13,15 @@ import java.util.Set;
 /** When each node was stopped, paused or isolated, according to the recorded events. */
 public final class FaultIntervals {
     /** A fault of one node; {@code end} is {@link Long#MAX_VALUE} if it was never repaired. */
-    public record Interval(EventKind kind, int node, long start, long end) {}
+    public record Interval(EventKind kind, int node, long start, long end) {
+        boolean endsProcess() {
+            return kind == EventKind.KILL || kind == EventKind.STOP;
+        }
+
+        boolean overlapsInterval(long otherStart, long otherEnd) {
+            return start <= otherEnd && otherStart <= end;
+        }
+    }
 
     private final Map<Integer, List<Interval>> intervalsByNode = new HashMap<>();
 
@@ -23,7 +31,7 @@ public final class FaultIntervals {
             for (int node : fault.nodes()) {
                 List<Event> laterEvents = events.subList(i + 1, events.size());
                 switch (fault.kind()) {
-                    case KILL -> addInterval(fault, node, laterEvents, Set.of(EventKind.START));
+                    case KILL, STOP -> addInterval(fault, node, laterEvents, Set.of(EventKind.START));
                     case PAUSE -> addInterval(fault, node, laterEvents, Set.of(EventKind.RESUME, EventKind.KILL));
                     case ISOLATE, CUT_LINKS -> addInterval(fault, node, laterEvents, Set.of(EventKind.HEAL));
                     default -> {}
@@ -48,12 +56,22 @@ public final class FaultIntervals {
         return intervalsByNode.getOrDefault(node, List.of());
     }
 
-    /** Returns whether the attempt's node was killed or paused during any part of it. */
+    /** Returns whether the attempt's node was killed, stopped or paused during any part of it. */
     public boolean wasInterrupted(Attempt attempt) {
-        return getIntervals(attempt.node()).stream()
-                .anyMatch(fault -> (fault.kind() == EventKind.KILL || fault.kind() == EventKind.PAUSE)
-                        && fault.start() <= attempt.end()
-                        && attempt.start() <= fault.end());
+        return wasInterrupted(attempt.node(), attempt.start(), attempt.end());
+    }
+
+    public boolean wasInterrupted(int node, long start, long end) {
+        return getIntervals(node).stream()
+                .anyMatch(fault ->
+                        (fault.endsProcess() || fault.kind() == EventKind.PAUSE) && fault.overlapsInterval(start, end));
+    }
+
+    /** Returns whether any node had a fault during any part of {@code start} to {@code end}. */
+    public boolean hadFaultBetween(long start, long end) {
+        return intervalsByNode.values().stream()
+                .flatMap(List::stream)
+                .anyMatch(fault -> fault.overlapsInterval(start, end));
     }
 
     /** Returns whether the node was in a minority partition during all of {@code start} to {@code end}. */
@@ -66,7 +84,7 @@ public final class FaultIntervals {
     int getProcessNumber(ViewSample sample) {
         int restartCount = 0;
         for (Interval fault : getIntervals(sample.node())) {
-            if (fault.kind() == EventKind.KILL && fault.start() <= sample.end()) {
+            if (fault.endsProcess() && fault.start() <= sample.end()) {
                 if (sample.start() <= fault.end()) {
                     return -1;
                 }

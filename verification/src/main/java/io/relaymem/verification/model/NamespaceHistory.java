@@ -27,6 +27,7 @@ public final class NamespaceHistory {
     private final List<Compared<CommittedWrite>> comparedWrites = new ArrayList<>();
     private final List<Compared<Recall>> comparedRecalls = new ArrayList<>();
     private final RunningMaximum recalledIndex;
+    private final WriteTimes writeTimes;
     private final boolean complete;
 
     /** A write or recall, and how it compares with the reference model. */
@@ -41,6 +42,7 @@ public final class NamespaceHistory {
         recalledIndex = new RunningMaximum(
                 recalls.stream().mapToLong(recall -> recall.attempt().end()).toArray(),
                 recalls.stream().mapToLong(recall -> recall.result().index()).toArray());
+        writeTimes = new WriteTimes(recalls);
         complete = writeByRequestId.values().stream().noneMatch(LogicalWrite::isUnresolved);
         if (complete) {
             compareWithModel();
@@ -79,10 +81,17 @@ public final class NamespaceHistory {
             comparedWrites.add(new Compared<>(write, model.getComparison()));
         }
         for (Recall recall : recalls) {
-            comparedRecalls.add(new Compared<>(
-                    recall,
-                    RecallModel.compareRecall(recall, getStateAt(recall.result().index()))));
+            comparedRecalls.add(compareRecall(recall, recall.result().index()));
         }
+    }
+
+    /** Compares the result of {@code recall} with the state at {@code index}. */
+    public Compared<Recall> compareRecall(Recall recall, long index) {
+        return new Compared<>(recall, RecallModel.compareRecall(recall, getStateAt(index), writeTimes));
+    }
+
+    public String getName() {
+        return attempts.getFirst().call().namespace();
     }
 
     /** Returns whether every write's outcome is known. Otherwise the states are unknown, and nothing is compared. */

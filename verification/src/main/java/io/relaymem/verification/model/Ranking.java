@@ -1,32 +1,52 @@
 package io.relaymem.verification.model;
 
 import io.relaymem.verification.history.Contents;
+import io.relaymem.verification.history.Filter;
 import io.relaymem.verification.history.Query;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Which memories a query selects, and in which order. Search scores have a tolerance, so "may" and "must" differ. */
+/**
+ * Which memories a query selects, and in which order. "May" and "must" differ, because scores have a tolerance and some
+ * timestamps are known only within bounds.
+ */
 final class Ranking {
     static final double SCORE_TOLERANCE = 1e-5;
 
     private final Query query;
+    private final WriteTimes writeTimes;
     private final float[] queryVector;
     private final Map<Integer, Double> scoreByVectorSeed = new HashMap<>();
 
-    Ranking(Query query) {
+    Ranking(Query query, WriteTimes writeTimes) {
+        this.writeTimes = writeTimes;
         this.query = query;
         queryVector =
                 query instanceof Query.ByVector search ? Contents.createVector(search.vectorSeed()) : new float[0];
     }
 
     boolean mayMatch(StoredMemory memory) {
-        return matches(memory, SCORE_TOLERANCE);
+        return matches(memory, SCORE_TOLERANCE) && passesFilter(memory, writeTimes.getLatestMs(memory.version()));
     }
 
     boolean mustMatch(StoredMemory memory) {
-        return matches(memory, -SCORE_TOLERANCE);
+        return matches(memory, -SCORE_TOLERANCE) && passesFilter(memory, writeTimes.getEarliestMs(memory.version()));
+    }
+
+    private boolean passesFilter(StoredMemory memory, long updatedAtMs) {
+        Filter filter = query.filter();
+        if (filter == null) {
+            return true;
+        }
+        boolean passesTags = memory.hasTags(filter.allTagMask())
+                && (filter.anyTagMask() == 0 || (memory.tagMask() & filter.anyTagMask()) != 0)
+                && (memory.tagMask() & filter.noneTagMask()) == 0;
+        boolean passesMetadata = filter.metadataSeed() == 0
+                || (memory.metadataSeed() != 0
+                        && filter.metadataOperator().isSatisfied(memory.metadataSeed(), filter.metadataSeed()));
+        return passesTags && passesMetadata && updatedAtMs >= filter.updatedSinceMs();
     }
 
     private boolean matches(StoredMemory memory, double scoreError) {
@@ -41,6 +61,8 @@ final class Ranking {
                 memory.hasTags(search.tagMask())
                         && memory.vectorSeed() != 0
                         && (search.minScore() == null || getScore(memory) + scoreError >= search.minScore());
+            case Query.Count count -> memory.hasTags(count.tagMask());
+            case Query.Namespaces _ -> false;
         };
     }
 

@@ -15,21 +15,37 @@ final class RecallModel {
     private final Comparison comparison = new Comparison();
     private final List<StoredMemory> returned = new ArrayList<>();
 
-    private RecallModel(Recall recall, Map<String, StoredMemory> state) {
+    private RecallModel(Recall recall, Map<String, StoredMemory> state, WriteTimes writeTimes) {
         this.recall = recall;
         this.state = state;
         query = recall.call().query();
-        ranking = new Ranking(query);
+        ranking = new Ranking(query, writeTimes);
     }
 
-    static Comparison compareRecall(Recall recall, Map<String, StoredMemory> state) {
-        RecallModel model = new RecallModel(recall, state);
+    static Comparison compareRecall(Recall recall, Map<String, StoredMemory> state, WriteTimes writeTimes) {
+        RecallModel model = new RecallModel(recall, state, writeTimes);
+        if (model.query instanceof Query.Count) {
+            model.checkCount();
+            return model.comparison;
+        }
         recall.result().memories().forEach(model::checkReturnedMemory);
         model.checkPageSize();
         if (model.comparison.errors().isEmpty()) {
             model.checkOmittedMemories();
         }
         return model.comparison;
+    }
+
+    private void checkCount() {
+        List<StoredMemory> matches =
+                state.values().stream().filter(ranking::mustMatch).toList();
+        List<StoredMemory> expiringMatches =
+                matches.stream().filter(StoredMemory::canExpire).toList();
+        comparison.checkCount(
+                recall.result().count(),
+                matches.size() - expiringMatches.size(),
+                state.values().stream().filter(ranking::mayMatch).count(),
+                expiringMatches);
     }
 
     private void checkReturnedMemory(ObservedMemory observed) {

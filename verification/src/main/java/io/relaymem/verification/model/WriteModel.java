@@ -22,7 +22,8 @@ final class WriteModel {
             checkCondition(mutation);
             applyMutation(mutation, write.getIndex());
         }
-        checkCount(write.result().count());
+        comparison.checkCount(
+                write.result().count(), certainCount, certainCount + uncertainDeletions.size(), uncertainDeletions);
     }
 
     Map<String, StoredMemory> getState() {
@@ -77,17 +78,6 @@ final class WriteModel {
             uncertainDeletions.add(stored);
         } else if (stored != null) {
             certainCount++;
-        }
-    }
-
-    private void checkCount(long count) {
-        int maxCount = certainCount + uncertainDeletions.size();
-        if (count < certainCount || count > maxCount) {
-            comparison.errors().add("count is " + count + ", expected " + certainCount + " to " + maxCount);
-        } else if (count == certainCount) {
-            uncertainDeletions.forEach(comparison::addAbsent);
-        } else if (count == maxCount) {
-            uncertainDeletions.forEach(comparison::addPresent);
         }
     }
 }

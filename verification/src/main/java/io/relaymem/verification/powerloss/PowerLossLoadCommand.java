@@ -2,7 +2,7 @@ package io.relaymem.verification.powerloss;
 
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.consensus.view.Phase;
-import io.relaymem.verification.BackgroundMigration;
+import io.relaymem.verification.BackgroundTask;
 import io.relaymem.verification.CheckedRun;
 import io.relaymem.verification.HandoffTiming;
 import io.relaymem.verification.OutputOptions;
@@ -117,7 +117,7 @@ final class PowerLossLoadCommand implements Callable<Integer> {
     private String pauseDuringHandoff(LocalCluster cluster, CheckedRun run) throws IOException {
         int raftLeader = HandoffTiming.waitForRaftLeader(cluster);
         try (PreparedPause pause = new PreparedPause(cluster.getNodes());
-                BackgroundMigration handoff = new BackgroundMigration(run, List.of("handoff"))) {
+                BackgroundTask handoff = BackgroundTask.createMigration(run, List.of("handoff"))) {
             run.recordEvent(EventKind.PAUSE, cluster.getNodeIds(), "during the handoff");
             handoff.start();
             Phase lastPhase = HandoffTiming.waitForRandomStep(cluster, raftLeader, new SplittableRandom(seed));

@@ -9,12 +9,14 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import io.relaymem.verification.history.Call;
 import io.relaymem.verification.history.Contents;
 import io.relaymem.verification.history.FailureCode;
+import io.relaymem.verification.history.Filter;
 import io.relaymem.verification.history.Mutation;
 import io.relaymem.verification.history.ObservedMemory;
 import io.relaymem.verification.history.Query;
 import io.relaymem.verification.history.RecallCall;
 import io.relaymem.verification.history.Reply;
 import io.relaymem.verification.history.WriteCall;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -29,7 +31,7 @@ final class JsonCodec {
     private JsonCodec() {}
 
     static JsonRequest encodeCall(Call call) {
-        ObjectNode body = MAPPER.createObjectNode().put("namespace", call.namespace());
+        ObjectNode body = MAPPER.createObjectNode();
         String operation = switch (call) {
             case WriteCall write -> putWrite(body, write);
             case RecallCall recall -> putRecall(body, recall);
@@ -46,7 +48,7 @@ final class JsonCodec {
     }
 
     private static String putWrite(ObjectNode body, WriteCall write) {
-        body.put("request_id", write.requestId());
+        body.put("namespace", write.namespace()).put("request_id", write.requestId());
         if (write.mutations().size() > 1) {
             body.set("operations", encodeBatch(write.mutations()));
             return "batch";
@@ -80,7 +82,14 @@ final class JsonCodec {
     }
 
     private static String putRecall(ObjectNode body, RecallCall recall) {
-        body.put("with_vector", recall.withVector());
+        body.put(recall.query() instanceof Query.Namespaces ? "prefix" : "namespace", recall.namespace());
+        if (recall.withVector()) {
+            body.put("with_vector", true);
+        }
+        Filter filter = recall.query().filter();
+        if (filter != null) {
+            body.set("filter", encodeFilter(filter));
+        }
         if (!recall.isLinearizable()) {
             body.put("min_index", recall.minIndex());
         }
@@ -102,12 +111,47 @@ final class JsonCodec {
                 }
                 yield "search";
             }
+            case Query.Count count -> {
+                putTags(body, count.tagMask());
+                yield "count";
+            }
+            case Query.Namespaces page -> {
+                body.put("limit", page.limit()).put("cursor", page.cursor());
+                yield "namespaces";
+            }
         };
     }
 
+    static ObjectNode encodeFilter(Filter filter) {
+        ObjectNode conditions = MAPPER.createObjectNode();
+        ObjectNode tags = MAPPER.createObjectNode();
+        putTags(tags, "all", filter.allTagMask());
+        putTags(tags, "any", filter.anyTagMask());
+        putTags(tags, "none", filter.noneTagMask());
+        if (!tags.isEmpty()) {
+            conditions.set("tags", tags);
+        }
+        if (filter.metadataSeed() != 0) {
+            conditions
+                    .putObject("metadata")
+                    .putObject(Contents.METADATA_KEY)
+                    .put(
+                            filter.metadataOperator().name().toLowerCase(Locale.ROOT),
+                            new BigInteger(Contents.createMetadataNumber(filter.metadataSeed())));
+        }
+        if (filter.updatedSinceMs() != 0) {
+            conditions.putObject("updated_at_ms").put("gte", filter.updatedSinceMs());
+        }
+        return conditions;
+    }
+
     private static void putTags(ObjectNode body, int tagMask) {
+        putTags(body, "tags", tagMask);
+    }
+
+    private static void putTags(ObjectNode body, String field, int tagMask) {
         if (tagMask != 0) {
-            Contents.createTags(tagMask).forEach(body.putArray("tags")::add);
+            Contents.createTags(tagMask).forEach(body.putArray(field)::add);
         }
     }
 
@@ -126,19 +170,36 @@ final class JsonCodec {
             if (httpStatus != 200) {
                 return decodeError(httpStatus, json.required("error"));
             }
-            if (call instanceof WriteCall) {
-                return new Reply.Acknowledged(getLong(json, "epoch"), getLong(json, "index"), getLong(json, "count"));
-            }
-            return new Reply.Recalled(
-                    getLong(json, "index"),
-                    json.path("cursor").textValue(),
-                    json.required("memories")
-                            .valueStream()
-                            .map(JsonCodec::decodeMemory)
-                            .toList());
+            return call instanceof RecallCall recall
+                    ? decodeResult(recall.query(), json)
+                    : new Reply.Acknowledged(getLong(json, "epoch"), getLong(json, "index"), getLong(json, "count"));
         } catch (JsonProcessingException | IllegalArgumentException e) {
             return new Reply.Malformed("HTTP " + httpStatus + " " + body + ": " + e.getMessage());
         }
+    }
+
+    private static Reply decodeResult(Query query, JsonNode json) {
+        long index = getLong(json, "index");
+        String cursor = json.path("cursor").textValue();
+        return switch (query) {
+            case Query.Count _ -> Reply.Recalled.ofCount(index, getLong(json, "count"));
+            case Query.Namespaces _ ->
+                new Reply.Listed(
+                        index,
+                        cursor,
+                        json.required("namespaces")
+                                .valueStream()
+                                .map(JsonNode::asText)
+                                .toList());
+            default ->
+                new Reply.Recalled(
+                        index,
+                        cursor,
+                        json.required("memories")
+                                .valueStream()
+                                .map(JsonCodec::decodeMemory)
+                                .toList());
+        };
     }
 
     private static Reply decodeError(int httpStatus, JsonNode error) {

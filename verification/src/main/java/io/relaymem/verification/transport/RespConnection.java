@@ -73,9 +73,13 @@ final class RespConnection implements AutoCloseable {
                 RespEncoder.encodeCall(submission.call()).writeTo(output);
             }
             output.writeTo(socket.getOutputStream());
-            output.reset();
         } catch (IOException e) {
-            failSentCalls(new Reply.Missing(e.toString()));
+            // A reader that still runs records the replies that preceded the failure, and then fails the other calls.
+            if (!open) {
+                failSentCalls(new Reply.Missing(e.toString()));
+            }
+        } finally {
+            output.reset();
         }
     }
 

@@ -5,6 +5,7 @@ import io.relaymem.verification.history.Call;
 import io.relaymem.verification.history.Contents;
 import io.relaymem.verification.history.FailureCode;
 import io.relaymem.verification.history.ObservedMemory;
+import io.relaymem.verification.history.Query;
 import io.relaymem.verification.history.RecallCall;
 import io.relaymem.verification.history.Reply;
 import java.nio.ByteBuffer;
@@ -15,6 +16,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Translates the values of {@link RespReader} into replies. */
@@ -30,18 +32,33 @@ final class RespDecoder {
             if (value instanceof RespReader.ErrorLine error) {
                 return decodeError(error.text());
             }
-            List<?> fields = asArray(value, 3);
             if (call instanceof RecallCall recall) {
-                List<ObservedMemory> memories = new ArrayList<>();
-                for (Object memory : (List<?>) fields.get(2)) {
-                    memories.add(decodeMemory(memory, recall.withVector()));
-                }
-                return new Reply.Recalled((Long) fields.get(0), asNullableText(fields.get(1)), memories);
+                return decodeResult(recall, value);
             }
+            List<?> fields = asArray(value, 3);
             return new Reply.Acknowledged((Long) fields.get(0), (Long) fields.get(1), (Long) fields.get(2));
         } catch (ClassCastException | IllegalArgumentException | IndexOutOfBoundsException e) {
             return new Reply.Malformed("RESP " + value + ": " + e.getMessage());
         }
+    }
+
+    private static Reply decodeResult(RecallCall recall, Object value) {
+        if (recall.query() instanceof Query.Count) {
+            List<?> fields = asArray(value, 2);
+            return Reply.Recalled.ofCount((Long) fields.get(0), (Long) fields.get(1));
+        }
+        List<?> fields = asArray(value, 3);
+        long index = (Long) fields.get(0);
+        String cursor = asNullableText(fields.get(1));
+        Stream<?> elements = ((List<?>) fields.get(2)).stream();
+        return recall.query() instanceof Query.Namespaces
+                ? new Reply.Listed(
+                        index, cursor, elements.map(RespDecoder::asText).toList())
+                : new Reply.Recalled(
+                        index,
+                        cursor,
+                        elements.map(memory -> decodeMemory(memory, recall.withVector()))
+                                .toList());
     }
 
     private Reply decodeError(String text) {

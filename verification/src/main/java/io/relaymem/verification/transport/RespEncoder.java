@@ -2,6 +2,7 @@ package io.relaymem.verification.transport;
 
 import io.relaymem.verification.history.Call;
 import io.relaymem.verification.history.Contents;
+import io.relaymem.verification.history.Filter;
 import io.relaymem.verification.history.Mutation;
 import io.relaymem.verification.history.Query;
 import io.relaymem.verification.history.RecallCall;
@@ -96,6 +97,24 @@ final class RespEncoder {
                     addArguments("MINSCORE", search.minScore());
                 }
             }
+            case Query.Count count -> {
+                addArguments("MEM.COUNT", recall.namespace());
+                addTags(count.tagMask());
+            }
+            case Query.Namespaces page -> {
+                addArguments("MEM.NAMESPACES", recall.namespace(), "LIMIT", page.limit());
+                if (page.cursor() != null) {
+                    addArguments("CURSOR", page.cursor());
+                }
+            }
+        }
+        addRecallOptions(recall);
+    }
+
+    private void addRecallOptions(RecallCall recall) {
+        Filter filter = recall.query().filter();
+        if (filter != null) {
+            addArguments("FILTER", JsonCodec.encodeFilter(filter));
         }
         if (recall.withVector()) {
             addArguments("FULL");

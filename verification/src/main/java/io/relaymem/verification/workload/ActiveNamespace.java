@@ -12,6 +12,7 @@ final class ActiveNamespace {
 
     private final String name;
     private final Map<String, Long> versionById = new ConcurrentHashMap<>();
+    private volatile int lastMetadataSeed;
     private int burstCount;
 
     ActiveNamespace(String name) {
@@ -31,8 +32,15 @@ final class ActiveNamespace {
         return versionById.getOrDefault(id, 0L);
     }
 
+    int getLastMetadataSeed() {
+        return lastMetadataSeed;
+    }
+
     void recordWrite(WriteCall write, long index) {
         for (Mutation mutation : write.mutations()) {
+            if (mutation.metadataSeed() != 0) {
+                lastMetadataSeed = mutation.metadataSeed();
+            }
             switch (mutation.kind()) {
                 case REMEMBER, UPDATE -> versionById.merge(mutation.id(), index, Math::max);
                 case FORGET -> versionById.remove(mutation.id());

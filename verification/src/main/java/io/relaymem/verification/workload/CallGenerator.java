@@ -3,6 +3,7 @@ package io.relaymem.verification.workload;
 import io.relaymem.api.RequestIds;
 import io.relaymem.verification.history.Call;
 import io.relaymem.verification.history.Contents;
+import io.relaymem.verification.history.Filter;
 import io.relaymem.verification.history.HistoryClock;
 import io.relaymem.verification.history.Mutation;
 import io.relaymem.verification.history.Query;
@@ -27,6 +28,7 @@ final class CallGenerator {
     private final SplittableRandom random;
     private final double writeFraction;
     private final String namespacePrefix = "n" + Long.toString(HistoryClock.getMicros(), Character.MAX_RADIX) + "-";
+    private final String reservedNamespace = namespacePrefix + "reserved";
     private final ActiveNamespace[] namespaces;
     private int namespaceCount;
 
@@ -39,9 +41,14 @@ final class CallGenerator {
 
     /** Returns the name of every namespace used so far. */
     List<String> getNamespaceNames() {
-        return IntStream.range(0, namespaceCount)
-                .mapToObj(number -> namespacePrefix + number)
+        return Stream.concat(
+                        IntStream.range(0, namespaceCount).mapToObj(number -> namespacePrefix + number),
+                        Stream.of(reservedNamespace))
                 .toList();
+    }
+
+    String getReservedNamespace() {
+        return reservedNamespace;
     }
 
     ActiveNamespace drawNamespace() {
@@ -59,7 +66,13 @@ final class CallGenerator {
         }
         // An index that is not committed yet forces even the leader to wait or refuse.
         long minIndex = drawBoolean(0.2) ? highestIndex + (drawBoolean(0.05) ? 2 : 0) : 0;
-        return new RecallCall(namespace.getName(), drawQuery(), minIndex, drawBoolean(0.25));
+        if (drawBoolean(0.01)) {
+            String prefix = namespacePrefix + (drawBoolean(0.5) ? "" : random.nextInt(10));
+            return new RecallCall(prefix, new Query.Namespaces(random.nextInt(1, 20), null), minIndex, false);
+        }
+        Query query = drawQuery(namespace);
+        return new RecallCall(
+                namespace.getName(), query, minIndex, !(query instanceof Query.Count) && drawBoolean(0.25));
     }
 
     /** Returns a write with the request id of {@code original} and other contents. */
@@ -105,21 +118,40 @@ final class CallGenerator {
         return new Mutation(kind, id, keepsText ? 0 : drawSeed(), tagMask, vectorSeed, metadataSeed, ttlMs, ifVersion);
     }
 
-    private Query drawQuery() {
+    private Query drawQuery(ActiveNamespace namespace) {
         if (drawBoolean(0.5)) {
             return new Query.ById(drawId());
         }
-        int tagMask = drawBoolean(0.5) ? 0 : (1 << random.nextInt(Contents.TAGS.size())) | (drawBoolean(0.3) ? 1 : 0);
+        int tagMask = drawBoolean(0.5) ? 0 : drawSingleTagMask() | (drawBoolean(0.3) ? 1 : 0);
+        Filter filter = drawBoolean(0.3) ? drawFilter(namespace) : null;
+        if (drawBoolean(0.2)) {
+            return new Query.Count(tagMask, filter);
+        }
         int limit = drawBoolean(0.1) ? IDS.size() : random.nextInt(1, 6);
         if (drawBoolean(0.5)) {
-            return new Query.ByTags(tagMask, limit, null);
+            return new Query.ByTags(tagMask, limit, null, filter);
         }
         return new Query.ByVector(
-                drawVectorSeed(), tagMask, limit, drawBoolean(0.25) ? random.nextInt(-10, 20) / 100.0 : null);
+                drawVectorSeed(), tagMask, limit, drawBoolean(0.25) ? random.nextInt(-10, 20) / 100.0 : null, filter);
+    }
+
+    private Filter drawFilter(ActiveNamespace namespace) {
+        Filter.Operator[] operators = Filter.Operator.values();
+        return new Filter(
+                drawBoolean(0.2) ? drawSingleTagMask() : 0,
+                drawBoolean(0.4) ? drawTagMask() : 0,
+                drawBoolean(0.4) ? drawSingleTagMask() : 0,
+                operators[random.nextInt(operators.length)],
+                drawBoolean(0.4) ? namespace.getLastMetadataSeed() : 0,
+                drawBoolean(0.3) ? HistoryClock.getMicros() / 1000 - random.nextInt(2000) : 0);
     }
 
     private String drawId() {
         return IDS.get(drawSkewedIndex(IDS.size()));
+    }
+
+    private int drawSingleTagMask() {
+        return 1 << random.nextInt(Contents.TAGS.size());
     }
 
     private int drawTagMask() {

@@ -1,10 +1,12 @@
 package io.relaymem.verification.workload;
 
 import io.relaymem.verification.history.Call;
+import io.relaymem.verification.history.Mutation;
 import io.relaymem.verification.history.ObservedMemory;
 import io.relaymem.verification.history.Query;
 import io.relaymem.verification.history.RecallCall;
 import io.relaymem.verification.history.Reply;
+import io.relaymem.verification.history.WriteCall;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +17,12 @@ import org.jspecify.annotations.Nullable;
 final class FollowUps {
     private FollowUps() {}
 
-    /** Draws a recall of the acknowledged write, the next page of a list, a repeat of a recall, or null. */
+    /** Draws a recall of the acknowledged write, the next page, a repeat of a recall, or null. */
     static @Nullable RecallCall drawFollowUp(Call call, Reply reply, RandomGenerator random) {
+        RecallCall listing = drawListing(call, reply, random);
+        if (listing != null) {
+            return listing;
+        }
         if (reply instanceof Reply.Acknowledged acknowledged && random.nextInt(4) == 0) {
             long minIndex = random.nextInt(3) == 0 ? acknowledged.index() : 0;
             return new RecallCall(call.namespace(), new Query.ByTags(0, 2, null), minIndex, false);
@@ -37,5 +43,18 @@ final class FollowUps {
                     recall.withVector());
         }
         return random.nextInt(10) == 0 ? new RecallCall(call.namespace(), recall.query(), 0, false) : null;
+    }
+
+    private static @Nullable RecallCall drawListing(Call call, Reply reply, RandomGenerator random) {
+        if (reply instanceof Reply.Acknowledged
+                && call instanceof WriteCall write
+                && write.mutations().getFirst().kind() == Mutation.Kind.FORGET_ALL) {
+            return RecallCall.createListing(call.namespace());
+        }
+        if (reply instanceof Reply.Listed page && page.cursor() != null && random.nextBoolean()) {
+            return new RecallCall(
+                    call.namespace(), new Query.Namespaces(random.nextInt(1, 20), page.cursor()), 0, false);
+        }
+        return null;
     }
 }

@@ -37,6 +37,7 @@ public final class Workload implements AutoCloseable {
     private static final long MAX_BACKLOG_NANOS = 100_000_000;
     private static final int COMPLETION_WINDOW_SIZE = 256;
     private static final int MAX_BURST_LENGTH = 6;
+    private static final int FINAL_LISTING_COUNT = 4;
 
     /** HTTP costs the recorder far more CPU than RESP, so its share falls as the rate grows. */
     private static final double HTTP_REQUESTS_PER_SECOND = 200;
@@ -76,6 +77,11 @@ public final class Workload implements AutoCloseable {
         return generator.getNamespaceNames();
     }
 
+    /** Returns a namespace that is read back like the others, but that the load does not write to. */
+    public String getReservedNamespace() {
+        return generator.getReservedNamespace();
+    }
+
     public void startLoad() {
         nextSendNanos.set(System.nanoTime());
         load.startLoop(() -> {
@@ -112,10 +118,12 @@ public final class Workload implements AutoCloseable {
         completeCalls(writes, monitor::getLeaderId);
     }
 
-    /** Reads all memories of the namespaces from every node. */
+    /** Reads all memories of the namespaces from every node, and lists a few of the names. */
     public void readBack(Collection<String> namespaces) {
-        List<RecallCall> calls =
-                namespaces.stream().map(RecallCall::createReadBack).toList();
+        List<RecallCall> calls = Stream.concat(
+                        namespaces.stream().map(RecallCall::createReadBack),
+                        namespaces.stream().limit(FINAL_LISTING_COUNT).map(RecallCall::createListing))
+                .toList();
         IntStream.rangeClosed(1, channels.getNodeCount()).forEach(nodeId -> completeCalls(calls, () -> nodeId));
         waitUntilIdle();
     }

@@ -23,7 +23,18 @@ class ChaosCommandTest {
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
         ObjectMapper mapper = new ObjectMapper();
         JsonNode result = mapper.readTree(CommandRunner.runCommand(
-                new ChaosCommand(), 0, "--seed", 1, "--duration", 20, "--rate", 1000, "--dir", directory, "--json"));
+                new ChaosCommand(),
+                0,
+                "--seed",
+                1,
+                "--duration",
+                20,
+                "--rate",
+                1000,
+                "--background-rate=200",
+                "--dir",
+                directory,
+                "--json"));
 
         assertThat(result.findValuesAsText("verdict"))
                 .hasSize(Promise.values().length)

@@ -26,7 +26,7 @@ class ClusterPromisesTest extends CheckerTestBase {
         CheckReport report = checkHistory();
         assertThat(report.promises())
                 .extracting(PromiseResult::verdict)
-                .hasSize(Promise.values().length)
+                .hasSameSizeAs(EnumSet.range(Promise.P1_DURABILITY, Promise.EQUAL_DIGESTS))
                 .containsOnly(Verdict.NO_EVIDENCE);
         assertThatThrownBy(report::requirePassed)
                 .isInstanceOf(AssertionError.class)

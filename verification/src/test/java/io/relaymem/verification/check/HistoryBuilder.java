@@ -1,5 +1,6 @@
 package io.relaymem.verification.check;
 
+import io.relaymem.verification.history.ActionResult;
 import io.relaymem.verification.history.Attempt;
 import io.relaymem.verification.history.Call;
 import io.relaymem.verification.history.Contents;
@@ -112,6 +113,15 @@ final class HistoryBuilder {
     /** Adds a stall of the recorder that starts with the next step. */
     void addStall(long durationMs) {
         records.add(new RecorderStall(time, time + durationMs * 1000));
+    }
+
+    /** Returns the time at which the next step starts. */
+    long getTime() {
+        return time;
+    }
+
+    void addResult(ActionResult result) {
+        records.add(result);
     }
 
     void addDigests(int equalCount, boolean different) {

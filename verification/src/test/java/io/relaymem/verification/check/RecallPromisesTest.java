@@ -6,6 +6,7 @@ import static io.relaymem.verification.check.HistoryBuilder.createRemember;
 import static io.relaymem.verification.check.HistoryBuilder.createWrite;
 
 import io.relaymem.verification.history.FailureCode;
+import io.relaymem.verification.history.Filter;
 import io.relaymem.verification.history.Mutation;
 import io.relaymem.verification.history.ObservedMemory;
 import io.relaymem.verification.history.Query;
@@ -83,8 +84,8 @@ class RecallPromisesTest extends CheckerTestBase {
     @Test
     void detectsInexactSearch() {
         addThreeMemories();
-        Query best = new Query.ByVector(1, 0, 1, null);
-        Query similar = new Query.ByVector(1, 0, 3, 0.9);
+        Query best = new Query.ByVector(1, 0, 1, null, null);
+        Query similar = new Query.ByVector(1, 0, 3, 0.9, null);
         history.addRecall(best, 11, addScore(A, 0.999995));
         history.addRecall(similar, 11, addScore(A, 1), addScore(B, 1));
         assertViolationCount(Promise.EXACT_RECALLS, 0);
@@ -93,6 +94,61 @@ class RecallPromisesTest extends CheckerTestBase {
         history.addRecall(similar, 11, addScore(A, 1));
         history.addRecall(similar, 11, addScore(A, 1), addScore(B, 1), addScore(C, 0.95));
         assertViolationCount(Promise.EXACT_RECALLS, 4);
+    }
+
+    @Test
+    void detectsEachIgnoredFilterConditionAndAnOmittedMatch() {
+        history.addWrite(10, createRemember("a", 1));
+        history.addGet("a", 10, addTimes(A, 500, 500, 0));
+        Filter matching = new Filter(1, 3, 2, Filter.Operator.EQ, 0, 500);
+        history.addRecall(new Query.ByTags(0, 3, null, matching), 10, A);
+        List<Filter> excluding = List.of(
+                new Filter(3, 0, 0, Filter.Operator.EQ, 0, 0),
+                new Filter(0, 6, 0, Filter.Operator.EQ, 0, 0),
+                new Filter(0, 0, 3, Filter.Operator.EQ, 0, 0),
+                new Filter(0, 0, 0, Filter.Operator.LT, 5, 0),
+                new Filter(0, 0, 0, Filter.Operator.EQ, 0, 501));
+        excluding.forEach(filter -> history.addRecall(new Query.ByTags(0, 3, null, filter), 10));
+        assertViolationCount(Promise.EXACT_RECALLS, 0);
+
+        history.addRecall(new Query.ByTags(0, 3, null, matching), 10);
+        excluding.forEach(filter -> history.addRecall(new Query.ByVector(1, 0, 3, null, filter), 10, addScore(A, 1)));
+        assertViolationCount(Promise.EXACT_RECALLS, 6);
+    }
+
+    @Test
+    void detectsWrongAndStaleCounts() {
+        addThreeMemories();
+        history.addWrite(12, new Mutation(Mutation.Kind.UPDATE, "a", 0, 0, 0, 5, 0, null));
+        addCount(null, 12, 3);
+        addCount(new Filter(0, 0, 0, Filter.Operator.GTE, 5, 0), 12, 1);
+        assertViolationCount(Promise.EXACT_RECALLS, 0);
+
+        addCount(null, 12, 2);
+        addCount(new Filter(0, 0, 0, Filter.Operator.GT, 5, 0), 12, 1);
+        addCount(null, 10, 2);
+        assertViolationCount(Promise.EXACT_RECALLS, 2);
+        assertViolationCount(Promise.P4_FRESH_RECALLS, 1);
+    }
+
+    @Test
+    void detectsWrongNamespaceListings() {
+        history.addWrite(10, createRemember("a", 1));
+        history.addAttempt(
+                new WriteCall("user2", "first", List.of(createRemember("a", 1))), new Reply.Acknowledged(1, 11, 1));
+        addListing(new Query.Namespaces(1, null), new Reply.Listed(11, NAMESPACE, List.of(NAMESPACE)));
+        addListing(new Query.Namespaces(1, NAMESPACE), new Reply.Listed(11, null, List.of("user2")));
+        assertViolationCount(Promise.NAMESPACE_LISTINGS, 0);
+
+        Query.Namespaces all = new Query.Namespaces(5, null);
+        addListing(all, new Reply.Listed(10, null, List.of(NAMESPACE)));
+        addListing(all, new Reply.Listed(11, null, List.of(NAMESPACE)));
+        addListing(all, new Reply.Listed(11, NAMESPACE, List.of(NAMESPACE)));
+        addListing(all, new Reply.Listed(11, null, List.of("user2", NAMESPACE)));
+        addListing(all, new Reply.Listed(11, null, List.of(NAMESPACE, "user2", "user3")));
+        history.addWrite(12, Mutation.createForgetAll());
+        addListing(all, new Reply.Listed(12, null, List.of(NAMESPACE, "user2")));
+        assertViolationCount(Promise.NAMESPACE_LISTINGS, 6);
     }
 
     @Test
@@ -138,6 +194,15 @@ class RecallPromisesTest extends CheckerTestBase {
         history.addGet("a", 10, addTimes(A, 500, 500, 2501));
         history.addGet("a", 10, addTimes(A, 500, 500, 0));
         assertViolationCount(Promise.TIMESTAMPS, 4);
+    }
+
+    private void addCount(Filter filter, long index, long count) {
+        history.addAttempt(
+                new RecallCall(NAMESPACE, new Query.Count(0, filter), 0, false), Reply.Recalled.ofCount(index, count));
+    }
+
+    private void addListing(Query.Namespaces query, Reply.Listed page) {
+        history.addAttempt(new RecallCall("us", query, 0, false), page);
     }
 
     private void addThreeMemories() {

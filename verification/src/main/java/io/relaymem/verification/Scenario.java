@@ -1,0 +1,16 @@
+package io.relaymem.verification;
+
+import io.relaymem.cluster.LocalCluster;
+import java.io.IOException;
+
+/** What a run does to its cluster. */
+public interface Scenario {
+    /** Injects faults while the recorded load runs, and repairs them. */
+    void runUnderLoad(LocalCluster cluster, CheckedRun run);
+
+    /** Adds records to the history after the load has stopped and everything was read back. */
+    default void runAfterLoad(LocalCluster cluster, CheckedRun run) {}
+
+    /** Deletes the scenario's own files when the cluster is destroyed, also after a failure or Ctrl-C. */
+    default void deleteFiles() throws IOException {}
+}
