@@ -65,6 +65,16 @@ class ChaosCommandTest {
     }
 
     @Test
+    void seedKeepsItsFaultsAndSettingsAcrossVersions() {
+        ChaosPlan plan = ChaosPlan.create(1014, 160);
+
+        assertThat(List.of(plan.leaseMs(), plan.snapshotTriggerBytes(), plan.ioThreadCount(), plan.episodes())
+                        .toString()
+                        .hashCode())
+                .isEqualTo(-530791963);
+    }
+
+    @Test
     void reportKeepsMarkupInAFailureAsText(@TempDir Path directory) throws IOException {
         Path report = directory.resolve("report.html");
         HtmlReport.writeReport(report, "chaos", new RunResult(false, "</script><b>", 0, List.of()), new Timeline(1));
