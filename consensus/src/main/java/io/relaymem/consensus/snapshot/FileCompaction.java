@@ -143,6 +143,10 @@ final class FileCompaction {
 
     private void onFilesDeleted(boolean deleted) {
         if (deleted) {
+            if (needsQuarantine()) {
+                answerRequests("the node is not current, so it keeps any quarantined files");
+            }
+
             store.finishCompaction(
                     startMs,
                     getQuarantineRetentionMs(),
@@ -154,14 +158,19 @@ final class FileCompaction {
 
     /** Files that an operator's override left in quarantine survive one periodic compaction, and not the next. */
     private long getQuarantineRetentionMs() {
-        HardState hardState = state.getHardState();
-        if (DiskStatus.min(hardState.legacyStatus(), hardState.raftStatus()) != DiskStatus.CURRENT) {
+        if (needsQuarantine()) {
             return Long.MAX_VALUE;
         }
         if (!runningRequests.isEmpty()) {
             return 0;
         }
         return turns.intervalMs() == 0 ? Long.MAX_VALUE : turns.intervalMs() / 2;
+    }
+
+    /** Until the node has rejoined, its quarantine may hold the only copy of acknowledged writes. */
+    private boolean needsQuarantine() {
+        HardState hardState = state.getHardState();
+        return DiskStatus.min(hardState.legacyStatus(), hardState.raftStatus()) != DiskStatus.CURRENT;
     }
 
     private void endCompaction(@Nullable String failure) {
@@ -174,6 +183,10 @@ final class FileCompaction {
         } else {
             context.reportEvent(ReplicaListener.Event.SNAPSHOT_FAILED, "compaction: " + failure);
         }
+        answerRequests(failure);
+    }
+
+    private void answerRequests(@Nullable String failure) {
         List<Consumer<@Nullable String>> finished = runningRequests;
         runningRequests = List.of();
         finished.forEach(callback -> callback.accept(failure));

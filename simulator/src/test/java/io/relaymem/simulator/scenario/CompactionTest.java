@@ -7,6 +7,7 @@ import io.relaymem.api.Operation;
 import io.relaymem.consensus.config.SnapshotLimits;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.request.CompactionOutcome;
 import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.cluster.CrashKind;
@@ -14,6 +15,8 @@ import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.simulator.cluster.WriteAttempt;
 import io.relaymem.simulator.event.EventQueue;
 import io.relaymem.simulator.model.Requests;
+import io.relaymem.simulator.network.Interceptor;
+import io.relaymem.simulator.network.MessageFilter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -121,6 +124,23 @@ class CompactionTest extends Scenario {
     }
 
     @Test
+    void requestFailsWhileANodeMustKeepItsQuarantine() {
+        quarantineSecret();
+        Interceptor rejoinRequests = holdMessages(MessageFilter.ofType(Message.ControlRequest.class));
+        script.runAll().runFor(SECOND);
+
+        CompactionOutcome outcome = compactFiles(C);
+
+        assertThat(findSecret(C)).isNotEmpty().allMatch(file -> file.toString().contains("quarantine"));
+        assertThat(outcome).isInstanceOf(CompactionOutcome.Failed.class);
+
+        rejoinRequests.stopIntercepting();
+        script.runFor(SECOND);
+        assertThat(compactFiles(C)).isInstanceOf(CompactionOutcome.Done.class);
+        assertThat(findSecret(C)).isEmpty();
+    }
+
+    @Test
     void fullDiskFailsTheRequestAndTheNodeRetriesByItself() {
         script.enterRaftPhase(A);
         rememberText(SECRET);
@@ -157,7 +177,7 @@ class CompactionTest extends Scenario {
         }
     }
 
-    private void quarantineSecretAndOverride() {
+    private void quarantineSecret() {
         useSettings(SETTINGS);
         script.enterRaftPhase(A);
         rememberText(SECRET.repeat(10));
@@ -168,6 +188,10 @@ class CompactionTest extends Scenario {
             getNode(C).getDisk().flipRandomBit();
             getNode(C).restartProcess(CrashKind.PROCESS);
         }
+    }
+
+    private void quarantineSecretAndOverride() {
+        quarantineSecret();
         getNode(C).callReplica(replica -> replica.declareCurrent());
         script.runAll().runFor(SECOND);
         assertThat(findSecret(C)).anyMatch(file -> file.toString().contains("quarantine"));
