@@ -40,7 +40,10 @@ final class ErrorBoundTest {
         }
     }
 
-    /** The Cauchy-Schwarz inequality is an equality here, for the fine or the coarse codes. Only the rounding allowance of 0.002 and the rows' borrows remain. */
+    /**
+     * The Cauchy-Schwarz inequality is an equality here, for the fine or the coarse codes. The rounding allowance of 0.002
+     * and the rows' borrows of 0.0007 must remain in full, or they would hide a quantization bound that is too small.
+     */
     @ParameterizedTest
     @ValueSource(floats = {0.49f, 7.49f})
     void boundIsTightForQueryAlongQuantizationError(float error) {
@@ -58,7 +61,7 @@ final class ErrorBoundTest {
         }
         Slack slack = computeSlack(axis, vector, query);
 
-        assertThat(error < 1 ? slack.fine : slack.coarse).isBetween(0.0, 0.003 + 0.0005 * error);
+        assertThat(error < 1 ? slack.fine : slack.coarse).isBetween(0.0027, 0.0035);
     }
 
     /** The codes are exact and all weights round down, so only the error factor of the weights covers the score. */

@@ -115,13 +115,15 @@ public final class SimulatedCluster implements AutoCloseable {
         return oldMachine.getId();
     }
 
-    /** Returns the oldest configuration that an operator may leave: at least one peer's address in it is current. */
+    /** Returns the oldest usable configuration. A replacement, which no peer may know yet, needs one current address. */
     Generations getConfiguredGenerations(SimulatedNode machine) {
         Generations own = Generations.INITIAL.merge(machine.getNodeId(), machine.getGeneration());
         List<SimulatedNode> peers = nodes.stream()
                 .filter(node -> node.getNodeId() != machine.getNodeId())
                 .toList();
-        return peers.stream().anyMatch(peer -> peer.getGeneration().equals(Generation.INITIAL))
+        boolean isLatestReplacement = nodes.contains(machine) && !own.isInitial();
+        return !isLatestReplacement
+                        || peers.stream().anyMatch(peer -> peer.getGeneration().equals(Generation.INITIAL))
                 ? own
                 : own.merge(peers.getFirst().getNodeId(), peers.getFirst().getGeneration());
     }
