@@ -33,8 +33,8 @@ public final class EngineRestore {
         onFinish.run();
     }
 
-    /** Waits for a call in progress, and makes later calls fail. */
-    synchronized void cancel() {
+    /** Waits for a call in progress, frees the state unless it is served already, and makes later calls fail. */
+    public synchronized void cancel() {
         if (loader != null) {
             loader.cancel();
         }

@@ -8,15 +8,15 @@ import io.relaymem.engine.snapshot.SnapshotLoader;
 import io.relaymem.engine.snapshot.SnapshotPlanner;
 import io.relaymem.engine.store.EngineState;
 import java.nio.ByteBuffer;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The deterministic state machine: memories, their indexes, request ids and settings, all in native memory.
  *
  * <p>One writer thread calls {@link #prefetchWrite}, the apply methods, {@link #getNextExpiryMs}, {@link #getDigest} and {@link
- * #beginSnapshot}. Any thread may call the other methods, but {@link #beginRestore} and {@link #close} must not overlap
- * with the writer's calls. No result depends on a clock, on I/O, or on the one thread that makes new memory resident.
+ * #beginSnapshot}. Any thread may call the other methods, but {@link #beginRestore}, {@link EngineRestore#finish} and
+ * {@link #close} must not overlap with the writer's calls. No result depends on a clock, on I/O, or on the one thread
+ * that makes new memory resident.
  */
 public final class MemoryEngine implements AutoCloseable {
     /** What each entry frees of forgotten namespaces, in addition to a multiple of what a write can allocate. */
@@ -24,11 +24,8 @@ public final class MemoryEngine implements AutoCloseable {
 
     private final EngineOptions options;
 
-    /** The state that is served. During a restore, it is the closed previous state. */
+    /** The state that is served. After {@link #beginRestore}, it is closed until the restore finishes. */
     private volatile EngineState state;
-
-    /** The state that is served or being restored. */
-    private EngineState newestState;
 
     private SnapshotPlanner snapshots;
     private @Nullable EngineRestore restore;
@@ -36,8 +33,8 @@ public final class MemoryEngine implements AutoCloseable {
 
     public MemoryEngine(EngineOptions options) {
         this.options = options;
-        resetState();
-        this.state = newestState;
+        this.state = createState();
+        this.snapshots = new SnapshotPlanner(state);
     }
 
     /**
@@ -135,19 +132,29 @@ public final class MemoryEngine implements AutoCloseable {
         return new EngineSnapshot(snapshots.beginSnapshot(/* full= */ true));
     }
 
-    /** Frees the state. Until the restore finishes, recalls fail with {@code RECOVERING} and nothing may be applied.
+    /**
+     * Frees the state. Until the restore finishes, recalls fail with {@code RECOVERING} and nothing may be applied.
      *
-     * @param threadCount how many threads of {@code executor} build the memories; with 1, the calling thread does all
+     * @param threadCount how many threads build the memories; with 1, the calling thread does
      */
-    public synchronized EngineRestore beginRestore(Executor executor, int threadCount) {
+    public synchronized EngineRestore beginRestore(int threadCount) {
+        closeState();
+        return beginStagedRestore(threadCount);
+    }
+
+    /** Like {@link #beginRestore}, but the current state stays in memory and in use until the restore finishes. */
+    public synchronized EngineRestore beginStagedRestore(int threadCount) {
         if (closed) {
             throw new IllegalStateException("the engine is closed");
         }
-        closeState();
-        resetState();
-        EngineState restoredState = newestState;
-        restore = new EngineRestore(
-                new SnapshotLoader(restoredState, snapshots, executor, threadCount), () -> state = restoredState);
+        cancelRestore();
+        EngineState restoredState = createState();
+        SnapshotPlanner planner = new SnapshotPlanner(restoredState);
+        restore = new EngineRestore(new SnapshotLoader(restoredState, planner, threadCount), () -> {
+            closeState();
+            snapshots = planner;
+            state = restoredState;
+        });
         return restore;
     }
 
@@ -155,20 +162,23 @@ public final class MemoryEngine implements AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
+        cancelRestore();
         closeState();
     }
 
-    private void resetState() {
-        newestState = new EngineState(options.dimension(), options.toSettings(), options.hashSeed());
-        snapshots = new SnapshotPlanner(newestState);
+    private EngineState createState() {
+        return new EngineState(options.dimension(), options.toSettings(), options.hashSeed());
     }
 
-    private void closeState() {
+    private void cancelRestore() {
         if (restore != null) {
             restore.cancel();
         }
+    }
+
+    private void closeState() {
         snapshots.abortSnapshot();
-        newestState.close();
+        state.close();
     }
 
     private EngineState beginEntry(long index, int commandLength) {

@@ -8,7 +8,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.ForkJoinPool;
 
 /** Plays storage's role for one snapshot: it reads the new parts in steps, and takes the others from the previous copy. */
 final class SnapshotCopy {
@@ -65,7 +64,7 @@ final class SnapshotCopy {
 
     /** Uses one to three threads, depending on the index, so that all tests cover the serial and the parallel load. */
     void restoreInto(MemoryEngine engine, int chunkBytes) {
-        EngineRestore restore = engine.beginRestore(ForkJoinPool.commonPool(), 1 + (int) (snapshot.getIndex() % 3));
+        EngineRestore restore = engine.beginRestore(1 + (int) (snapshot.getIndex() % 3));
         parts.forEach((id, bytes) -> {
             restore.beginPart(id);
             for (int offset = 0; offset < bytes.length; offset += chunkBytes) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.WriteRequest;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -89,13 +90,32 @@ final class SnapshotTest {
     void refusesRecallsUntilRestoreFinishes() {
         writeMemories(1);
         SnapshotCopy snapshot = new SnapshotCopy(driver.engine, null).readAll();
-        EngineRestore abandoned = driver.engine.beginRestore(Runnable::run, 2);
+        EngineRestore abandoned = driver.engine.beginRestore(2);
         assertThatThrownBy(() -> driver.recall(createGet("n", "m0")))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.RECOVERING);
 
         snapshot.restoreInto(driver.engine, 1);
         assertThatThrownBy(abandoned::finish).isInstanceOf(IllegalStateException.class);
         assertThat(driver.recall(createGet("n", "m0")).getIds()).containsExactly("m0");
+    }
+
+    @Test
+    void stagedRestoreReplacesTheStateOnlyWhenItFinishes() {
+        writeMemories(1);
+        SnapshotCopy snapshot = new SnapshotCopy(driver.engine, null).readAll();
+        driver.engine.beginStagedRestore(2).cancel();
+        EngineRestore restore = driver.engine.beginStagedRestore(2);
+        snapshot.parts.forEach((id, bytes) -> {
+            restore.beginPart(id);
+            restore.write(ByteBuffer.wrap(bytes));
+        });
+        driver.applyOperations("n", createRemember("later", "x", null));
+        assertThat(driver.listAll("n", 10)).hasSize(2);
+
+        restore.finish();
+        restore.cancel();
+
+        assertThat(driver.listAll("n", 10)).hasSize(1);
     }
 
     @Test

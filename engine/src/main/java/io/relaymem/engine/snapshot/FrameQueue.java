@@ -2,7 +2,6 @@ package io.relaymem.engine.snapshot;
 
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
 import static io.relaymem.engine.offheap.NativeMemory.copyToArray;
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.relaymem.engine.format.Buffers;
 import java.nio.BufferUnderflowException;
@@ -16,10 +15,19 @@ final class FrameQueue {
 
     private static final List<FrameType> TYPES = List.of(FrameType.values());
 
-    private byte[] bytes = new byte[256];
-    private ByteBuffer buffer = Buffers.wrap(bytes);
+    private byte[] bytes;
+    private ByteBuffer buffer;
     private int head;
     private int tail;
+
+    FrameQueue() {
+        this(256);
+    }
+
+    FrameQueue(int initialCapacity) {
+        bytes = new byte[initialCapacity];
+        buffer = Buffers.wrap(bytes);
+    }
 
     boolean isEmpty() {
         return head == tail;
@@ -64,6 +72,7 @@ final class FrameQueue {
 
     /** Removes all complete frames, and passes each to {@code consumer} with a payload that is valid during the call. */
     void drainFrames(BiConsumer<FrameType, ByteBuffer> consumer) {
+        ByteBuffer payload = Buffers.wrap(bytes);
         while (tail - head >= FrameType.HEADER_BYTES) {
             int length = buffer.getInt(head);
             int ordinal = Byte.toUnsignedInt(bytes[head + Integer.BYTES]);
@@ -77,7 +86,7 @@ final class FrameQueue {
             }
             head = start + length;
             try {
-                consumer.accept(TYPES.get(ordinal), buffer.slice(start, length).order(LITTLE_ENDIAN));
+                consumer.accept(TYPES.get(ordinal), payload.limit(head).position(start));
             } catch (BufferUnderflowException cause) {
                 throw new IllegalArgumentException("truncated " + TYPES.get(ordinal) + " frame in the snapshot", cause);
             }

@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 
 /**
@@ -15,18 +14,19 @@ import java.util.stream.Stream;
  * own allocators, so the threads share nothing. At the end the target takes over that memory without copying it.
  */
 final class ParallelMemoryLoader implements MemoryLoader {
-    private static final int BATCH_BYTES = 128 << 10;
+    /** Each batch can cost the distributing thread a system call to wake the partition's. */
+    private static final int BATCH_BYTES = 256 << 10;
 
     /** Enough for several typical namespaces, so that a run of them in one partition does not idle the others. */
-    private static final int MAX_PENDING_BATCHES = 32;
+    private static final int MAX_PENDING_BATCHES = 12;
 
     private final EngineState target;
     private final List<Partition> partitions;
     private Partition current;
 
-    ParallelMemoryLoader(EngineState target, Executor executor, int partitionCount) {
+    ParallelMemoryLoader(EngineState target, int partitionCount) {
         this.target = target;
-        this.partitions = Stream.generate(() -> new Partition(target.createEmptyCopy(), executor))
+        this.partitions = Stream.generate(() -> new Partition(target.createEmptyCopy()))
                 .limit(partitionCount)
                 .toList();
         this.current = partitions.getFirst();
@@ -51,6 +51,7 @@ final class ParallelMemoryLoader implements MemoryLoader {
         partitions.forEach(Partition::submitBatch);
         for (Partition partition : partitions) {
             partition.tasks.waitForTasks(0);
+            partition.tasks.close();
             partition.loader.finishLoading();
             target.adoptMemories(partition.state);
         }
@@ -59,7 +60,7 @@ final class ParallelMemoryLoader implements MemoryLoader {
     @Override
     public void cancelLoading() {
         for (Partition partition : partitions) {
-            partition.tasks.waitIgnoringFailures();
+            partition.tasks.close();
             partition.state.close();
         }
     }
@@ -68,15 +69,14 @@ final class ParallelMemoryLoader implements MemoryLoader {
     private static final class Partition {
         private final EngineState state;
         private final MemoryLoader loader;
-        private final TaskSequence tasks;
+        private final TaskSequence tasks = new TaskSequence();
 
         /** Reused in rotation. The last is being filled, and the others may be pending. */
         private final Deque<FrameQueue> batches = new ArrayDeque<>(List.of(new FrameQueue()));
 
-        Partition(EngineState state, Executor executor) {
+        Partition(EngineState state) {
             this.state = state;
             this.loader = new SerialMemoryLoader(state);
-            this.tasks = new TaskSequence(executor);
         }
 
         void addFrame(FrameType type, ByteBuffer payload) {
@@ -90,7 +90,7 @@ final class ParallelMemoryLoader implements MemoryLoader {
             FrameQueue batch = batches.getLast();
             tasks.submitTask(() -> batch.drainFrames(loader::loadFrame));
             tasks.waitForTasks(MAX_PENDING_BATCHES);
-            batches.addLast(batches.size() > MAX_PENDING_BATCHES ? batches.removeFirst() : new FrameQueue());
+            batches.addLast(batches.size() > MAX_PENDING_BATCHES ? batches.removeFirst() : new FrameQueue(BATCH_BYTES));
         }
     }
 }

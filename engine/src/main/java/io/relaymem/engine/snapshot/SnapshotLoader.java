@@ -9,13 +9,15 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a state from the parts of a snapshot. It throws {@link IllegalArgumentException} if they are malformed. */
 public final class SnapshotLoader {
     /** Small enough that the bytes are still cached when their frames are applied. */
     private static final int MAX_CHUNK_BYTES = 64 << 10;
+
+    /** Indexing more would interrupt the reading of the snapshot for over 50 ms. */
+    private static final int MAX_INLINE_REQUEST_ID_BYTES = 16 << 20;
 
     private final EngineState state;
     private final MemoryStore memories;
@@ -24,20 +26,20 @@ public final class SnapshotLoader {
     private final List<Long> memoryPartIds = new ArrayList<>();
     private final Map<Long, Manifest.RequestIdPart> requestIdParts = new LinkedHashMap<>();
     private final MemoryLoader memoryLoader;
-    private final TaskSequence requestIdIndexing;
+    private final TaskSequence requestIdIndexing = new TaskSequence();
+    private final int threadCount;
     private @Nullable Summary summary;
     private long summaryPartId;
     private long partId;
 
     /** {@code state} is empty, and has no reader until {@link #finish}. */
-    public SnapshotLoader(EngineState state, SnapshotPlanner planner, Executor executor, int threadCount) {
+    public SnapshotLoader(EngineState state, SnapshotPlanner planner, int threadCount) {
         this.state = state;
         this.memories = state.getMemories();
         this.planner = planner;
-        this.memoryLoader = threadCount == 1
-                ? new SerialMemoryLoader(state)
-                : new ParallelMemoryLoader(state, executor, threadCount);
-        this.requestIdIndexing = new TaskSequence(threadCount == 1 ? Runnable::run : executor);
+        this.memoryLoader =
+                threadCount == 1 ? new SerialMemoryLoader(state) : new ParallelMemoryLoader(state, threadCount);
+        this.threadCount = threadCount;
     }
 
     public void beginPart(long id) {
@@ -57,6 +59,7 @@ public final class SnapshotLoader {
         requireCompleteFrames();
         memoryLoader.finishLoading();
         requestIdIndexing.waitForTasks(0);
+        requestIdIndexing.close();
         if (summary == null || summary.digest() != state.computeDigest()) {
             throw new IllegalArgumentException(
                     "the restored state has digest " + state.computeDigest() + ", but the summary is " + summary);
@@ -73,10 +76,11 @@ public final class SnapshotLoader {
         memories.publishIndex(summary.index());
     }
 
-    /** Returns once no other thread uses the state. */
+    /** Waits until no other thread uses the state, and frees it. */
     public void cancel() {
         memoryLoader.cancelLoading();
-        requestIdIndexing.waitIgnoringFailures();
+        requestIdIndexing.close();
+        state.close();
     }
 
     private void applyFrame(FrameType type, ByteBuffer payload) {
@@ -88,7 +92,7 @@ public final class SnapshotLoader {
             case SUMMARY -> applySummary(Summary.decode(payload));
             case MEMORIES -> {
                 if (memoryPartIds.isEmpty()) {
-                    requestIdIndexing.submitTask(state.getRequestIds()::indexRestoredEntries);
+                    indexRequestIds();
                 }
                 memoryPartIds.add(partId);
             }
@@ -101,6 +105,15 @@ public final class SnapshotLoader {
                         new Manifest.RequestIdPart(
                                 partId, requestIds.getEntries().getTailOffset()));
             }
+        }
+    }
+
+    private void indexRequestIds() {
+        RequestIdTable requestIds = state.getRequestIds();
+        if (threadCount > 1 || requestIds.getEntries().getByteCount() > MAX_INLINE_REQUEST_ID_BYTES) {
+            requestIdIndexing.submitTask(requestIds::indexRestoredEntries);
+        } else {
+            requestIds.indexRestoredEntries();
         }
     }
 

@@ -4,17 +4,15 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
-/** Runs one submitter's tasks in order on a shared executor. After a failure, the later tasks are skipped. */
+/** Runs one submitter's tasks in order on a thread that starts with the first. After a failure, the later tasks are skipped. */
 final class TaskSequence {
-    private final Executor executor;
+    private final ExecutorService executor = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("load-worker").daemon().factory());
     private final Deque<CompletableFuture<?>> pending = new ArrayDeque<>();
     private CompletableFuture<?> last = CompletableFuture.allOf();
-
-    TaskSequence(Executor executor) {
-        this.executor = executor;
-    }
 
     void submitTask(Runnable task) {
         last = last.thenRunAsync(task, executor);
@@ -32,7 +30,9 @@ final class TaskSequence {
         }
     }
 
-    void waitIgnoringFailures() {
+    /** Waits for all tasks, ignoring their failures, and ends the thread. */
+    void close() {
         last.handle((_, _) -> true).join();
+        executor.shutdown();
     }
 }

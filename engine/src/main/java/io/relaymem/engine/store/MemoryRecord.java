@@ -1,6 +1,7 @@
 package io.relaymem.engine.store;
 
 import static io.relaymem.engine.offheap.NativeMemory.compareBytes;
+import static io.relaymem.engine.offheap.NativeMemory.copyFromArray;
 import static io.relaymem.engine.offheap.NativeMemory.copyFromBuffer;
 import static io.relaymem.engine.offheap.NativeMemory.getInt;
 import static io.relaymem.engine.offheap.NativeMemory.getLong;
@@ -73,18 +74,20 @@ public final class MemoryRecord {
         return record;
     }
 
-    /** Allocates a record from the remaining bytes of {@code image}, after validating them. */
+    /** Allocates a record from the remaining bytes of the heap buffer {@code image}, after validating them. */
     public static long createFromImage(Allocator allocator, ByteBuffer image, int dimension) {
-        UnsafeBuffer bytes = new UnsafeBuffer(image, image.position(), image.remaining());
-        boolean expires = bytes.capacity() > 0 && bytes.getByte(HAS_EXPIRY - IMAGE) != 0;
-        int bodyLength = bytes.capacity() - (BODY - IMAGE) - (expires ? Long.BYTES : 0);
-        if (bodyLength < 0 || !MemoryBody.isWellFormed(new UnsafeBuffer(bytes, BODY - IMAGE, bodyLength), dimension)) {
-            throw new IllegalArgumentException(
-                    "malformed memory of " + bytes.capacity() + " bytes for dimension " + dimension);
+        byte[] bytes = image.array();
+        int start = image.arrayOffset() + image.position();
+        int length = image.remaining();
+        boolean expires = length > 0 && bytes[start + HAS_EXPIRY - IMAGE] != 0;
+        int bodyLength = length - (BODY - IMAGE) - (expires ? Long.BYTES : 0);
+        if (bodyLength < 0
+                || !MemoryBody.isWellFormed(new UnsafeBuffer(bytes, start + BODY - IMAGE, bodyLength), dimension)) {
+            throw new IllegalArgumentException("malformed memory of " + length + " bytes for dimension " + dimension);
         }
-        long record = allocator.allocate(IMAGE + bytes.capacity() + (expires ? Integer.BYTES : 0));
+        long record = allocator.allocate(IMAGE + length + (expires ? Integer.BYTES : 0));
         putShort(record + REFERENCE_COUNT, 1);
-        copyFromBuffer(bytes, record + IMAGE);
+        copyFromArray(bytes, start, record + IMAGE, length);
         return record;
     }
 

@@ -7,8 +7,8 @@ import io.relaymem.engine.MemoryEngine;
 import io.relaymem.storage.snapshot.SnapshotContent;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.concurrent.ForkJoinPool;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Adapts the engine's snapshots to the snapshot store; neither module depends on the other. */
 record EngineSnapshotContent(Supplier<MemoryEngine> engine, StateMachineHook hook) implements SnapshotContent {
@@ -16,7 +16,7 @@ record EngineSnapshotContent(Supplier<MemoryEngine> engine, StateMachineHook hoo
     private static final long MIN_BYTES_PER_LOAD_THREAD = 256 << 20;
 
     /** One thread reads and distributes the frames, which limits the use of more. */
-    private static final int MAX_LOAD_THREADS = Math.clamp(ForkJoinPool.getCommonPoolParallelism() - 1L, 1, 12);
+    private static final int MAX_LOAD_THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() - 2L, 1, 16);
 
     @Override
     public Capture beginCapture(boolean full) {
@@ -26,11 +26,24 @@ record EngineSnapshotContent(Supplier<MemoryEngine> engine, StateMachineHook hoo
 
     @Override
     public Restore beginRestore(SnapshotDescriptor snapshot) {
-        int threadCount = Math.clamp(snapshot.byteCount() / MIN_BYTES_PER_LOAD_THREAD, 1, MAX_LOAD_THREADS);
-        MemoryEngine target = engine.get();
+        return adaptRestore(engine.get().beginRestore(countLoadThreads(snapshot)), snapshot);
+    }
+
+    @Override
+    public @Nullable Restore beginStagedRestore(SnapshotDescriptor snapshot) {
+        return engine.get().getAppliedIndex() == 0
+                ? adaptRestore(engine.get().beginStagedRestore(countLoadThreads(snapshot)), snapshot)
+                : null;
+    }
+
+    private Restore adaptRestore(EngineRestore restore, SnapshotDescriptor snapshot) {
         return new RestoreAdapter(
-                target.beginRestore(ForkJoinPool.commonPool(), threadCount),
-                () -> hook.onSnapshotLoaded(snapshot.metadata(), target.getDigest()));
+                restore,
+                () -> hook.onSnapshotLoaded(snapshot.metadata(), engine.get().getDigest()));
+    }
+
+    private static int countLoadThreads(SnapshotDescriptor snapshot) {
+        return Math.clamp(snapshot.byteCount() / MIN_BYTES_PER_LOAD_THREAD, 1, MAX_LOAD_THREADS);
     }
 
     private record CaptureAdapter(EngineSnapshot snapshot) implements Capture {
@@ -72,6 +85,11 @@ record EngineSnapshotContent(Supplier<MemoryEngine> engine, StateMachineHook hoo
         public void finish() {
             restore.finish();
             completion.run();
+        }
+
+        @Override
+        public void cancel() {
+            restore.cancel();
         }
     }
 }

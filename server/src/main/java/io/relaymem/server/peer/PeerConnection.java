@@ -45,6 +45,8 @@ final class PeerConnection extends ByteToMessageDecoder {
         this.link = link;
         dialed = link != null;
         output = new ChannelOutput(channel);
+        // In a bulk transfer every read ends within a frame, and the input buffer would outgrow the pooled sizes.
+        setDiscardAfterReads(1);
         channel.config()
                 .setRecvByteBufAllocator(
                         new AdaptiveRecvByteBufAllocator(16 << 10, 32 << 10, 512 << 10).maxMessagesPerRead(16));

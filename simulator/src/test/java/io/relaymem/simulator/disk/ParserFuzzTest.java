@@ -36,7 +36,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.ForkJoinPool;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -108,7 +107,7 @@ class ParserFuzzTest {
             for (int attempt = 0; attempt < ATTEMPT_COUNT; attempt++) {
                 long damagedId = List.copyOf(parts.keySet()).get(random.nextInt(parts.size()));
                 try {
-                    EngineRestore restore = engine.beginRestore(ForkJoinPool.commonPool(), threadCount);
+                    EngineRestore restore = engine.beginRestore(threadCount);
                     parts.forEach((id, bytes) -> {
                         restore.beginPart(id);
                         restore.write(

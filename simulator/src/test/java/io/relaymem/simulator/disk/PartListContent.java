@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,11 @@ final class PartListContent implements SnapshotContent {
     /** Part id to content; each char is one byte. */
     final Map<Long, String> parts = new LinkedHashMap<>();
 
+    /** The staged restores that are neither finished nor cancelled. */
+    final Set<Restore> openStagedRestores = new HashSet<>();
+
+    int unstagedRestoreCount;
+    boolean refusesStagedBytes;
     private Set<Long> storedIds = Set.of();
 
     /** Drops some parts and adds others, of sizes around the multiples of the block size. */
@@ -50,25 +56,48 @@ final class PartListContent implements SnapshotContent {
     @Override
     public Restore beginRestore(SnapshotDescriptor snapshot) {
         clear();
-        return new Restore() {
-            private long partId;
+        unstagedRestoreCount++;
+        return new PartRestore();
+    }
 
-            @Override
-            public void beginPart(long id) {
-                partId = id;
-                parts.put(id, "");
-            }
+    @Override
+    public Restore beginStagedRestore(SnapshotDescriptor snapshot) {
+        Restore restore = new PartRestore();
+        openStagedRestores.add(restore);
+        return restore;
+    }
 
-            @Override
-            public void write(ByteBuffer source) {
-                parts.merge(partId, StandardCharsets.ISO_8859_1.decode(source).toString(), String::concat);
-            }
+    private final class PartRestore implements Restore {
+        private final Map<Long, String> restoredParts = new LinkedHashMap<>();
+        private long partId;
 
-            @Override
-            public void finish() {
-                storedIds = Set.copyOf(parts.keySet());
+        @Override
+        public void beginPart(long id) {
+            partId = id;
+            restoredParts.put(id, "");
+        }
+
+        @Override
+        public void write(ByteBuffer source) {
+            if (refusesStagedBytes && openStagedRestores.contains(this)) {
+                throw new IllegalArgumentException("malformed part " + partId);
             }
-        };
+            restoredParts.merge(
+                    partId, StandardCharsets.ISO_8859_1.decode(source).toString(), String::concat);
+        }
+
+        @Override
+        public void finish() {
+            openStagedRestores.remove(this);
+            parts.clear();
+            parts.putAll(restoredParts);
+            storedIds = Set.copyOf(parts.keySet());
+        }
+
+        @Override
+        public void cancel() {
+            openStagedRestores.remove(this);
+        }
     }
 
     private final class PartCapture implements Capture {

@@ -13,6 +13,8 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Retained parts, and the transfer of a snapshot between two stores. */
 class SnapshotTransferTest {
@@ -25,16 +27,20 @@ class SnapshotTransferTest {
     private final StorageFixture targetNode = StorageFixture.createPopulated(2);
     private final StorageProcess target = targetNode.process;
 
-    @Test
-    void downloadInAnyChunkSizeYieldsTheSameStateAndStream() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void downloadInAnyChunkSizeYieldsTheSameStateAndStream(boolean stagedLoadFails) {
         for (int chunkBytes : new int[] {1, 7, 512, stream.length}) {
             StorageProcess receiver = StorageFixture.createPopulated(chunkBytes + 1L).process;
+            receiver.content.refusesStagedBytes = stagedLoadFails;
+            receiver.content.unstagedRestoreCount = 0;
 
             assertThat(downloadStream(receiver, stream, chunkBytes)).isTrue();
             receiver.<Boolean>awaitResult(
                     callback -> receiver.storage.getSnapshots().loadSnapshot(() -> callback.accept(true)));
 
             assertThat(receiver.content.parts).containsExactlyEntriesOf(source.content.parts);
+            assertThat(receiver.content.unstagedRestoreCount).isEqualTo(stagedLoadFails ? 1 : 0);
             assertThat(readStream(receiver, snapshot)).isEqualTo(stream);
         }
     }
@@ -53,6 +59,7 @@ class SnapshotTransferTest {
         assertThat(downloadStream(target, Arrays.copyOf(stream, stream.length + 1), 300))
                 .isFalse();
         assertThat(targetNode.directory.listDataFiles()).isEqualTo(expectedFiles);
+        assertThat(target.content.openStagedRestores).isEmpty();
         targetNode.workload.verifyAndResume(targetNode.restartProcess());
     }
 
@@ -80,6 +87,7 @@ class SnapshotTransferTest {
         assertThat(target.createSnapshot(SNAPSHOT_INDEX + 1)).isNotNull();
 
         assertThat(targetNode.directory.listDataFiles()).isEqualTo(expectedFiles);
+        assertThat(target.content.openStagedRestores).isEmpty();
         assertThat(targetNode.restartProcess().content.parts).isNotEmpty().isEqualTo(target.content.parts);
     }
 
@@ -93,11 +101,14 @@ class SnapshotTransferTest {
 
     @Test
     void sourceStopsWhenItReadsDamage() throws IOException {
+        // The verified blocks of the parts that were read already may still be in the read-ahead buffers.
+        source.content.parts.put(3L, "relay".repeat(250));
+        SnapshotDescriptor unreadSnapshot = source.createSnapshot(SNAPSHOT_INDEX + 1);
         DataDirectory.Series parts = DataDirectory.Series.SNAPSHOT_PART;
         sourceNode.flipBit(
                 parts.getFileName(sourceNode.directory.listNumbers(parts).getLast()), 600);
 
-        assertThatThrownBy(() -> readStream(source, snapshot))
+        assertThatThrownBy(() -> readStream(source, unreadSnapshot))
                 .isInstanceOf(StorageException.class)
                 .hasMessageContaining("wrong checksum in the block at offset 512");
     }

@@ -23,15 +23,11 @@ final class BlockReader {
         this.directory = directory;
     }
 
-    boolean holdsBlock(PartFile part, int blockIndex) {
-        return part.equals(bufferedPart) && blockIndex == bufferedBlockIndex;
-    }
-
     /** Returns the block, which is valid until the next call. */
     ByteBuffer readBlock(PartFile part, int blockIndex) throws IOException {
         long offset = (long) blockIndex * part.blockBytes();
         int byteCount = (int) Math.min(part.blockBytes(), part.summary().byteCount() - offset);
-        if (!holdsBlock(part, blockIndex)) {
+        if (!part.equals(bufferedPart) || blockIndex != bufferedBlockIndex) {
             bufferedPart = null;
             String name = PartFile.getFileName(part.fileNumber());
             readPages(name, offset, directory.config().limits().roundUpToPage(byteCount));

@@ -39,6 +39,9 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
     private @Nullable SnapshotManifest latest;
     private @Nullable SnapshotDownload download;
 
+    /** Belongs to the last download, and outlives its commit. */
+    private StagedLoad stagedLoad = new StagedLoad(null);
+
     /**
      * The parts of the snapshot that the state machine last wrote or loaded. They outlive their manifest if the replica
      * commits a download and then has no need to load it.
@@ -111,8 +114,7 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
     public void writeChunk(SnapshotDescriptor snapshot, long offset, byte[] chunk, Consumer<Boolean> callback) {
         context.submitSnapshotTask(() -> {
             if (offset == 0) {
-                discardDownload();
-                download = new SnapshotDownload(snapshot, getWriter());
+                beginDownload(snapshot);
             }
             boolean stored = tryWrite(() -> getDownloadAt(snapshot, offset).writeChunk(ByteBuffer.wrap(chunk)));
             context.submitCallback(() -> callback.accept(stored));
@@ -134,7 +136,11 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
             SnapshotManifest manifest = Objects.requireNonNull(latest, "there is no snapshot to load");
             retainableParts = manifest.getParts();
             deleteUnreferencedParts();
-            continueLoad(new SnapshotLoad(manifest, content, reader, context.getListener()), callback);
+            if (stagedLoad.tryFinishLoad()) {
+                context.submitCallback(callback);
+            } else {
+                continueLoad(new SnapshotLoad(manifest, content, reader, context.getListener()), callback);
+            }
         });
     }
 
@@ -221,10 +227,19 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
 
     private void abandonSnapshot(IOException error) {
         LOG.warn("Cannot store a snapshot: {}", error.toString());
+        stagedLoad.cancelLoad();
         deleteUnreferencedParts();
     }
 
+    private void beginDownload(SnapshotDescriptor snapshot) throws IOException {
+        discardDownload();
+        stagedLoad = new StagedLoad(content.beginStagedRestore(snapshot));
+        download = new SnapshotDownload(
+                snapshot, getWriter(), write -> context.submitHousekeepingTask(write::run), stagedLoad);
+    }
+
     private void discardDownload() {
+        stagedLoad.cancelLoad();
         if (download != null) {
             deleteUnreferencedParts();
         }

@@ -8,6 +8,7 @@ import io.relaymem.storage.file.OpenMode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +17,14 @@ import org.jspecify.annotations.Nullable;
 final class PartWriter implements Closeable {
     private final DataDirectory directory;
     private final StorageLimits limits;
-    private final ByteBuffer buffer;
     private final CRC32C partChecksum = new CRC32C();
+    private ByteBuffer buffer;
+
+    /** Holds the previous block until {@link #previousWrite} has ended. */
+    private ByteBuffer previousBuffer;
+
+    private BackgroundIo previousWrite = new BackgroundIo(() -> {});
+    private Executor writeExecutor = Runnable::run;
     private IntStream.Builder blockChecksums = IntStream.builder();
     private @Nullable DiskFile file;
     private OpenMode openMode = OpenMode.DIRECT_BULK;
@@ -29,14 +36,17 @@ final class PartWriter implements Closeable {
         this.directory = directory;
         this.limits = directory.config().limits();
         this.buffer = directory.disk().allocateBuffer(limits.partBlockBytes());
+        this.previousBuffer = directory.disk().allocateBuffer(limits.partBlockBytes());
         this.fileNumber = lastFileNumber;
     }
 
-    /** Sets how the following parts are written. */
-    void setOpenMode(OpenMode mode) {
+    /** Sets how the following parts are written. While {@code executor} writes a block, the caller fills the next. */
+    void setWriteMode(OpenMode mode, Executor executor) {
         openMode = mode;
+        writeExecutor = executor;
     }
 
+    /** Returns the buffer of the current block. */
     ByteBuffer getBuffer() {
         return buffer;
     }
@@ -57,6 +67,7 @@ final class PartWriter implements Closeable {
         if (buffer.position() > 0) {
             writeBlock();
         }
+        previousWrite.finishTask();
         getOrCreateFile().sync();
         PartSummary summary = new PartSummary(id, writtenBytes, (int) partChecksum.getValue());
         PartFile part = new PartFile(
@@ -68,6 +79,8 @@ final class PartWriter implements Closeable {
     /** Abandons the current part, if any. The writer remains usable. */
     @Override
     public void close() throws IOException {
+        previousWrite.cancelTask();
+        previousWrite = new BackgroundIo(() -> {});
         DiskFile openFile = file;
         file = null;
         buffer.clear();
@@ -84,9 +97,18 @@ final class PartWriter implements Closeable {
         blockChecksums.add(Buffers.computeChecksum(buffer, byteCount));
         partChecksum.update(buffer.slice(0, byteCount));
         Buffers.padTo(buffer, limits.roundUpToPage(byteCount));
-        getOrCreateFile().write(buffer.flip(), writtenBytes);
-        buffer.clear();
+        submitWrite(getOrCreateFile(), buffer.flip(), writtenBytes);
         writtenBytes += byteCount;
+    }
+
+    /** Submits before it waits for the preceding write, so that the device is never idle between them. */
+    private void submitWrite(DiskFile target, ByteBuffer block, long offset) throws IOException {
+        BackgroundIo precedingWrite = previousWrite;
+        previousWrite = new BackgroundIo(() -> target.write(block, offset));
+        writeExecutor.execute(previousWrite::runUnlessStarted);
+        precedingWrite.finishTask();
+        buffer = previousBuffer.clear();
+        previousBuffer = block;
     }
 
     private DiskFile getOrCreateFile() throws IOException {

@@ -3,52 +3,66 @@ package io.relaymem.storage.snapshot;
 import io.relaymem.storage.StorageContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the blocks of part files, and meanwhile the following block on the housekeeping executor, so that the device
- * works while the caller does. If that executor has not started a read when it is needed, the caller runs it.
+ * Reads the blocks of part files, and meanwhile the following blocks on the housekeeping executor, so that the device
+ * works while the caller does.
  */
 final class ReadAheadReader {
+    private static final int SLOT_COUNT = 4;
+
     private final StorageContext context;
-    private BlockReader current;
-
-    /** Belongs to {@link #readAhead} until that is done. */
-    private BlockReader next;
-
-    private FutureTask<?> readAhead = new FutureTask<>(() -> true);
+    private final List<Slot> slots;
 
     ReadAheadReader(StorageContext context) {
         this.context = context;
-        this.current = new BlockReader(context.getDirectory());
-        this.next = new BlockReader(context.getDirectory());
+        this.slots = Stream.generate(() -> new Slot(new BlockReader(context.getDirectory())))
+                .limit(SLOT_COUNT)
+                .toList();
     }
 
     /** Returns the verified block, which is valid until the next call. */
     ByteBuffer readBlock(PartFile part, int blockIndex) throws IOException {
-        if (!current.holdsBlock(part, blockIndex)) {
-            finishReadAhead();
-            BlockReader idle = current;
-            current = next;
-            next = idle;
-            if (blockIndex + 1 < part.blockChecksums().length) {
-                readAhead = new FutureTask<>(() -> idle.readBlock(part, blockIndex + 1));
-                context.submitHousekeepingTask(readAhead::run);
-            }
+        for (int index = blockIndex; index < Math.min(blockIndex + SLOT_COUNT, part.blockChecksums().length); index++) {
+            getSlot(index).scheduleRead(part, index);
         }
-        return current.readBlock(part, blockIndex);
+        Slot slot = getSlot(blockIndex);
+        if (slot.read.isRunning()) {
+            // The device is the bottleneck, and is faster with two requests.
+            getSlot(blockIndex + 1).read.runUnlessStarted();
+        }
+        slot.read.cancelTask();
+        // Unless the background read has succeeded, this reads the block and reports any error.
+        return slot.reader.readBlock(part, blockIndex);
     }
 
-    private void finishReadAhead() throws IOException {
-        readAhead.run();
-        try {
-            readAhead.get();
-        } catch (ExecutionException ignored) {
-            // If the block is needed, it is read again, and that read reports the error.
-        } catch (InterruptedException interrupt) {
-            Thread.currentThread().interrupt();
-            throw new IOException("interrupted while reading a snapshot block", interrupt);
+    private Slot getSlot(int blockIndex) {
+        return slots.get(blockIndex % SLOT_COUNT);
+    }
+
+    /** A block's buffer, which belongs to {@link #read} until that is cancelled. */
+    private final class Slot {
+        private final BlockReader reader;
+        private BackgroundIo read = new BackgroundIo(() -> {});
+        private @Nullable PartFile scheduledPart;
+        private int scheduledBlockIndex;
+
+        Slot(BlockReader reader) {
+            this.reader = reader;
+        }
+
+        void scheduleRead(PartFile part, int blockIndex) {
+            if (part.equals(scheduledPart) && blockIndex == scheduledBlockIndex) {
+                return;
+            }
+            read.cancelTask();
+            scheduledPart = part;
+            scheduledBlockIndex = blockIndex;
+            read = new BackgroundIo(() -> reader.readBlock(part, blockIndex));
+            context.submitHousekeepingTask(read::runUnlessStarted);
         }
     }
 }

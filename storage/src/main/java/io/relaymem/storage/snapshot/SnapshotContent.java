@@ -3,6 +3,7 @@ package io.relaymem.storage.snapshot;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The state machine as the snapshot store sees it: an ordered list of parts, each an opaque stream of bytes. */
 public interface SnapshotContent {
@@ -11,6 +12,14 @@ public interface SnapshotContent {
 
     /** Starts to replace the state with that of the snapshot described by {@code snapshot}. */
     Restore beginRestore(SnapshotDescriptor snapshot);
+
+    /**
+     * Like {@link #beginRestore}, but the current state stays in use until {@link Restore#finish}. Returns null unless
+     * that state is empty, because both are in memory meanwhile.
+     */
+    default @Nullable Restore beginStagedRestore(SnapshotDescriptor snapshot) {
+        return null;
+    }
 
     /** A part. If {@code retained}, it equals the part {@code id} of the last committed or restored snapshot. */
     record Part(long id, boolean retained) {}
@@ -34,5 +43,8 @@ public interface SnapshotContent {
         void write(ByteBuffer source);
 
         void finish();
+
+        /** Frees what an unfinished restore has built. */
+        void cancel();
     }
 }

@@ -19,7 +19,7 @@ final class SnapshotCreation {
         this.capturedParts = capture.getParts();
         this.previousParts = previousParts;
         this.writer = writer;
-        writer.setOpenMode(OpenMode.DIRECT_BULK);
+        writer.setWriteMode(OpenMode.DIRECT_BULK, Runnable::run);
     }
 
     boolean isComplete() {

@@ -13,6 +13,8 @@ import java.util.zip.CRC32C;
 public final class StreamParser {
     /** Receives the parts in order. */
     interface PartSink {
+        default void beginPart(long id) {}
+
         /** Consumes the next bytes of the current part, which are not verified yet. */
         default void writeBytes(ByteBuffer bytes) throws IOException {}
 
@@ -78,6 +80,13 @@ public final class StreamParser {
         while (header.hasRemaining()) {
             expectedParts.add(PartSummary.decode(header));
         }
+        beginNextPart();
+    }
+
+    private void beginNextPart() {
+        if (!expectedParts.isEmpty()) {
+            sink.beginPart(expectedParts.getFirst().id());
+        }
     }
 
     private void parseParts(ByteBuffer input) throws IOException {
@@ -104,5 +113,6 @@ public final class StreamParser {
         sink.finishPart(expected.id());
         partChecksum.reset();
         partBytes = 0;
+        beginNextPart();
     }
 }

@@ -1,0 +1,56 @@
+package io.relaymem.storage.snapshot;
+
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds a snapshot's state during its download, beside the state machine's current one. The bytes are not verified
+ * yet, so malformed ones only cancel this load; the download's checksums, or a later {@link SnapshotLoad}, find the cause.
+ */
+final class StagedLoad {
+    private static final Logger LOG = LoggerFactory.getLogger(StagedLoad.class);
+
+    private SnapshotContent.@Nullable Restore restore;
+
+    /** Without a {@code restore}, the load starts as cancelled. */
+    StagedLoad(SnapshotContent.@Nullable Restore restore) {
+        this.restore = restore;
+    }
+
+    void beginPart(long id) {
+        runStep(target -> target.beginPart(id));
+    }
+
+    void writeBytes(ByteBuffer bytes) {
+        runStep(target -> target.write(bytes));
+    }
+
+    /** Returns whether the state machine now holds the snapshot, whose download must be committed. */
+    boolean tryFinishLoad() {
+        runStep(SnapshotContent.Restore::finish);
+        boolean finished = restore != null;
+        restore = null;
+        return finished;
+    }
+
+    void cancelLoad() {
+        if (restore != null) {
+            restore.cancel();
+            restore = null;
+        }
+    }
+
+    private void runStep(Consumer<SnapshotContent.Restore> step) {
+        try {
+            if (restore != null) {
+                step.accept(restore);
+            }
+        } catch (IllegalArgumentException error) {
+            LOG.warn("Cannot load the snapshot during its download: {}", error.toString());
+            cancelLoad();
+        }
+    }
+}
