@@ -45,7 +45,7 @@ class Client:
         if not addresses:
             raise ValueError("addresses must contain at least one HOST:PORT")
         if not 0 < timeout_s <= _MAX_TIMEOUT_S:
-            raise ValueError(f"timeout_s must be positive and at most {_MAX_TIMEOUT_S}, but is {timeout_s}")
+            raise ValueError(f"timeout_s must be positive and at most {_MAX_TIMEOUT_S}, got {timeout_s}")
         self._timeout_s = timeout_s
         seeds = [Address.parse(address) for address in addresses]
         self._topology = Topology(seeds, read_credentials(token, token_file, ca_file))

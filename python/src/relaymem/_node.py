@@ -28,7 +28,7 @@ class Address(NamedTuple):
     def parse(cls, text: str) -> Self:
         match = re.fullmatch(r"\[?([^\s/,\]]+)]?:(\d{1,5})", text.strip())
         if match is None or not 0 < int(match[2]) < 65536:
-            raise ValueError(f"address must be HOST:PORT, but is {text!r}")
+            raise ValueError(f"address must be HOST:PORT, got {text!r}")
         return cls(match[1], int(match[2]))
 
     def __str__(self) -> str:

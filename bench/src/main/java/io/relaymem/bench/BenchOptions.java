@@ -11,6 +11,7 @@ import io.relaymem.bench.spi.BackgroundResult;
 import io.relaymem.bench.spi.TargetFactory;
 import io.relaymem.bench.workload.Workload;
 import io.relaymem.bench.workload.Workloads;
+import io.relaymem.cluster.OptionChecks;
 import java.io.PrintWriter;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -28,7 +29,6 @@ public final class BenchOptions {
     private static final int MAX_THREAD_COUNT = 256;
     private static final long RATE_PER_THREAD = 150_000;
     private static final int CORES_PER_THREAD = 4;
-    private static final int MIN_CORES_PER_THREAD = 4;
 
     @Option(
             names = "--workload",
@@ -99,22 +99,16 @@ public final class BenchOptions {
     }
 
     private Workload parseOptions(CommandLine commandLine) {
+        if (saturate && rate != null) {
+            throw new ParameterException(commandLine, "--rate and --saturate are mutually exclusive");
+        }
+        OptionChecks.requireRange(commandLine, "--rate", rate, 1, MAX_RATE);
+        OptionChecks.requireRange(commandLine, "--duration", durationSeconds, 1, Workload.MAX_DURATION_SECONDS);
+        OptionChecks.requireRange(commandLine, "--threads", threadCount, 1, MAX_THREAD_COUNT);
         try {
-            if (saturate && rate != null) {
-                throw new IllegalArgumentException("--rate and --saturate are mutually exclusive");
-            }
-            requireRange("--rate", rate, MAX_RATE);
-            requireRange("--duration", durationSeconds, Workload.MAX_DURATION_SECONDS);
-            requireRange("--threads", threadCount, MAX_THREAD_COUNT);
             return Workloads.loadWorkload(workloadName, overrides, durationSeconds);
         } catch (IllegalArgumentException e) {
             throw new ParameterException(commandLine, e.getMessage(), e);
-        }
-    }
-
-    private static void requireRange(String option, @Nullable Number value, long max) {
-        if (value != null && (value.longValue() < 1 || value.longValue() > max)) {
-            throw new IllegalArgumentException(option + " must be between 1 and " + max + ", but is " + value);
         }
     }
 
@@ -123,13 +117,13 @@ public final class BenchOptions {
         if (threadCount != null) {
             return threadCount;
         }
-        int cores = Runtime.getRuntime().availableProcessors();
+        int maxThreadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD);
         if (rate == null) {
-            return Math.max(1, cores / (workload.expectOverload() ? MIN_CORES_PER_THREAD : CORES_PER_THREAD));
+            return maxThreadCount;
         }
         double peakRate = rate
                 * workload.bursts().stream().mapToDouble(Workload.Burst::factor).reduce(1, Math::max);
-        return Math.clamp((long) Math.ceil(peakRate / RATE_PER_THREAD), 1, Math.max(1, cores / MIN_CORES_PER_THREAD));
+        return Math.clamp((long) Math.ceil(peakRate / RATE_PER_THREAD), 1, maxThreadCount);
     }
 
     /** The built-in workloads, for help and shell completion. */

@@ -109,7 +109,9 @@ final class InMemoryTarget implements Target {
 
     private Runnable executeWrite(WriteRequest write, Map<String, Entry> memories, Completion completion) {
         String requestId = new String(write.requestId(), US_ASCII);
-        boolean fails = !indexesByRequestId.containsKey(requestId) && completion.isReplacement() && lastIndex % 4 == 0;
+        boolean isReplacement = write.operations().getFirst() instanceof Remember remember
+                && memories.containsKey(new String(remember.id(), US_ASCII));
+        boolean fails = !indexesByRequestId.containsKey(requestId) && isReplacement && lastIndex % 4 == 0;
         long index = indexesByRequestId.computeIfAbsent(
                 requestId, _ -> applyOperation(write.operations().getFirst(), memories));
         if (fails && (defect == Defect.APPLIED_REFUSAL || defect == Defect.UNKNOWN_OUTCOME)) {

@@ -103,7 +103,7 @@ public final class Change {
 
     public Change withTtl(Duration ttl) {
         requireContent("ttl");
-        Arguments.requireValid(ttl.toMillis() > 0, "ttl must be at least 1 ms, but is " + ttl);
+        Arguments.requireValid(ttl.toMillis() > 0, "ttl must be at least 1 ms, got " + ttl);
         ttlMs = ttl.toMillis();
         return this;
     }
@@ -111,7 +111,7 @@ public final class Change {
     /** Makes the write fail with {@code VERSION_MISMATCH} unless the memory has {@code version}; 0 means absent. */
     public Change ifVersion(long version) {
         Arguments.requireValid(kind != Kind.FORGET_ALL, "ifVersion does not apply to FORGET_ALL");
-        Arguments.requireValid(version >= 0, "version must not be negative, but is " + version);
+        Arguments.requireValid(version >= 0, "version must not be negative, got " + version);
         expectedVersion = version;
         return this;
     }

@@ -23,7 +23,7 @@ public record ClientOptions(
     public ClientOptions {
         if (!timeout.isPositive() || timeout.compareTo(MAX_TIMEOUT) > 0) {
             throw new IllegalArgumentException(
-                    "timeout must be positive and at most " + MAX_TIMEOUT + ", but is " + timeout);
+                    "timeout must be positive and at most " + MAX_TIMEOUT + ", got " + timeout);
         }
         requirePositive("connectionsPerNode", connectionsPerNode);
         requirePositive("pipelineDepth", pipelineDepth);
@@ -32,7 +32,7 @@ public record ClientOptions(
 
     private static void requirePositive(String name, int value) {
         if (value < 1) {
-            throw new IllegalArgumentException(name + " must be positive, but is " + value);
+            throw new IllegalArgumentException(name + " must be positive, got " + value);
         }
     }
 

@@ -42,7 +42,7 @@ public final class MemoryFilter {
         // Jackson would write these as strings.
         boolean isNonFinite = (operand instanceof Double || operand instanceof Float)
                 && !Double.isFinite(((Number) operand).doubleValue());
-        Arguments.requireValid(!isNonFinite, "operand must be finite, but is " + operand);
+        Arguments.requireValid(!isNonFinite, "operand must be finite, got " + operand);
         return addCondition(json.withObjectProperty("metadata"), key, comparison.getJsonName(), operand);
     }
 

@@ -7,6 +7,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.relaymem.api.ErrorCode;
+import io.relaymem.api.Futures;
 import io.relaymem.api.HashSlots;
 import io.relaymem.api.Limits;
 import io.relaymem.api.RecallRequest;
@@ -26,7 +27,6 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -183,11 +183,7 @@ public final class RelaymemClient implements AutoCloseable {
             throw new IllegalStateException(
                     "a blocking call on the client's I/O thread would deadlock; use the Async method");
         }
-        try {
-            return request.get().join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof RequestException failure ? failure : e;
-        }
+        return Futures.waitForResult(request.get());
     }
 
     /** Fails the pending requests and stops the I/O thread. */

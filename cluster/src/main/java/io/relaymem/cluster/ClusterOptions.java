@@ -3,6 +3,7 @@ package io.relaymem.cluster;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.relaymem.consensus.view.Owner;
 import io.relaymem.consensus.view.Phase;
+import io.relaymem.server.config.NodeSettings;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * @param tls whether all ports use TLS
  * @param proxyPeers whether peer connections pass through a {@link PeerNetwork} in the starting process
  * @param jvmOptions options that follow, and so override, the default JVM options of a node
- * @param classPathPrefix class path entries that precede those of the current process; may be empty
  * @param fleet null if the cluster owns every slot
  */
 public record ClusterOptions(
@@ -39,7 +39,6 @@ public record ClusterOptions(
         boolean tls,
         boolean proxyPeers,
         List<String> jvmOptions,
-        String classPathPrefix,
         @Nullable FleetShare fleet) {
     /** The number of consecutive ports that belong to one cluster. */
     public static final int PORT_COUNT = 100;
@@ -118,16 +117,15 @@ public record ClusterOptions(
         private int basePort = 7400;
         private List<String> hosts = List.of("127.0.0.1");
         private Phase phase = Phase.LEGACY;
-        private long maxMemoryBytes = 200L << 20;
-        private long leaseMs = 1_000;
-        private int dimension = 64;
+        private long maxMemoryBytes = NodeSettings.DEFAULT.maxMemoryBytes();
+        private long leaseMs = NodeSettings.DEFAULT.leaseMs();
+        private int dimension = NodeSettings.DEFAULT.dimension();
         private long snapshotTriggerBytes;
         private @Nullable Integer ioThreadCount;
         private boolean tokens;
         private boolean tls;
         private boolean proxyPeers;
         private List<String> jvmOptions = List.of();
-        private String classPathPrefix = "";
         private @Nullable FleetShare fleet;
 
         private Builder() {}
@@ -197,11 +195,6 @@ public record ClusterOptions(
             return this;
         }
 
-        public Builder classPathPrefix(String value) {
-            classPathPrefix = value;
-            return this;
-        }
-
         Builder fleet(FleetShare value) {
             fleet = value;
             return this;
@@ -223,7 +216,6 @@ public record ClusterOptions(
                     tls,
                     proxyPeers,
                     jvmOptions,
-                    classPathPrefix,
                     fleet);
         }
     }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -21,6 +22,11 @@ public final class JsonFiles {
             .build();
 
     private JsonFiles() {}
+
+    /** Returns the JSON object of {@code value}, with the field names in snake case. */
+    public static ObjectNode toTree(Record value) {
+        return MAPPER.valueToTree(value);
+    }
 
     static <T> T readFile(Path file, Class<T> type) {
         try {

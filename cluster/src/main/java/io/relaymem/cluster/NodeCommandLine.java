@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.io.IOUtils;
@@ -28,32 +30,45 @@ final class NodeCommandLine {
 
     /**
      * Four times C2's default thresholds, for nodes without a core each, whose compiler takes its CPU time from the
-     * event loop. The methods that use the Vector API keep their absolute thresholds. See journal/cold-start.md.
+     * event loop. See journal/cold-start.md.
      */
     private static final List<String> DELAYED_OPTIMIZATION_OPTIONS = List.of(
             "-XX:Tier4InvocationThreshold=20000",
             "-XX:Tier4MinInvocationThreshold=2400",
             "-XX:Tier4CompileThreshold=60000",
-            "-XX:Tier4BackEdgeThreshold=160000",
-            "-XX:CompileCommand=CompileThresholdScaling,io.relaymem.engine.vector.VectorBlock::computeLane*,0.005",
-            "-XX:CompileCommand=CompileThresholdScaling,io.relaymem.engine.vector.UpperBounds::*AtLeast,0.005");
+            "-XX:Tier4BackEdgeThreshold=160000");
+
+    private static final int OPTIMIZATION_DELAY_FACTOR = 4;
+    private static final Pattern THRESHOLD_SCALING =
+            Pattern.compile("(-XX:CompileCommand=CompileThresholdScaling,.+,)([0-9.]+)");
 
     private NodeCommandLine() {}
 
     static List<String> buildCommand(ClusterOptions options, Path configFile) {
         List<String> command = new ArrayList<>(options.proxyPeers() ? SHARED_SESSION_PREFIX : OWN_SESSION_PREFIX);
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(readDefaultJvmOptions());
+        List<String> defaultOptions = readDefaultJvmOptions();
+        command.addAll(defaultOptions);
         command.add("-Dlogback.configurationFile=io/relaymem/cluster/node-logback.xml");
         int coreCount = Runtime.getRuntime().availableProcessors();
         if (options.nodeCount() > coreCount) {
             command.addAll(DELAYED_OPTIMIZATION_OPTIONS);
+            command.addAll(rescaleThresholds(defaultOptions));
         }
         command.addAll(NodeFootprint.listJvmOptions(options, coreCount));
         command.addAll(options.jvmOptions());
         splitValues(readVariable(JVM_OPTIONS_VARIABLE), "\\s+").forEach(command::add);
-        command.addAll(List.of("-cp", buildClassPath(options), MAIN_CLASS, "--config", configFile.toString()));
+        command.addAll(List.of("-cp", buildClassPath(), MAIN_CLASS, "--config", configFile.toString()));
         return command;
+    }
+
+    /** Returns the options with which the methods that {@code jvmOptions} compile early keep their absolute thresholds. */
+    private static List<String> rescaleThresholds(List<String> jvmOptions) {
+        return jvmOptions.stream()
+                .map(THRESHOLD_SCALING::matcher)
+                .filter(Matcher::matches)
+                .map(option -> option.group(1) + Double.parseDouble(option.group(2)) / OPTIMIZATION_DELAY_FACTOR)
+                .toList();
     }
 
     private static List<String> readDefaultJvmOptions() {
@@ -68,11 +83,8 @@ final class NodeCommandLine {
     }
 
     /** Entries become absolute, because a node runs in its own directory. */
-    private static String buildClassPath(ClusterOptions options) {
-        return Stream.of(
-                        readVariable(CLASS_PATH_PREFIX_VARIABLE),
-                        options.classPathPrefix(),
-                        System.getProperty("java.class.path"))
+    private static String buildClassPath() {
+        return Stream.of(readVariable(CLASS_PATH_PREFIX_VARIABLE), System.getProperty("java.class.path"))
                 .flatMap(classPath -> splitValues(classPath, File.pathSeparator))
                 .map(entry -> Path.of(entry).toAbsolutePath().toString())
                 .collect(Collectors.joining(File.pathSeparator));

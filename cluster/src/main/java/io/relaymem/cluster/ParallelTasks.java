@@ -1,8 +1,8 @@
 package io.relaymem.cluster;
 
+import io.relaymem.api.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -19,9 +19,7 @@ public final class ParallelTasks {
             List<CompletableFuture<R>> results = inputs.stream()
                     .map(input -> CompletableFuture.supplyAsync(() -> task.apply(input), executor))
                     .toList();
-            return results.stream().map(CompletableFuture::join).toList();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+            return results.stream().map(Futures::waitForResult).toList();
         }
     }
 

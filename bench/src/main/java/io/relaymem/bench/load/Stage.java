@@ -2,7 +2,6 @@ package io.relaymem.bench.load;
 
 import io.relaymem.api.ErrorCode;
 import io.relaymem.bench.data.GeneratedRequest;
-import io.relaymem.bench.data.RequestKind;
 import io.relaymem.bench.spi.Completion;
 import io.relaymem.client.core.RecallReply;
 import java.util.concurrent.CompletableFuture;
@@ -83,11 +82,6 @@ abstract class Stage {
             this.request = request;
             this.scheduledNanos = scheduledNanos;
             this.sentNanos = sentNanos;
-        }
-
-        @Override
-        public boolean isReplacement() {
-            return request.kind() == RequestKind.REPLACE;
         }
 
         @Override

@@ -22,10 +22,6 @@ public final class Measurements {
 
     private final @Nullable ClusterMeasurements clusters;
 
-    public Measurements(int durationSeconds) {
-        this(durationSeconds, null);
-    }
-
     public Measurements(int durationSeconds, @Nullable Sharding sharding) {
         clusters = sharding == null ? null : new ClusterMeasurements(sharding, durationSeconds);
         this.durationSeconds = durationSeconds;

@@ -42,11 +42,6 @@ final class OperationRun implements Completion {
     }
 
     @Override
-    public boolean isReplacement() {
-        return true;
-    }
-
-    @Override
     public void onWritten(long index, int count) {
         successCount++;
         continueRun();

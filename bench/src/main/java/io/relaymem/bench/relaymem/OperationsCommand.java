@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.relaymem.bench.measure.ResourceMonitor;
 import io.relaymem.bench.relaymem.OperationRequests.Kind;
 import io.relaymem.bench.spi.Driver;
 import io.relaymem.bench.spi.Target;
@@ -55,6 +56,7 @@ public final class OperationsCommand implements Runnable {
 
     private static void measureKinds(Target target, Mode mode, EventLoop loop, Driver driver, boolean large) {
         OperationRequests requests = new OperationRequests(large);
+        ResourceMonitor monitor = new ResourceMonitor(target::getProcessIds);
         int concurrency = large ? 100 : 1_000;
         new OperationRun(loop, driver, number -> requests.createRequest(Kind.REMEMBER, number), Duration.ZERO)
                 .sendRequests(OperationRequests.MEMORY_COUNT);
@@ -62,7 +64,7 @@ public final class OperationsCommand implements Runnable {
             // The first run is the warm-up.
             new OperationRun(loop, driver, number -> requests.createRequest(kind, number), DURATION)
                     .sendRequests(concurrency);
-            long startCpuNanos = sumCpuNanos(target);
+            double startCpuSeconds = monitor.sampleUsage().targetCpuSeconds();
             OperationRun.Result result = new OperationRun(
                             loop, driver, number -> requests.createRequest(kind, number), DURATION)
                     .sendRequests(concurrency);
@@ -74,18 +76,8 @@ public final class OperationsCommand implements Runnable {
                     large ? "large" : "small",
                     kind,
                     result.successCount() * 1e9 / result.elapsedNanos(),
-                    (sumCpuNanos(target) - startCpuNanos) / 1e3 / result.successCount(),
+                    (monitor.sampleUsage().targetCpuSeconds() - startCpuSeconds) * 1e6 / result.successCount(),
                     result.failureCount());
         }
-    }
-
-    private static long sumCpuNanos(Target target) {
-        return target.getProcessIds().stream()
-                .flatMap(processId ->
-                        ProcessHandle.of(processId)
-                                .flatMap(process -> process.info().totalCpuDuration())
-                                .stream())
-                .mapToLong(Duration::toNanos)
-                .sum();
     }
 }

@@ -1,7 +1,5 @@
 package io.relaymem.bench.report;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.bench.check.CheckResult;
 import io.relaymem.bench.load.Traffic;
@@ -10,6 +8,7 @@ import io.relaymem.bench.measure.LatencySummary;
 import io.relaymem.bench.report.RunReport.EventReport;
 import io.relaymem.bench.report.RunReport.ResourceReport;
 import io.relaymem.bench.spi.ReplicaComparison;
+import io.relaymem.cluster.JsonFiles;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,13 +20,11 @@ import org.jspecify.annotations.Nullable;
 /** Formats a report as text or JSON. Both end with the headline figure. */
 public final class ReportFormatter {
     private static final String TABLE_ROW = "%-8s %12s %10s %8s %8s %8s %8s %22s %12s";
-    private static final ObjectMapper JSON =
-            new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
     private ReportFormatter() {}
 
     public static String formatJson(RunReport report) {
-        ObjectNode json = JSON.valueToTree(report);
+        ObjectNode json = JsonFiles.toTree(report);
         return json.put("headline", formatHeadline(report)).toString();
     }
 

@@ -1,9 +1,9 @@
 package io.relaymem.bench.soak;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.relaymem.bench.workload.Workload;
+import io.relaymem.cluster.JsonFiles;
 import io.relaymem.cluster.LocalCluster;
+import io.relaymem.cluster.OptionChecks;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -12,7 +12,6 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** The {@code soak} command. */
@@ -23,8 +22,6 @@ import picocli.CommandLine.Spec;
         showDefaultValues = true)
 @SuppressWarnings("NullAway.Init")
 public final class SoakCommand implements Callable<Integer> {
-    private static final ObjectMapper JSON =
-            new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
     @Spec
     private CommandSpec command;
@@ -61,26 +58,24 @@ public final class SoakCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        requireRange("--cycles", cycleCount, 3, 10_000);
-        requireRange("--duration", durationSeconds, cycleCount, cycleCount * Workload.MAX_DURATION_SECONDS);
-        requireRange("--rate", rate, 200, 100_000);
-        requireRange("--namespaces", namespaceCount, 1, 100_000);
-        PrintWriter output = command.commandLine().getOut();
-        PrintWriter progress = json ? command.commandLine().getErr() : output;
+        CommandLine commandLine = command.commandLine();
+        OptionChecks.requireRange(commandLine, "--cycles", cycleCount, 3, 10_000);
+        OptionChecks.requireRange(
+                commandLine,
+                "--duration",
+                durationSeconds,
+                cycleCount,
+                (long) cycleCount * Workload.MAX_DURATION_SECONDS);
+        OptionChecks.requireRange(commandLine, "--rate", rate, 200, 100_000);
+        OptionChecks.requireRange(commandLine, "--namespaces", namespaceCount, 1, 100_000);
+        PrintWriter output = commandLine.getOut();
+        PrintWriter progress = json ? commandLine.getErr() : output;
         Soak.Settings settings =
                 new Soak.Settings(cycleCount, durationSeconds / cycleCount, rate, namespaceCount, seed);
         progress.println("%d cycles of %d s at %d requests/s, seed %d"
                 .formatted(cycleCount, settings.cycleSeconds(), rate, seed));
         SoakReport report = new Soak(LocalCluster.open(directory), settings, progress::println).runCycles();
-        output.println(json ? JSON.valueToTree(report).toString() : report.formatHeadline());
+        output.println(json ? JsonFiles.toTree(report).toString() : report.formatHeadline());
         return report.problems().isEmpty() ? 0 : 1;
-    }
-
-    private void requireRange(String option, int value, int minimum, int maximum) {
-        if (value < minimum || value > maximum) {
-            throw new ParameterException(
-                    command.commandLine(),
-                    "%s must be from %d to %d, got %d".formatted(option, minimum, maximum, value));
-        }
     }
 }

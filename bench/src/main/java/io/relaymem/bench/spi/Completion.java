@@ -8,9 +8,6 @@ public interface Completion {
     /** The index or version reported by a system that has no log index. */
     long NO_INDEX = -1;
 
-    /** Returns true if the request is a remember operation for an id that exists. */
-    boolean isReplacement();
-
     /** {@code count} is the number of memories changed, and is ignored if {@code index} is {@link #NO_INDEX}. */
     void onWritten(long index, int count);
 

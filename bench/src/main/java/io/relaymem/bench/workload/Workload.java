@@ -67,7 +67,7 @@ public record Workload(
 
     public Workload {
         if (!List.of("legacy", "shadow", "raft").contains(phase)) {
-            throw new IllegalArgumentException("phase must be legacy, shadow or raft, but is " + phase);
+            throw new IllegalArgumentException("phase must be legacy, shadow or raft, got " + phase);
         }
         requireRange("duration_seconds", durationSeconds, 1, MAX_DURATION_SECONDS);
         requireRange("warmup_seconds", warmupSeconds, 0, MAX_DURATION_SECONDS);
@@ -103,7 +103,7 @@ public record Workload(
 
     private static void requireRange(String field, double value, double min, double max) {
         if (!(value >= min && value <= max)) {
-            throw new IllegalArgumentException("%s must be between %s and %s, but is %s"
+            throw new IllegalArgumentException("%s must be from %s to %s, got %s"
                     .formatted(field, formatNumber(min), formatNumber(max), formatNumber(value)));
         }
     }

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class MeasurementsTest {
     private static final long MILLISECOND = 1_000_000;
 
-    private final Measurements measurements = new Measurements(5);
+    private final Measurements measurements = new Measurements(5, /* sharding= */ null);
 
     @Test
     void stallShowsInGapWorstSecondAndRecoveryTime() {
@@ -38,7 +38,7 @@ class MeasurementsTest {
         IntStream.range(0, 50).forEach(_ -> measurements.recordFailure(false, 0, "OVERLOADED"));
         assertThat(measurements.isWithinLimits()).isTrue();
 
-        Measurements otherThread = new Measurements(5);
+        Measurements otherThread = new Measurements(5, /* sharding= */ null);
         otherThread.recordFailure(false, 0, "OVERLOADED");
         measurements.addMeasurements(otherThread);
 

@@ -49,9 +49,9 @@ class WorkloadsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             {"serch_k": 5}                                       | field serch_k
-            {"search_k": 0}                                      | search_k must be between 1 and 1000, but is 0
+            {"search_k": 0}                                      | search_k must be from 1 to 1000, got 0
             {"search_k": 1.5}                                    | field search_k
-            {"dimension": 0}                                     | dimension must be between 1
+            {"dimension": 0}                                     | dimension must be from 1
             {"events": [{"at_seconds": 1, "action": "explode"}]} | field events.0.action
             {"events": [{"action": "handoff"}]}                  | at_seconds
             {"namespaces": null}                                 | namespaces

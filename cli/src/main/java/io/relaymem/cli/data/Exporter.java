@@ -1,7 +1,7 @@
 package io.relaymem.cli.data;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.relaymem.api.RequestException;
+import io.relaymem.api.Futures;
 import io.relaymem.api.parse.RequestErrors;
 import io.relaymem.client.Memory;
 import io.relaymem.client.MemoryJson;
@@ -12,7 +12,6 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -52,10 +51,8 @@ final class Exporter {
         try {
             while (pendingNamespaces.size() > remainingCount) {
                 PendingNamespace namespace = pendingNamespaces.remove();
-                exportNamespace(namespace.name(), namespace.firstPage().join());
+                exportNamespace(namespace.name(), Futures.waitForResult(namespace.firstPage()));
             }
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof RequestException failure ? failure : e;
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write the export: " + e, e);
         }
@@ -87,7 +84,7 @@ final class Exporter {
                         + " changes faster than the export reads it");
             }
             coveredIndex = page.index();
-            page = requestPage(namespace, null).join();
+            page = Futures.waitForResult(requestPage(namespace, null));
         }
     }
 
@@ -104,7 +101,7 @@ final class Exporter {
             if (page.cursor() == null) {
                 return pageCount;
             }
-            page = requestPage(namespace, page.cursor()).join();
+            page = Futures.waitForResult(requestPage(namespace, page.cursor()));
         }
     }
 

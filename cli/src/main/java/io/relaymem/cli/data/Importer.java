@@ -3,6 +3,7 @@ package io.relaymem.cli.data;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.relaymem.api.ErrorCode;
+import io.relaymem.api.Futures;
 import io.relaymem.api.Limits;
 import io.relaymem.api.Operation;
 import io.relaymem.api.RequestException;
@@ -15,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -102,11 +102,8 @@ final class Importer {
     /** Returns null if the write's condition failed. */
     private static @Nullable WriteResult waitForResult(Write write, CompletableFuture<WriteResult> result) {
         try {
-            return result.join();
-        } catch (CompletionException e) {
-            if (!(e.getCause() instanceof RequestException failure)) {
-                throw e;
-            }
+            return Futures.waitForResult(result);
+        } catch (RequestException failure) {
             if (failure.getCode() == ErrorCode.VERSION_MISMATCH) {
                 return null;
             }

@@ -9,7 +9,7 @@ public final class Addresses {
     public static InetSocketAddress parseAddress(String address) {
         int separator = address.lastIndexOf(':');
         if (separator < 1 || !address.substring(separator + 1).matches("\\d{1,5}")) {
-            throw new IllegalArgumentException("address must have the form host:port, but is '" + address + "'");
+            throw new IllegalArgumentException("address must have the form host:port, got '" + address + "'");
         }
         return new InetSocketAddress(
                 address.substring(0, separator), Integer.parseInt(address.substring(separator + 1)));

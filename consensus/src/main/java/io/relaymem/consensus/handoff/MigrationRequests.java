@@ -37,10 +37,10 @@ public final class MigrationRequests {
 
         /** The phase just after the request's entry, or null until that is applied. */
         @Nullable
-        Phase judgedPhase;
+        Phase appliedPhase;
 
-        long judgedIndex;
-        long judgedNanos;
+        long appliedIndex;
+        long appliedNanos;
 
         Request(@Nullable MigrationStep step, long token, long startNanos, Consumer<MigrationOutcome> callback) {
             this.step = step;
@@ -86,10 +86,10 @@ public final class MigrationRequests {
 
     public void onEntryApplied(EntryType type, long token) {
         for (Request request : pending) {
-            if (request.token == token && request.judgedPhase == null && type == getEntryType(request)) {
-                request.judgedPhase = applied.getPhase();
-                request.judgedIndex = applied.getClientIndex();
-                request.judgedNanos = context.getNowNanos();
+            if (request.token == token && request.appliedPhase == null && type == getEntryType(request)) {
+                request.appliedPhase = applied.getPhase();
+                request.appliedIndex = applied.getClientIndex();
+                request.appliedNanos = context.getNowNanos();
             }
         }
     }
@@ -102,7 +102,7 @@ public final class MigrationRequests {
                     nowNanos - request.startNanos > context.getTimeouts().migrationNanos();
             MigrationOutcome outcome = request.step == null
                     ? decideCheck(request, nowNanos, isTimedOut)
-                    : decideStep(request.step, request.judgedPhase, view);
+                    : decideStep(request.step, request.appliedPhase, view);
             if (outcome == null && isTimedOut) {
                 outcome = explainTimeout(view);
             }
@@ -115,7 +115,7 @@ public final class MigrationRequests {
 
     private void requestEntry(Request request) {
         EntryType type = getEntryType(request);
-        if (request.judgedPhase != null || (type == EntryType.HANDOFF_INTENT && digests.findKnownDifference() != 0)) {
+        if (request.appliedPhase != null || (type == EntryType.HANDOFF_INTENT && digests.findKnownDifference() != 0)) {
             return;
         }
         switch (type) {
@@ -142,30 +142,30 @@ public final class MigrationRequests {
         };
     }
 
-    private @Nullable MigrationOutcome decideStep(MigrationStep step, @Nullable Phase judgedPhase, ClusterView view) {
+    private @Nullable MigrationOutcome decideStep(MigrationStep step, @Nullable Phase appliedPhase, ClusterView view) {
         if (step == MigrationStep.HANDOFF && view.owner() != Owner.LEGACY) {
             return view.owner() == Owner.RAFT && view.leader() != ClusterView.NO_NODE
                     ? new MigrationOutcome.Done()
                     : null;
         }
-        if (judgedPhase == null) {
+        if (appliedPhase == null) {
             long differenceIndex = step == MigrationStep.HANDOFF ? digests.findKnownDifference() : 0;
             return differenceIndex == 0
                     ? null
                     : new MigrationOutcome.Blocked("the state digests differ at index " + differenceIndex
                             + "; replace the disk of the node that differs, then run the check again");
         }
-        String phaseName = judgedPhase.name().toLowerCase(Locale.ROOT);
+        String phaseName = appliedPhase.name().toLowerCase(Locale.ROOT);
         return switch (step) {
             case START, ABORT ->
-                judgedPhase.getOwner() == Owner.LEGACY
+                appliedPhase.getOwner() == Owner.LEGACY
                         ? new MigrationOutcome.Done()
                         : new MigrationOutcome.Blocked(
                                 "the phase is " + phaseName + ", and a handoff cannot be undone");
             case HANDOFF ->
                 new MigrationOutcome.Blocked("the phase is " + phaseName + "; start the migration before the handoff");
             case FINALIZE ->
-                judgedPhase == Phase.FINALIZED
+                appliedPhase == Phase.FINALIZED
                         ? new MigrationOutcome.Done()
                         : new MigrationOutcome.Blocked(
                                 "the phase is " + phaseName + "; complete the handoff before finalizing");
@@ -173,16 +173,16 @@ public final class MigrationRequests {
     }
 
     private @Nullable MigrationOutcome decideCheck(Request request, long nowNanos, boolean isTimedOut) {
-        if (request.judgedPhase == null) {
+        if (request.appliedPhase == null) {
             return null;
         }
-        MigrationOutcome.Checked result = digests.compareAt(request.judgedIndex);
+        MigrationOutcome.Checked result = digests.compareAt(request.appliedIndex);
         boolean isReportExpected = result.nodes().stream()
                 .anyMatch(node -> node.comparison() == MigrationOutcome.Comparison.UNVERIFIED
                         && peers.isReachable(node.nodeId(), nowNanos));
         return isReportExpected
                         && !isTimedOut
-                        && nowNanos - request.judgedNanos
+                        && nowNanos - request.appliedNanos
                                 < 2 * context.getTimeouts().holdNanos()
                 ? null
                 : result;

@@ -52,7 +52,7 @@ public final class AppliedState {
         return phase.getOwner() == Owner.RAFT;
     }
 
-    /** Judges a migration entry. Outside the phase in which it is valid, it has no effect. */
+    /** Advances the phase by a migration entry. Outside the phase in which it is valid, it has no effect. */
     public void applyMigrationEntry(EntryType type) {
         phase = switch (type) {
             case MIGRATION_START -> phase == Phase.LEGACY ? Phase.SHADOW : phase;

@@ -92,12 +92,6 @@ public final class ViewPublisher {
                 leaderId = ClusterView.NO_NODE;
             }
         }
-        ClusterView.Layers layers = new ClusterView.Layers(
-                state.getLayer(Layer.LEGACY).getLeaderId(),
-                state.getHardState().sealed(),
-                state.getStatus(Layer.LEGACY),
-                state.getLayer(Layer.RAFT).getLeaderId(),
-                state.getStatus(Layer.RAFT));
         Fence fence = applied.hasFence() ? state.getFence() : null;
         long leaderEpoch = fence == null ? state.getEpoch(layer) : fence.toClientEpoch(state.getEpoch(layer));
         return new ClusterView(
@@ -107,14 +101,24 @@ public final class ViewPublisher {
                 leaderId,
                 leaderId == context.getNodeId(),
                 canServeRecalls(nowNanos),
-                fence == null
-                        ? null
-                        : new ClusterView.FenceView(
-                                fence.epoch(),
-                                fence.toClientIndex(fence.position().index())),
-                layers,
+                fence == null ? null : createFenceView(fence),
+                deriveLayers(),
                 countReachable(layer, nowNanos).isReached() ? null : describeQuorumProblem(layer, nowNanos),
                 deadlineNanos);
+    }
+
+    private ClusterView.Layers deriveLayers() {
+        return new ClusterView.Layers(
+                state.getLayer(Layer.LEGACY).getLeaderId(),
+                state.getHardState().sealed(),
+                state.getStatus(Layer.LEGACY),
+                state.getLayer(Layer.RAFT).getLeaderId(),
+                state.getStatus(Layer.RAFT));
+    }
+
+    private static ClusterView.FenceView createFenceView(Fence fence) {
+        return new ClusterView.FenceView(
+                fence.epoch(), fence.toClientIndex(fence.position().index()));
     }
 
     /** A stale disk may have lost the fence, so only a working lease holder proves that there is none. */

@@ -46,7 +46,7 @@ final class CommandBatcher extends SimpleChannelInboundHandler<RedisMessage> {
         switch (name) {
             case "MGET" -> reads.add(command);
             case "MSET" -> writes.add(command);
-            default -> throw new IllegalArgumentException("the command must be MGET or MSET, but is " + name);
+            default -> throw new IllegalArgumentException("the command must be MGET or MSET, got " + name);
         }
     }
 

@@ -108,10 +108,6 @@ class BatchingDriverTest {
     }
 
     private final class RecordingCompletion implements Completion {
-        @Override
-        public boolean isReplacement() {
-            return false;
-        }
 
         @Override
         public void onWritten(long index, int count) {

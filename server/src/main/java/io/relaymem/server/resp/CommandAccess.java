@@ -3,6 +3,7 @@ package io.relaymem.server.resp;
 import io.relaymem.server.security.ClientIdentity;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Decides who may send a command other than a data command. A command that is not listed here needs an operator. */
 final class CommandAccess {
@@ -24,6 +25,11 @@ final class CommandAccess {
             "SELECT");
 
     private CommandAccess() {}
+
+    /** Returns the names of all commands other than the data commands. */
+    static Stream<String> streamCommandNames() {
+        return Stream.concat(PUBLIC_COMMANDS.stream(), ANY_TOKEN_COMMANDS.stream());
+    }
 
     /** Throws {@link RequestException} unless {@code identity} may send the command in {@code arguments}. */
     static void checkCommand(ClientIdentity identity, RespArguments arguments) {

@@ -58,24 +58,9 @@ final class CommandTable {
             descriptions.put(
                     name, new Description(name, -1 - keyIndex, kind.isWrite() ? "write" : "readonly", keyIndex));
         }
-        for (String name : List.of(
-                "mem.status",
-                "asking",
-                "auth",
-                "client",
-                "cluster",
-                "command",
-                "config",
-                "echo",
-                "hello",
-                "info",
-                "ping",
-                "quit",
-                "readonly",
-                "readwrite",
-                "select")) {
-            descriptions.put(name, new Description(name, -1, "loading", 0));
-        }
+        CommandAccess.streamCommandNames()
+                .map(name -> name.toLowerCase(Locale.ROOT))
+                .forEach(name -> descriptions.put(name, new Description(name, -1, "loading", 0)));
         return descriptions;
     }
 }

@@ -4,6 +4,7 @@ import static io.relaymem.server.testing.Conditions.takeNext;
 import static io.relaymem.server.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.server.config.NodeConfig;
@@ -77,7 +78,7 @@ class PeerTransportTest {
         second.runInNextStep(() -> {
             first.loop.stop();
             for (int writeCount = 0; writeCount < 5; writeCount++) {
-                second.transport.send(1, new Envelope(2, 7, new Message.DigestReport(1, 2)));
+                second.transport.send(1, new Envelope(2, 7, Generations.INITIAL, new Message.DigestReport(1, 2)));
                 second.transport.flush();
                 LockSupport.parkNanos(20_000_000);
             }
@@ -174,7 +175,7 @@ class PeerTransportTest {
         }
 
         void sendAs(int senderId, int receiverId, Message message) {
-            loop.execute(() -> transport.send(receiverId, new Envelope(senderId, 7, message)));
+            loop.execute(() -> transport.send(receiverId, new Envelope(senderId, 7, Generations.INITIAL, message)));
         }
 
         @Override

@@ -13,7 +13,9 @@ public record Packet(int sender, int receiver, Envelope envelope, int checksum) 
     }
 
     public Packet withMessage(Message replacement) {
-        return new Packet(sender, receiver, envelope.withMessage(replacement), checksum);
+        Envelope replaced =
+                new Envelope(envelope.sender(), envelope.incarnation(), envelope.generations(), replacement);
+        return new Packet(sender, receiver, replaced, checksum);
     }
 
     public Message message() {

@@ -17,30 +17,22 @@ final class RecordCodec {
 
     private static final byte HARD_STATE = 1;
     private static final byte ENTRIES = 2;
-
-    /** A hard state that is followed by its generations, which are not the initial ones. */
-    private static final byte HARD_STATE_WITH_GENERATIONS = 3;
-
     private static final int HARD_STATE_BYTES = 4 + 3 * Long.BYTES + Integer.BYTES;
 
     private RecordCodec() {}
 
     static int getEncodedSize(HardState state) {
-        return HARD_STATE_BYTES
-                + (state.generations().isInitial() ? 0 : state.generations().getEncodedSize());
+        return HARD_STATE_BYTES + state.generations().getEncodedSize();
     }
 
     static void encodeHardState(HardState state, ByteBuffer output) {
-        boolean hasGenerations = !state.generations().isInitial();
-        output.put(hasGenerations ? HARD_STATE_WITH_GENERATIONS : HARD_STATE);
+        output.put(HARD_STATE);
         output.putLong(state.legacyEpoch()).putLong(state.raftTerm());
         output.putInt(state.votedFor()).putLong(state.votedIncarnation());
         output.put((byte) (state.sealed() ? 1 : 0));
         output.put((byte) state.legacyStatus().ordinal());
         output.put((byte) state.raftStatus().ordinal());
-        if (hasGenerations) {
-            state.generations().encode(output);
-        }
+        state.generations().encode(output);
     }
 
     static void encodeEntries(Position previous, long commitIndex, EntryBatch entries, ByteBuffer output) {
@@ -56,14 +48,14 @@ final class RecordCodec {
         while (input.hasRemaining()) {
             byte type = input.get();
             switch (type) {
-                case HARD_STATE, HARD_STATE_WITH_GENERATIONS -> sink.appendHardState(decodeHardState(type, input));
+                case HARD_STATE -> sink.appendHardState(decodeHardState(input));
                 case ENTRIES -> decodeEntries(input, sink);
                 default -> throw new IllegalArgumentException("unknown record type " + type);
             }
         }
     }
 
-    private static HardState decodeHardState(byte type, ByteBuffer input) {
+    private static HardState decodeHardState(ByteBuffer input) {
         DiskStatus[] statuses = DiskStatus.values();
         return new HardState(
                 input.getLong(),
@@ -73,7 +65,7 @@ final class RecordCodec {
                 input.get() != 0,
                 statuses[input.get()],
                 statuses[input.get()],
-                type == HARD_STATE ? Generations.INITIAL : Generations.decode(input));
+                Generations.decode(input));
     }
 
     private static void decodeEntries(ByteBuffer input, WalRecordSink sink) {
