@@ -8,27 +8,30 @@ import io.relaymem.server.reply.ReplyFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Runs one recall against the engine, and stops encoding once the reply exceeds a size limit. */
+/** Runs one recall against the engine, and stops encoding once a large reply may not grow. */
 final class BoundedRecall implements RecallSink {
     /** The size above which a reply is encoded by a worker, and only while the node has buffer space. */
-    static final int LARGE_REPLY_BYTES = 1 << 20;
+    private static final int LARGE_REPLY_BYTES = 1 << 20;
 
     private final ReplyFormat.RecallEncoder encoder;
     private final ReplyBuffer buffer;
-    private final int maxBytes;
+    private final @Nullable ReplyReservation reservation;
     private final long deadlineNanos;
     private boolean truncated;
 
-    private BoundedRecall(PendingRecall recall, ReplyBuffer buffer, int maxBytes) {
+    private BoundedRecall(PendingRecall recall, ReplyBuffer buffer, @Nullable ReplyReservation reservation) {
         this.buffer = buffer;
-        this.maxBytes = maxBytes;
+        this.reservation = reservation;
         deadlineNanos = recall.getDeadlineNanos();
         encoder = recall.format.createRecallEncoder(buffer, recall.request.withVector());
     }
 
-    /** Encodes the reply into {@code buffer}, or leaves that empty and returns false if it exceeds {@code maxBytes}. */
-    static boolean tryExecute(MemoryEngine engine, PendingRecall recall, ReplyBuffer buffer, int maxBytes) {
-        BoundedRecall sink = new BoundedRecall(recall, buffer, maxBytes);
+    /**
+     * Encodes the reply into {@code buffer}. Leaves that empty and returns false if the reply is large, and {@code reservation} is null or refuses it.
+     */
+    static boolean tryExecute(
+            MemoryEngine engine, PendingRecall recall, ReplyBuffer buffer, @Nullable ReplyReservation reservation) {
+        BoundedRecall sink = new BoundedRecall(recall, buffer, reservation);
         engine.recall(recall.request, sink);
         if (sink.truncated) {
             buffer.clear();
@@ -45,7 +48,9 @@ final class BoundedRecall implements RecallSink {
 
     @Override
     public void onMemory(MemoryView memory) {
-        truncated |= buffer.getByteCount() > maxBytes;
+        if (!truncated && buffer.getByteCount() > LARGE_REPLY_BYTES) {
+            truncated = reservation == null || !reservation.tryReserveBytes(buffer.getByteCount());
+        }
         if (!truncated) {
             encoder.onMemory(memory);
         }

@@ -14,6 +14,7 @@ public final class ClientBudget {
 
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final AtomicLong bufferedBytes = new AtomicLong();
+    private final AtomicLong reservedReplyBytes = new AtomicLong();
     private final NodeSettings settings;
     private final long maxConnections;
 
@@ -61,8 +62,19 @@ public final class ClientBudget {
         return bufferedBytes.get() - budgetBytes;
     }
 
-    boolean hasSpaceForLargeReply() {
-        return bufferedBytes.get() < budgetBytes / 2;
+    /**
+     * Raises the reservation of a large reply that is being encoded from {@code previousBytes} to {@code byteCount}. If
+     * the other replies and buffers fill half of the budget, it releases the reservation instead and returns false. That
+     * is atomic, so one of several growing replies remains.
+     */
+    synchronized boolean tryReserveReplyBytes(long previousBytes, long byteCount) {
+        boolean hasSpace = bufferedBytes.get() + reservedReplyBytes.get() - previousBytes < budgetBytes / 2;
+        reservedReplyBytes.addAndGet((hasSpace ? byteCount : 0) - previousBytes);
+        return hasSpace;
+    }
+
+    void releaseReplyBytes(long byteCount) {
+        reservedReplyBytes.addAndGet(-byteCount);
     }
 
     /** Returns the heap that the unfinished requests of one loop may occupy. */

@@ -132,8 +132,7 @@ final class RecallScheduler {
         MemoryEngine engine = replica.getEngine();
         try {
             if (!engine.isExpensive(recall.request)
-                    && BoundedRecall.tryExecute(
-                            engine, recall, processor.replyBuffer, BoundedRecall.LARGE_REPLY_BYTES)) {
+                    && BoundedRecall.tryExecute(engine, recall, processor.replyBuffer, /* reservation= */ null)) {
                 processor.sendEncodedReply(recall);
             } else {
                 workerQueue.add(recall);

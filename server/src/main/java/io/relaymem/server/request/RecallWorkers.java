@@ -26,20 +26,22 @@ public final class RecallWorkers {
 
     /** Executes {@code recall}. Its loop then sends the reply and runs {@code onFinished}. */
     void submitRecall(MemoryEngine engine, PendingRecall recall, Runnable onFinished) {
+        var reservation = new ReplyReservation(recall.connection.processor.budget, recall.getDeadlineNanos());
         pool.execute(() -> {
-            Runnable sendReply = executeRecall(engine, recall);
+            Runnable sendReply = executeRecall(engine, recall, reservation);
             recall.connection.processor.getLoop().execute(() -> {
                 recall.connection.processor.refreshTime();
                 sendReply.run();
+                reservation.releaseBytes();
                 onFinished.run();
             });
         });
     }
 
-    private static Runnable executeRecall(MemoryEngine engine, PendingRecall recall) {
+    private static Runnable executeRecall(MemoryEngine engine, PendingRecall recall, ReplyReservation reservation) {
         RequestProcessor processor = recall.connection.processor;
         try {
-            ByteBuf reply = encodeReply(engine, recall, processor.budget);
+            ByteBuf reply = encodeReply(engine, recall, reservation);
             return () -> {
                 recall.connection.replies.fillSlot(recall.slot, reply);
                 processor.finishRequest(recall);
@@ -49,11 +51,10 @@ public final class RecallWorkers {
         }
     }
 
-    private static ByteBuf encodeReply(MemoryEngine engine, PendingRecall recall, ClientBudget budget) {
+    private static ByteBuf encodeReply(MemoryEngine engine, PendingRecall recall, ReplyReservation reservation) {
         ReplyBuffer buffer = BUFFERS.get();
-        int maxBytes = budget.hasSpaceForLargeReply() ? Integer.MAX_VALUE : BoundedRecall.LARGE_REPLY_BYTES;
         try {
-            if (BoundedRecall.tryExecute(engine, recall, buffer, maxBytes)) {
+            if (BoundedRecall.tryExecute(engine, recall, buffer, reservation)) {
                 return buffer.detachContent();
             }
         } catch (OutOfMemoryError e) {

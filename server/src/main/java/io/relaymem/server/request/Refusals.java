@@ -16,7 +16,8 @@ public final class Refusals {
     static final RequestException OVERLOADED =
             new RequestException(ErrorCode.OVERLOADED, "this node has too many requests queued");
     static final RequestException NO_REPLY_MEMORY = new RequestException(
-            ErrorCode.OVERLOADED, "this node has no buffer space for a reply of this size; lower limit or k, or retry");
+            ErrorCode.OVERLOADED,
+            "this node lacks the buffer space or the time for a reply of this size; lower limit or k, or retry");
     static final RequestException SCAN_TIMEOUT =
             new RequestException(ErrorCode.OVERLOADED, "the scan did not finish within the request's timeout");
     static final RequestException PREDECESSOR_UNDECIDED = new RequestException(

@@ -1,0 +1,28 @@
+package io.relaymem.server.request;
+
+/**
+ * Counts a large reply against the {@link ClientBudget} while a worker encodes it. One reply can have 400 MB, so the
+ * workers together could otherwise take the direct memory that the log and the peer connections need.
+ */
+final class ReplyReservation {
+    private final ClientBudget budget;
+    private final long deadlineNanos;
+    private int reservedBytes;
+
+    ReplyReservation(ClientBudget budget, long deadlineNanos) {
+        this.budget = budget;
+        this.deadlineNanos = deadlineNanos;
+    }
+
+    /** Returns whether there is space and time to continue a reply that has reached {@code byteCount}. */
+    boolean tryReserveBytes(int byteCount) {
+        boolean hasSpace = budget.tryReserveReplyBytes(reservedBytes, byteCount);
+        reservedBytes = hasSpace ? byteCount : 0;
+        return hasSpace && System.nanoTime() - deadlineNanos < 0;
+    }
+
+    void releaseBytes() {
+        budget.releaseReplyBytes(reservedBytes);
+        reservedBytes = 0;
+    }
+}
