@@ -209,6 +209,11 @@ public final class Replica {
         transfers.submitCommand(targetId, views.getView(), callback);
     }
 
+    /** While its client ports are closed, a node votes and replicates but does not campaign: redirects to it would fail. */
+    public void setAcceptsClients(boolean acceptsClients) {
+        state.setAcceptsClients(acceptsClients);
+    }
+
     /** Resigns both layers for the rest of this process. {@code callback} runs once another node leads or none can. */
     public void prepareStop(Runnable callback) {
         transfers.prepareStop(views.getView(), callback);

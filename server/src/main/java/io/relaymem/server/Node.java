@@ -2,6 +2,7 @@ package io.relaymem.server;
 
 import com.google.common.base.Stopwatch;
 import io.netty.channel.Channel;
+import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.fleet.FleetRouter;
@@ -60,7 +61,7 @@ public final class Node implements AutoCloseable {
         loops = IntStream.range(0, config.settings().ioThreads())
                 .mapToObj(index -> new IoLoop(index == 0 ? "replica" : "io-" + index, onFatalError))
                 .toList();
-        EventCounters events = new EventCounters();
+        EventCounters events = new EventCounters(ReplicaListener.Event.values());
         ClientBudget budget = new ClientBudget(config.settings());
         DescriptorTable.reserveDescriptors(budget.getMaxConnections());
         host = new ReplicaHost(config, loops.getFirst(), events, onFatalError);
@@ -135,6 +136,7 @@ public final class Node implements AutoCloseable {
                 getClientLoops(),
                 channel -> HttpConnection.initializeChannel(
                         channel, getProcessor(channel), config, operatorEndpoints, fleet, security)));
+        host.onClientPortsOpened();
         LOGGER.info(
                 "Node {} listens on {}: RESP port {}, HTTP port {}, peer port {}",
                 address.id(),

@@ -68,6 +68,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     private volatile NodeConfig config;
 
     private Generations appliedGenerations = Generations.INITIAL;
+    private boolean acceptsClients;
 
     ReplicaHost(NodeConfig config, IoLoop loop, EventCounters events, Consumer<Throwable> onFatalError) {
         this.config = config;
@@ -84,9 +85,20 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     void loadData() {
         NodeCore opened = environment.openCore(config, loop, transport);
         loop.execute(() -> {
+            opened.getReplica().setAcceptsClients(acceptsClients);
             // Publishes the replica's first view before any other thread can ask for it.
             pollReplica(opened.getReplica());
             core = opened;
+        });
+    }
+
+    /** Lets the replica campaign, now or once it is loaded. */
+    void onClientPortsOpened() {
+        loop.execute(() -> {
+            acceptsClients = true;
+            if (isLoaded()) {
+                getReplica().setAcceptsClients(true);
+            }
         });
     }
 

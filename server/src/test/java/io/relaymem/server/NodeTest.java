@@ -4,16 +4,23 @@ import static io.relaymem.server.testing.SocketClient.getElement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import ch.qos.logback.classic.Level;
+import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.server.testing.Conditions;
 import io.relaymem.server.testing.InProcessCluster;
+import io.relaymem.server.testing.LogCapture;
 import io.relaymem.server.testing.SocketClient;
 import io.relaymem.server.testing.TestConfigs;
+import io.relaymem.storage.NodeStorage;
+import io.relaymem.storage.file.LocalDisk;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +46,24 @@ class NodeTest {
             cluster.loadData();
             assertThat(http.getPath("/health").status()).isEqualTo(200);
             assertThat(getElement(resp.callInline("MEM.GET u m"), 2)).isEqualTo(List.of());
+        }
+    }
+
+    @Test
+    void doesNotCampaignBeforeItsClientPortsAreOpen() throws Exception {
+        NodeConfig config = TestConfigs.createConfigs(directory, 1, 100).getFirst();
+        NodeStorage.format(new LocalDisk(), config.toStorageConfig());
+        try (LogCapture log = new LogCapture(Level.INFO);
+                Node node = new Node(config, error -> {})) {
+            node.connectPeers();
+            node.loadData();
+            Thread.sleep(Duration.ofNanos(
+                    2 * Timeouts.createDefault(config.settings().leaseMs()).electionNanos()));
+            assertThat(log.hasMessage("ELECTION_STARTED")).isFalse();
+
+            node.listenForClients();
+
+            Conditions.waitUntil("the node campaigns", () -> log.hasMessage("ELECTION_STARTED"));
         }
     }
 
@@ -70,6 +95,30 @@ class NodeTest {
                     .doesNotContain("different");
             assertThat(http.postJson("/v1/migration/handoff", "").body()).contains("\"phase\":\"raft\"", "\"fence\":{");
             assertThat(getElement(resp.callInline("MEM.GET foo m"), 2, 0, 2)).isEqualTo("forwarded");
+        }
+    }
+
+    /** Each pipeline has held, large and incomplete requests. Closing the cluster checks for leaks. */
+    @Test
+    void releasesTheBuffersOfAbandonedConnections() throws Exception {
+        try (InProcessCluster cluster = InProcessCluster.startServing(directory, 1)) {
+            SocketClient writer = cluster.connectResp(1);
+            for (int id = 0; id < 20; id++) {
+                writer.callCommand("MEM.REMEMBER", "u", "m" + id, "REQID", "r" + id, "TEXT", "x".repeat(60_000));
+            }
+            String commands =
+                    "MEM.FORGET v m REQID r\r\nPING\r\nMEM.LIST u LIMIT 20\r\nMEM.STATUS\r\nMEM.GET u m1\r\n*1\r\n$x\r\n";
+            String requests = SocketClient.formatPost("/v1/list", "{'namespace':'u','limit':20}")
+                    + "GET /metrics HTTP/1.1\r\n\r\nPOST /v1/get HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n{}\r\nx\r\n";
+            for (int percent = 2; percent <= 100; percent += 2) {
+                sendPrefixAndClose(cluster.connectResp(1), commands, percent);
+                sendPrefixAndClose(cluster.connectResp(1), "CLIENT UNORDERED ON\r\n" + commands, percent);
+                sendPrefixAndClose(cluster.connectHttp(1), requests, percent);
+            }
+            SocketClient observer = cluster.connectHttp(1);
+            Conditions.waitUntil(
+                    "the abandoned connections are closed",
+                    () -> observer.getPath("/metrics").body().contains("relaymem_client_connections 2.0"));
         }
     }
 
@@ -106,5 +155,10 @@ class NodeTest {
             assertThatThrownBy(node::start)
                     .hasMessageContaining("cannot listen for HTTP on 127.0.0.1:" + occupant.getLocalPort());
         }
+    }
+
+    private static void sendPrefixAndClose(SocketClient client, String text, int percent) throws IOException {
+        client.sendText(text.substring(0, text.length() * percent / 100));
+        client.close();
     }
 }

@@ -201,6 +201,7 @@ public final class Election {
     private boolean isEligible() {
         return !state.isLeader(layer)
                 && !state.isStopping()
+                && state.acceptsClients()
                 && rules.canCampaign()
                 && state.getStatus(layer) != DiskStatus.STALE
                 && !state.hasDiskFault();

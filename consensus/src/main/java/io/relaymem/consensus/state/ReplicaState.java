@@ -39,6 +39,7 @@ public final class ReplicaState {
     private long storeFailureEndNanos;
     private boolean legacyQuorumObserved;
     private boolean stopping;
+    private boolean acceptsClients = true;
 
     /** Starts from recovered state, all of which is durable. */
     public ReplicaState(
@@ -93,6 +94,14 @@ public final class ReplicaState {
 
     public boolean isStopping() {
         return stopping;
+    }
+
+    public void setAcceptsClients(boolean acceptsClients) {
+        this.acceptsClients = acceptsClients;
+    }
+
+    public boolean acceptsClients() {
+        return acceptsClients;
     }
 
     /** Returns whether this process has heard from a lease holder that was committing with a current majority. */

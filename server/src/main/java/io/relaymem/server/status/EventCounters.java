@@ -10,6 +10,13 @@ public final class EventCounters {
     private final AtomicLong syncCount = new AtomicLong();
     private final AtomicLong syncNanos = new AtomicLong();
 
+    /** Every series starts at 0, because Prometheus does not count the first value of a series as an increase. */
+    public EventCounters(Enum<?>[] events) {
+        for (Enum<?> event : events) {
+            eventCounts.put(StatusJson.formatName(event), 0L);
+        }
+    }
+
     public void countEvent(Enum<?> event) {
         eventCounts.merge(StatusJson.formatName(event), 1L, Long::sum);
     }

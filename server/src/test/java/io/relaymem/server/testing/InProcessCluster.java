@@ -1,5 +1,8 @@
 package io.relaymem.server.testing;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.relaymem.server.Node;
 import io.relaymem.server.config.NodeAddress;
@@ -12,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
-/** Nodes with real sockets and disks inside the test's JVM. Closing fails if any node had a fatal error. */
+/** Nodes with real sockets and disks inside the test's JVM. Closing fails if any node had a fatal error or leaked a buffer. */
 public final class InProcessCluster implements AutoCloseable {
     private final List<NodeConfig> configs;
     private final List<Node> nodes = new ArrayList<>();
@@ -22,6 +25,7 @@ public final class InProcessCluster implements AutoCloseable {
     /** Starts nodes that listen but have not loaded their data. */
     public InProcessCluster(List<NodeConfig> configs) {
         this.configs = configs;
+        BufferLeakDetector.beginScope();
         for (NodeConfig config : configs) {
             NodeStorage.format(new LocalDisk(), config.toStorageConfig());
             Node node = new Node(config, fatalErrors::add);
@@ -87,9 +91,11 @@ public final class InProcessCluster implements AutoCloseable {
         for (SocketClient client : clients) {
             client.close();
         }
+        Throwable leak = catchThrowable(BufferLeakDetector::waitUntilReleased);
         nodes.forEach(Node::close);
         if (!fatalErrors.isEmpty()) {
             throw new AssertionError("a node had a fatal error", fatalErrors.getFirst());
         }
+        assertThat(leak).isNull();
     }
 }

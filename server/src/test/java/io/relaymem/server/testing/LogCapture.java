@@ -9,12 +9,19 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.slf4j.LoggerFactory;
 
-/** Collects the warnings and errors that this JVM logs until it is closed. */
+/** Collects what this JVM logs until it is closed: by default, the warnings and errors. */
 public final class LogCapture extends AppenderBase<ILoggingEvent> implements AutoCloseable {
     private final Logger rootLogger = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
     private final BlockingQueue<String> messages = new LinkedBlockingQueue<>();
 
+    private final Level minLevel;
+
     public LogCapture() {
+        this(Level.WARN);
+    }
+
+    public LogCapture(Level minLevel) {
+        this.minLevel = minLevel;
         start();
         rootLogger.addAppender(this);
     }
@@ -30,7 +37,7 @@ public final class LogCapture extends AppenderBase<ILoggingEvent> implements Aut
 
     @Override
     protected void append(ILoggingEvent event) {
-        if (event.getLevel().isGreaterOrEqual(Level.WARN)) {
+        if (event.getLevel().isGreaterOrEqual(minLevel)) {
             messages.add(event.getLevel() + " " + event.getFormattedMessage()
                     + ThrowableProxyUtil.asString(event.getThrowableProxy()));
         }
