@@ -22,8 +22,7 @@ final class TextReports {
     static String formatView(NodeStatus status) {
         JsonNode json = status.json();
         String view = "phase %s, owner %s, epoch %d, leader %s"
-                .formatted(
-                        json.path("phase").asText(), json.path("owner").asText(), status.epoch(), formatLeader(status));
+                .formatted(status.formatPhase(), json.path("owner").asText(), status.epoch(), formatLeader(status));
         JsonNode fence = json.path("fence");
         return fence.isObject()
                 ? view + ", fence at epoch " + fence.path("epoch") + " and index " + fence.path("index")
@@ -65,7 +64,7 @@ final class TextReports {
         NodeStatus status = member.status();
         if (status != null) {
             cells.addAll(List.of(
-                    status.json().path("phase").asText(),
+                    status.formatPhase(),
                     formatLeader(status),
                     Long.toString(status.appliedIndex()),
                     status.getDiskStatus()));

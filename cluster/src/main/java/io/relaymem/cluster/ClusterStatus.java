@@ -29,9 +29,7 @@ public record ClusterStatus(List<Member> members) {
         }
 
         private String summarizeState() {
-            String view = status == null
-                    ? ""
-                    : " (phase " + status.json().path("phase").asText() + ", leader " + status.leader() + ")";
+            String view = status == null ? "" : " (phase " + status.formatPhase() + ", leader " + status.leader() + ")";
             return "node " + node.id() + " " + describeState() + view;
         }
 

@@ -34,7 +34,9 @@ public record NodeStatus(
         return new NodeStatus(
                 json.path("node").asInt(),
                 json.path("view_version").asLong(),
-                Phase.valueOf(json.path("phase").asText().toUpperCase(Locale.ROOT)),
+                json.path("phase_known").asBoolean(true)
+                        ? Phase.valueOf(json.path("phase").asText().toUpperCase(Locale.ROOT))
+                        : Phase.UNKNOWN,
                 Owner.valueOf(json.path("owner").asText().toUpperCase(Locale.ROOT)),
                 json.path("epoch").asLong(),
                 json.hasNonNull("leader") ? json.path("leader").asInt() : null,
@@ -54,6 +56,10 @@ public record NodeStatus(
     public static Optional<NodeStatus> findMostAdvanced(List<NodeStatus> statuses) {
         return statuses.stream()
                 .max(Comparator.comparing(NodeStatus::servesRecalls).thenComparingLong(NodeStatus::appliedIndex));
+    }
+
+    public String formatPhase() {
+        return phase.name().toLowerCase(Locale.ROOT);
     }
 
     /** Returns why too few nodes qualify for a quorum, if they do. */

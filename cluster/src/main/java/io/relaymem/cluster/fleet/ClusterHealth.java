@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.cluster.NodeStatus;
+import io.relaymem.consensus.view.Phase;
 import io.relaymem.server.config.FleetCluster;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,7 +67,10 @@ public record ClusterHealth(FleetCluster cluster, List<NodeStatus> statuses, Map
 
     public ObjectNode toJson() {
         ObjectNode json = JsonNodeFactory.instance.objectNode().put("name", cluster.name());
-        JsonNode view = findBestStatus().map(NodeStatus::json).orElseGet(json::objectNode);
+        JsonNode view = findBestStatus()
+                .filter(status -> status.phase() != Phase.UNKNOWN)
+                .map(NodeStatus::json)
+                .orElseGet(json::objectNode);
         VIEW_FIELDS.forEach(field -> json.set(field, view.get(field)));
         json.put("leader", findLeader().map(NodeStatus::node).orElse(null))
                 .put("lag", findLag().orElse(null))

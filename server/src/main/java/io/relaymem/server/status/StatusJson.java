@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.consensus.view.Phase;
 import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.engine.EngineStatistics;
 import io.relaymem.server.config.NodeAddress;
@@ -68,8 +69,11 @@ public final class StatusJson {
     }
 
     private static ObjectNode putView(ObjectNode target, ClusterView view) {
+        // Clients know five phases. A node that knows of no migration step reports the first, as a lagging node does.
+        boolean isPhaseKnown = view.phase() != Phase.UNKNOWN;
         return target.put("view_version", view.version())
-                .put("phase", formatName(view.phase()))
+                .put("phase", formatName(isPhaseKnown ? view.phase() : Phase.LEGACY))
+                .put("phase_known", isPhaseKnown)
                 .put("owner", formatName(view.owner()))
                 .put("epoch", view.epoch())
                 .put("leader", toNullableId(view.leader()))
