@@ -159,7 +159,20 @@ class HttpProtocolTest extends SingleNodeTestBase {
                 .contains(
                         "relaymem_requests_total{operation=\"forget\"} 1.0",
                         "relaymem_request_duration_seconds_bucket{operation=\"forget\",le=\"+Inf\"} 1",
-                        "relaymem_errors_total{code=\"VERSION_MISMATCH\"} 1.0");
+                        "relaymem_errors_total{code=\"VERSION_MISMATCH\"} 1.0",
+                        "relaymem_replica_events_total{event=\"sealed\"} 0.0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"200, http://127.0.0.1:1/health?a=b", "200, HTTP://localhost", "403, http://rebound.test/health"})
+    void acceptsAUrlAsTheTarget(int expectedStatus, String target) throws IOException {
+        assertThat(client.getPath(target).status()).isEqualTo(expectedStatus);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/health", "/v1/status", "/metrics"})
+    void forbidsCachingItsState(String path) throws IOException {
+        assertThat(client.getPath(path).headers()).containsIgnoringCase("Cache-Control: no-store");
     }
 
     @Test

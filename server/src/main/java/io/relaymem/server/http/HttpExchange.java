@@ -7,6 +7,9 @@ import io.relaymem.server.request.ClientConnection;
 
 /** A request to an operator endpoint, whose response may follow later. Use it only on its connection's loop. */
 final class HttpExchange {
+    /** A cache may otherwise reuse the response to a GET, and so report a former leader or a dead node as healthy. */
+    private static final String NO_STORE_HEADER = "Cache-Control: no-store\r\n";
+
     private final ClientConnection connection;
     private final IoLoop loop;
     private final HttpFormat format;
@@ -24,7 +27,8 @@ final class HttpExchange {
     }
 
     void sendResponse(int status, String headers, String body) {
-        connection.completeReply(slot, buffer -> format.encodeResponse(buffer, status, headers, body));
+        connection.completeReply(
+                slot, buffer -> format.encodeResponse(buffer, status, headers + NO_STORE_HEADER, body));
     }
 
     void sendBytes(String headers, byte[] body) {

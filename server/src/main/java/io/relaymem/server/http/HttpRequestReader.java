@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
@@ -19,6 +20,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,7 @@ final class HttpRequestReader {
     private static final int MAX_RETAINED_HEAD_BYTES = 2 << 10;
 
     private static final byte[] NO_BYTES = new byte[0];
+    private static final Pattern ABSOLUTE_TARGET = Pattern.compile("(?i)https?://([^/?]+)/?(.*)");
 
     private final List<Object> decodedParts = new ArrayList<>();
     private Decoder decoder = new Decoder();
@@ -144,6 +148,7 @@ final class HttpRequestReader {
             throw createMalformed(part.decoderResult().cause());
         }
         if (part instanceof HttpRequest request) {
+            convertAbsoluteTarget(request);
             head = request;
             state = State.BODY;
             return Event.HEAD;
@@ -159,6 +164,17 @@ final class HttpRequestReader {
         }
         discardRequest();
         return Event.SKIPPED_REQUEST;
+    }
+
+    /** A server must accept a URL as the target, whose authority then replaces the Host header (RFC 9112, 3.2.2). */
+    private static void convertAbsoluteTarget(HttpRequest request) {
+        if (request.uri().startsWith("/")) {
+            return;
+        }
+        Matcher target = ABSOLUTE_TARGET.matcher(request.uri());
+        if (target.matches()) {
+            request.setUri("/" + target.group(2)).headers().set(HttpHeaderNames.HOST, target.group(1));
+        }
     }
 
     /** Grows with the bytes that have arrived, not with the announced length. Returns false at the limit. */
