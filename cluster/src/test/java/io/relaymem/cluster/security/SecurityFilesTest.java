@@ -55,6 +55,21 @@ class SecurityFilesTest {
         PrivateFiles.writeText(directory.resolve("incomplete.json"), "{\"version\": 1}");
     }
 
+    @Test
+    void revocationReachesNodesThatReadALinksTargetThroughTheirGroup(@TempDir Path otherDirectory) throws IOException {
+        Path target = Files.copy(directory.resolve("tokens.json"), otherDirectory.resolve("shared.json"));
+        Files.setPosixFilePermissions(target, PosixFilePermissions.fromString("rw-r-----"));
+        Path link = Files.createSymbolicLink(otherDirectory.resolve("tokens.json"), target);
+        TokenEntry token = TokenFile.readTokens(target).getFirst();
+
+        new TokenFileEditor(link).removeToken(token.name());
+
+        assertThat(link).isSymbolicLink();
+        assertThat(TokenFile.readTokens(target)).doesNotContain(token);
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(target)))
+                .isEqualTo("rw-r-----");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"tokens.json", "own/node.pem", "own/node.key", "own/ca.pem"})
     void acceptsAFileWithAByteOrderMarkAndCrlf(String file) throws IOException {

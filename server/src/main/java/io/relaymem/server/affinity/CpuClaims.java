@@ -6,9 +6,12 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.BitSet;
 import java.util.Set;
@@ -20,6 +23,7 @@ import java.util.Set;
 final class CpuClaims {
     static final long CLAIM_NANOS = 300_000_000;
 
+    private static final Set<PosixFilePermission> PERMISSIONS = PosixFilePermissions.fromString("rw-------");
     private static final VarHandle EXPIRY =
             MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
@@ -33,7 +37,8 @@ final class CpuClaims {
                         StandardOpenOption.READ,
                         StandardOpenOption.WRITE,
                         LinkOption.NOFOLLOW_LINKS),
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
+                PosixFilePermissions.asFileAttribute(PERMISSIONS))) {
+            requirePrivateFile(file);
             table = channel.map(FileChannel.MapMode.READ_WRITE, 0, (long) SchedulerCalls.MAX_CPU_COUNT * Long.BYTES);
         }
     }
@@ -52,6 +57,16 @@ final class CpuClaims {
 
     void renewClaim(int cpu, long nowNanos) {
         EXPIRY.setVolatile(table, cpu * Long.BYTES, nowNanos + CLAIM_NANOS);
+    }
+
+    /** The directory is shared. Another user who could write the file could steer the threads, or truncate the mapping. */
+    private static void requirePrivateFile(Path file) throws IOException {
+        PosixFileAttributes attributes =
+                Files.readAttributes(file, PosixFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+        if (!attributes.owner().equals(Files.getOwner(Path.of("/proc/self")))
+                || !attributes.permissions().equals(PERMISSIONS)) {
+            throw new IOException(file + " must belong to this user and have mode 600");
+        }
     }
 
     private long readExpiry(int cpu) {

@@ -1,11 +1,12 @@
 package io.relaymem.server.config;
 
+import io.relaymem.storage.file.LocalDisk;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
@@ -14,22 +15,13 @@ import java.util.Set;
 public final class PrivateFiles {
     private PrivateFiles() {}
 
-    /** Creates or replaces {@code file} atomically and durably. Only its owner can read it. */
+    /**
+     * Creates {@code file}, which only its owner can read, or replaces it; both atomically and durably. If it is a symbolic
+     * link, its target is replaced, which other nodes may use.
+     */
     public static void writeText(Path file, String text) {
-        Path directory = file.toAbsolutePath().resolveSibling("");
-        try (FileChannel directoryChannel = FileChannel.open(Files.createDirectories(directory))) {
-            Path temporaryFile = Files.createTempFile(
-                    directory,
-                    null,
-                    null,
-                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-            Files.writeString(temporaryFile, text, StandardOpenOption.SYNC);
-            if (Files.exists(file)) {
-                // The node's user must still be able to read a file that root has edited.
-                Files.setOwner(temporaryFile, Files.getOwner(file));
-            }
-            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-            directoryChannel.force(true);
+        try {
+            replaceFile(Files.exists(file) ? file.toRealPath() : file.toAbsolutePath(), text);
         } catch (IOException e) {
             throw new ConfigException("cannot write %s: %s".formatted(file, e), e);
         }
@@ -46,6 +38,35 @@ public final class PrivateFiles {
             }
         } catch (IOException e) {
             throw new ConfigException("cannot read %s: %s".formatted(key, e), e);
+        }
+    }
+
+    private static void replaceFile(Path file, String text) throws IOException {
+        Path directory = Files.createDirectories(file.resolveSibling(""));
+        Path temporaryFile = Files.createTempFile(
+                directory,
+                null,
+                null,
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        try {
+            if (Files.exists(file)) {
+                copyAccessRights(file, temporaryFile);
+            }
+            Files.writeString(temporaryFile, text, StandardOpenOption.SYNC);
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(temporaryFile);
+        }
+        new LocalDisk().syncDirectory(directory);
+    }
+
+    /** A node must still be able to read, as its owner or through its group, a file that root has edited. */
+    private static void copyAccessRights(Path source, Path target) throws IOException {
+        PosixFileAttributes attributes = Files.readAttributes(source, PosixFileAttributes.class);
+        Files.setOwner(target, attributes.owner());
+        if (attributes.permissions().contains(PosixFilePermission.GROUP_READ)) {
+            Files.setAttribute(target, "posix:group", attributes.group());
+            Files.setPosixFilePermissions(target, PosixFilePermissions.fromString("rw-r-----"));
         }
     }
 }

@@ -1,9 +1,12 @@
 package io.relaymem.server.affinity;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -38,5 +41,14 @@ class CpuClaimsTest {
                         .filter(attempt -> claims.tryClaim(attempt % 1_000, 1))
                         .count())
                 .isEqualTo(1_000);
+    }
+
+    @Test
+    void refusesAFileThatOtherUsersCanWrite() throws IOException {
+        Path file = Files.createFile(directory.resolve("claims"));
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-rw-rw-"));
+
+        assertThatThrownBy(() -> new CpuClaims(file)).hasMessageContaining("mode 600");
+        assertThat(file).isEmptyFile();
     }
 }
