@@ -69,7 +69,7 @@ public final class NodeStorage implements AutoCloseable {
                 diagnosis.quarantineDirectory() != null && getLowestStatus(hardState) != DiskStatus.CURRENT;
         wal = new GroupCommitWal(context, writer, this::onHardStateDurable);
         compaction = new FileCompactionStore(context, wal.createEraser(), snapshots, quarantine);
-        requireDirectIo(directory);
+        requireDirectIo(directory, writer.getLastSegmentNumber());
     }
 
     /**
@@ -193,14 +193,19 @@ public final class NodeStorage implements AutoCloseable {
         }
     }
 
-    /** Fails at start instead of at the first snapshot. */
-    private static void requireDirectIo(DataDirectory directory) {
-        try {
-            directory.openFile(DataDirectory.WAL_MANIFEST, OpenMode.DIRECT_READ).close();
+    /**
+     * Fails at start instead of at the first snapshot. Opening a file is not enough: the JDK also refuses transfers that are
+     * not aligned to the file system's block size, which can exceed a page.
+     */
+    private static void requireDirectIo(DataDirectory directory, long segmentNumber) {
+        int pageBytes = directory.config().limits().pageBytes();
+        String name = DataDirectory.Series.WAL_SEGMENT.getFileName(segmentNumber);
+        try (DiskFile file = directory.openFile(name, OpenMode.DIRECT_READ)) {
+            file.read(directory.disk().allocateBuffer(pageBytes), 0);
         } catch (IOException | UnsupportedOperationException error) {
             throw new StorageException(
-                    "%s does not support direct I/O; use another file system, or the JVM option -D%s=false"
-                            .formatted(directory.config().dataDirectory(), LocalDisk.DIRECT_IO_PROPERTY),
+                    "%s does not support direct I/O of %d bytes; use another file system, or the JVM option -D%s=false"
+                            .formatted(directory.config().dataDirectory(), pageBytes, LocalDisk.DIRECT_IO_PROPERTY),
                     error);
         }
     }

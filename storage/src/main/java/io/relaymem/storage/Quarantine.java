@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Quarantine {
 
-    /** Written last, so it also marks a set as complete. An interrupted move continues into the same directory. */
+    /** Written and deleted last, so it also marks a set as complete. An interrupted move continues into the same directory. */
     private static final String REASON_FILE = "reason.txt";
 
     private final DataDirectory directory;
@@ -85,7 +85,14 @@ final class Quarantine {
 
     private void deleteDirectory(Path set) throws IOException {
         for (String name : disk.listFiles(set)) {
-            disk.deleteIfExists(set.resolve(name));
+            if (!name.equals(REASON_FILE)) {
+                disk.deleteIfExists(set.resolve(name));
+            }
+        }
+        if (isComplete(set)) {
+            // Files that outlive the marker would never be found again, and they may hold forgotten memories.
+            disk.syncDirectory(set);
+            disk.deleteIfExists(set.resolve(REASON_FILE));
         }
         disk.deleteIfExists(set);
     }

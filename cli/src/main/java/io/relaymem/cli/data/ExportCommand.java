@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.relaymem.client.RelaymemClient;
+import io.relaymem.storage.file.LocalDisk;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.Writer;
@@ -87,6 +88,7 @@ public final class ExportCommand extends DataCommand {
             writer.flush();
             channel.force(true);
             Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
+            new LocalDisk().syncDirectory(directory);
         } finally {
             Files.deleteIfExists(temporaryFile);
         }

@@ -72,6 +72,20 @@ class LocalDiskStorageTest {
         assertThat(openAndDiagnose(config).detail()).contains("contains the batch", "had not rejoined");
     }
 
+    /** A page below the block size stands in for a file system with large blocks, such as ZFS. */
+    @Test
+    void blockSizeAboveThePageSizeFailsTheStart() {
+        StorageConfig smallPages = new StorageConfig(
+                config.dataDirectory().resolveSibling("small"),
+                config.witnessDirectory(),
+                config.clusterId(),
+                config.nodeId() + 1,
+                StorageLimits.TINY);
+        NodeStorage.format(disk, smallPages);
+
+        assertThatThrownBy(() -> openAndDiagnose(smallPages)).hasMessageContaining("does not support direct I/O");
+    }
+
     @Test
     void secondProcessIsRefused() {
         try (StorageProcess process = new StorageProcess(disk, config, random)) {

@@ -151,6 +151,26 @@ class StorageRecoveryTest {
     }
 
     @Test
+    void interruptedDeletionOfAQuarantineLeavesNoUnknownFiles() throws IOException {
+        restartWithDamage();
+        DiskImage quarantined = fixture.disk.copyImage();
+        boolean crashed = true;
+        for (int operationCount = 0; crashed; operationCount++) {
+            fixture.disk.restoreImage(quarantined);
+            fixture.disk.removeWitness();
+            crashed = fixture.runUntilCrash(operationCount, StorageRecoveryTest::becomeCurrent);
+            fixture.disk.losePower();
+
+            boolean isFound = fixture.restartProcess().storage.getDiagnosis().quarantineDirectory() != null;
+
+            assertThat(isFound)
+                    .isEqualTo(!fixture.disk
+                            .listFiles(fixture.directory.resolve("quarantine-1"))
+                            .isEmpty());
+        }
+    }
+
+    @Test
     void quarantineSurvivesAnOperatorsOverride() throws IOException {
         StorageProcess process = restartWithDamage();
         process.storage.retainQuarantine();

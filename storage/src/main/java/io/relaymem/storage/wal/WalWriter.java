@@ -93,7 +93,7 @@ public final class WalWriter implements Closeable {
         return createManifest();
     }
 
-    long getLastSegmentNumber() {
+    public long getLastSegmentNumber() {
         return segments.getLast().number();
     }
 
