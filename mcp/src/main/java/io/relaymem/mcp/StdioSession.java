@@ -14,7 +14,7 @@ final class StdioSession extends StdioServerTransportProvider {
     private final CountDownLatch closed = new CountDownLatch(1);
 
     StdioSession(McpJsonMapper mapper) {
-        super(mapper);
+        super(mapper, new MessageFilter(mapper, System.in, System.out), System.out);
     }
 
     @Override

@@ -1,6 +1,8 @@
 package io.relaymem.mcp;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.modelcontextprotocol.client.McpClient;
@@ -142,14 +144,24 @@ class McpServerTest {
     }
 
     @Test
-    void exitsAtTheEndOfItsInput() throws Exception {
+    void answersMalformedLinesAndExitsAtTheEndOfItsInput() throws Exception {
         Process server = new ProcessBuilder(createCommand("u1")).start();
         try {
+            String initialize =
+                    "{'jsonrpc':'2.0','id':7,'method':'initialize','params':{'protocolVersion':'2025-06-18',"
+                            + "'capabilities':{},'clientInfo':{'name':'test','version':'1'}}}";
+            server.outputWriter(UTF_8)
+                    .append("\r\n{oops\n{}\n\uFEFF" + initialize.replace('\'', '"') + "\r\n")
+                    .flush();
+            List<String> replies = assertTimeoutPreemptively(
+                    TIMEOUT, () -> server.inputReader().lines().limit(3).toList());
+            assertThat(String.join("\n", replies))
+                    .containsSubsequence("-32700", "\n", "-32600", "\n", "\"id\":7,\"result\"");
             server.getOutputStream().close();
 
             assertThat(server.waitFor(TIMEOUT)).isTrue();
             assertThat(server.exitValue()).isZero();
-            assertThat(server.getInputStream()).isEmpty();
+            assertThat(server.inputReader().readLine()).isNull();
         } finally {
             server.destroyForcibly();
         }
