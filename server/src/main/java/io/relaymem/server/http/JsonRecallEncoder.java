@@ -115,7 +115,7 @@ final class JsonRecallEncoder implements ReplyFormat.RecallEncoder {
         buffer.write('[');
         for (int index = 0; index < memory.getTagCount(); index++) {
             JsonValues.writeSeparator(buffer, index);
-            JsonValues.writeString(buffer, memory.getTag(index).toByteArray());
+            JsonValues.writeString(buffer, memory.getTag(index));
         }
         buffer.write(']');
     }
@@ -131,7 +131,7 @@ final class JsonRecallEncoder implements ReplyFormat.RecallEncoder {
 
     private void writeStringField(byte[] name, ByteView value) {
         buffer.write(name);
-        JsonValues.writeString(buffer, value.toByteArray());
+        JsonValues.writeString(buffer, value);
     }
 
     private void writeIntegerField(byte[] name, long value) {
