@@ -179,6 +179,43 @@ class BadInputTest {
         assertThat(client.isAtEndOfStream()).isTrue();
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void keepsThePipelineOrderAcrossLargeAndBadRequests(Protocol protocol) throws IOException {
+        String padding = " ".repeat(1 << 20);
+        String id = UUID.randomUUID().toString();
+        int badRequestCount = 50;
+        SocketClient client = connectClient(protocol);
+
+        client.sendBytes(protocol.encodeBatch(padding + "[{'op':'remember','id':'" + id + "','text':'t'}]"));
+        client.sendBytes(protocol.encodeList());
+        for (int index = 0; index < badRequestCount; index++) {
+            client.sendBytes(protocol.encodeBatch((index % 20 == 0 ? padding : "") + "[{'f" + index + "':1}]"));
+        }
+        client.sendBytes(protocol.encodeBatch(padding + "[{'op':'forget','id':'" + id + "'}]"));
+        client.shutDownOutput();
+
+        String countOfOne = "(, |count.:)1[]}]";
+        assertThat(protocol.readReply(client)).containsPattern(countOfOne);
+        assertThat(protocol.readReply(client)).contains(id);
+        for (int index = 0; index < badRequestCount; index++) {
+            assertThat(protocol.readReply(client)).contains("unknown field 'f" + index + "'");
+        }
+        assertThat(protocol.readReply(client)).containsPattern(countOfOne);
+        assertThat(client.isAtEndOfStream()).isTrue();
+    }
+
+    @Test
+    void answersALargeRequestThatClosesItsConnection() throws IOException {
+        SocketClient client = connectClient(Protocol.HTTP);
+        String body = " ".repeat(1 << 20) + "{'namespace':'u'}";
+
+        assertThat(client.postJson("/v1/count", body, AUTHORIZATION, "Connection: close")
+                        .status())
+                .isEqualTo(200);
+        assertThat(client.isAtEndOfStream()).isTrue();
+    }
+
     @Test
     void refusesAnOversizedChunkedBody() throws IOException {
         SocketClient client = connectClient(Protocol.HTTP);

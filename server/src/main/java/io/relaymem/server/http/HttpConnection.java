@@ -64,7 +64,7 @@ public final class HttpConnection extends ClientConnection {
             OperatorEndpoints operatorEndpoints,
             @Nullable FleetRouter fleet,
             ClientSecurity security) {
-        ClientIdentity identity = security.acceptClient(channel, new HttpFormat(false, false));
+        ClientIdentity identity = security.acceptClient(channel, processor.getLoop(), new HttpFormat(false, false));
         channel.pipeline().addLast(new HttpConnection(channel, processor, config, operatorEndpoints, fleet, identity));
     }
 
@@ -158,33 +158,39 @@ public final class HttpConnection extends ClientConnection {
             throw new RequestException(ErrorCode.NOT_FOUND, "unknown path " + RequestErrors.quoteValue(path));
         }
         if (!method.equals(format.headOnly() ? HttpMethod.GET : request.method())) {
+            countImmediateReply();
             String error =
                     HttpFormat.formatError(ErrorCode.INVALID_ARGUMENT, "the method for " + path + " must be " + method);
             createExchange(format).sendResponse(405, HttpFormat.JSON_HEADERS + "Allow: " + method + "\r\n", error);
         } else if (kind == null) {
             access.checkOperatorEndpoint(path);
+            countImmediateReply();
             operatorEndpoints.handleRequest(path, content, createExchange(format));
             // These replies are large and arrive later, so a pipeline of them would bypass the limit on reply bytes.
             pauseUntilAnswered();
+        } else if (content.length > MAX_LOOP_PARSE_BYTES) {
+            int wireBytes = content.length;
+            parseInBackground(
+                    format,
+                    wireBytes,
+                    () -> parseBody(kind, content),
+                    parsed -> submitDataRequest(kind, parsed, format, wireBytes));
         } else {
-            submitDataRequest(kind, content, format);
+            submitDataRequest(kind, parseBody(kind, content), format, content.length);
         }
     }
 
-    private void submitDataRequest(RequestKind kind, byte[] content, HttpFormat format) {
-        Request request =
-                JsonRequestParser.parseRequest(kind, content, config.settings().dimension());
+    private Request parseBody(RequestKind kind, byte[] content) {
+        return JsonRequestParser.parseRequest(kind, content, config.settings().dimension());
+    }
+
+    private void submitDataRequest(RequestKind kind, Request request, HttpFormat format, int wireBytes) {
         identity.checkAccess(request.namespace(), kind.isWrite());
         if (fleet != null && fleet.isForOtherCluster(kind, request.namespace())) {
             sendWrongCluster(fleet, request.namespace(), createExchange(format));
             return;
         }
-        RequestException refusal = processor.findRefusal(this, kind, request.namespace());
-        if (refusal == null) {
-            processor.acceptRequest(this, kind, request, format, content.length);
-        } else {
-            sendError(format, refusal);
-        }
+        processor.admitRequest(this, kind, request, format, wireBytes);
     }
 
     private void sendWrongCluster(FleetRouter router, byte[] namespace, HttpExchange exchange) {

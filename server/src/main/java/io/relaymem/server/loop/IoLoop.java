@@ -21,6 +21,7 @@ public final class IoLoop implements Executor {
     private final Thread thread;
     private final ManualIoEventLoop eventLoop;
     private final Consumer<Throwable> onFatalError;
+    private final DeferredTasks deferredTasks = new DeferredTasks(System::nanoTime);
     private LongSupplier step = () -> Long.MAX_VALUE;
     private boolean running = true;
 
@@ -63,6 +64,11 @@ public final class IoLoop implements Executor {
         }
     }
 
+    /** Adds {@code task} to the {@link DeferredTasks}. Only the loop's thread may call this. */
+    public void deferTask(Runnable task) {
+        deferredTasks.addTask(task);
+    }
+
     public void scheduleOnce(Runnable task, long delayMs) {
         eventLoop.schedule(() -> runGuarded(task), delayMs, TimeUnit.MILLISECONDS);
     }
@@ -96,7 +102,7 @@ public final class IoLoop implements Executor {
     private void runIterations() {
         while (running) {
             long waitNanos = step.getAsLong();
-            if (waitNanos <= 0) {
+            if (deferredTasks.runSlice() || waitNanos <= 0) {
                 eventLoop.runNow();
             } else {
                 eventLoop.run(Math.min(waitNanos, MAX_WAIT_NANOS));

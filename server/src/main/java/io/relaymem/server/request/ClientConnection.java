@@ -12,6 +12,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.relaymem.api.ErrorCode;
+import io.relaymem.api.Request;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.parse.RequestErrors;
 import io.relaymem.server.loop.ChannelOutput;
@@ -21,9 +22,12 @@ import io.relaymem.server.reply.ReplyQueue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +37,9 @@ import org.slf4j.LoggerFactory;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a failed close.
 public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
+    /** A larger request goes through {@link #parseInBackground}. */
+    protected static final int MAX_LOOP_PARSE_BYTES = 128 << 10;
+
     static final int MAX_OPEN_REPLIES = 2_048;
     static final int INITIAL_READ_BYTES = 8 << 10;
 
@@ -46,6 +53,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(STALL_TIMEOUT_SECONDS);
     private static final long LINGER_MS = 1_000;
     private static final int REQUESTS_PER_CLOCK_CHECK = 32;
+    private static final int MAX_IMMEDIATE_REPLIES_PER_FLUSH = 16;
 
     final RequestProcessor processor;
     final ReplyQueue replies;
@@ -57,6 +65,9 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     long refuseUntilNanos;
     RequestException backlogRefusal = Refusals.OVERLOADED;
 
+    /** The part of its timeout that the request now being admitted has spent in a {@link BackgroundParse}. */
+    long parseDelayNanos;
+
     private final SocketChannel channel;
     private final ChannelOutput output;
     private final List<PendingRecall> suspendedRecalls = new ArrayList<>();
@@ -67,6 +78,8 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     private boolean inputPaused;
     private boolean inputEnded;
     private int parsedSinceFlush;
+    private int immediateReplyCount;
+    private @Nullable BackgroundParse backgroundParse;
     private long bufferedBytes;
     private long inputProgressNanos;
     private long outputProgressNanos;
@@ -134,6 +147,32 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** Counts a request that admission control does not see. A pipeline of them continues as a deferred task. */
+    protected final void countImmediateReply() {
+        if (++immediateReplyCount == MAX_IMMEDIATE_REPLIES_PER_FLUSH) {
+            setInputPaused(true);
+            scheduleFlush();
+        }
+    }
+
+    /**
+     * Runs {@code parser} on another thread, and then {@code submitter} on the loop. A {@link RequestException} from either
+     * is the reply. No later request is read meanwhile, which keeps their order.
+     */
+    protected final void parseInBackground(
+            ReplyFormat format, int wireBytes, Supplier<Request> parser, Consumer<Request> submitter) {
+        BackgroundParse parse = new BackgroundParse(parser, wireBytes, processor.getNowNanos());
+        backgroundParse = parse;
+        setInputPaused(true);
+        CompletableFuture.runAsync(parse::runParser, processor.parseExecutor).whenComplete((_, failure) -> {
+            if (failure == null) {
+                processor.getLoop().execute(() -> submitParsedRequest(format, submitter));
+            } else {
+                channel.pipeline().fireExceptionCaught(failure);
+            }
+        });
+    }
+
     /** Restarts the timeout of the incomplete request. */
     protected final void recordInputProgress() {
         inputProgressNanos = processor.getNowNanos();
@@ -153,6 +192,9 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     /** Answers a request that was not admitted. */
     public final void sendError(ReplyFormat format, RequestException error) {
         completeWithError(reserveReply(format), format, error);
+        if (!error.getCode().isRetryable()) {
+            countImmediateReply();
+        }
     }
 
     public final void completeWithError(ReplyQueue.Slot slot, ReplyFormat format, RequestException error) {
@@ -235,7 +277,10 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
         if (!(cause instanceof IOException) && !(cause.getCause() instanceof SSLException)) {
             LOGGER.error("Closing the client connection from {}", channel.remoteAddress(), cause);
         }
-        closeNow();
+        // Each unsent buffer reports its own failure, and a client that never reads leaves thousands.
+        if (!isClosed()) {
+            closeNow();
+        }
     }
 
     final boolean isClosed() {
@@ -281,11 +326,24 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** Hundreds of connections can end at once, and closing each takes several system calls. */
+    final void flushOrDefer() {
+        if ((inputEnded || immediateReplyCount >= MAX_IMMEDIATE_REPLIES_PER_FLUSH) && !isClosed()) {
+            processor.getLoop().deferTask(() -> {
+                processor.refreshTime();
+                flushAndResume();
+            });
+        } else {
+            flushAndResume();
+        }
+    }
+
     /** Sends this iteration's replies, and continues whatever waited for them. */
-    final void flushAndResume() {
+    private void flushAndResume() {
         output.flush();
         flushScheduled = false;
         parsedSinceFlush = 0;
+        immediateReplyCount = 0;
         if (!suspendedRecalls.isEmpty()) {
             suspendedRecalls.removeIf(this::tryResumeRecall);
         }
@@ -301,7 +359,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
             }
             closeAfterReplies();
         }
-        if (state == State.DRAINING && replies.getOpenSlotCount() == 0) {
+        if (state == State.DRAINING && replies.getOpenSlotCount() == 0 && backgroundParse == null) {
             state = State.LINGERING;
             // Resuming the input may have added replies since the flush above.
             output.flush();
@@ -342,6 +400,22 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    private void submitParsedRequest(ReplyFormat format, Consumer<Request> submitter) {
+        BackgroundParse parse = backgroundParse;
+        backgroundParse = null;
+        if (parse == null || isClosed()) {
+            return;
+        }
+        parseDelayNanos = processor.refreshTime() - parse.receivedNanos;
+        try {
+            submitter.accept(parse.getRequest());
+        } catch (RequestException e) {
+            sendError(format, e);
+        }
+        parseDelayNanos = 0;
+        scheduleFlush();
+    }
+
     private void releaseInput() {
         input.release();
         input = Unpooled.EMPTY_BUFFER;
@@ -350,6 +424,10 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     private void discardInput() {
         releaseInput();
         discardPartialRequest();
+        if (backgroundParse != null) {
+            backgroundParse.cancel();
+            backgroundParse = null;
+        }
     }
 
     private boolean hasIncompleteRequest() {
@@ -381,6 +459,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
 
     private boolean isSaturated() {
         return replies.getOpenSlotCount() >= openReplyLimit
+                || backgroundParse != null
                 || inFlightBytes >= MAX_REQUEST_HEAP_BYTES
                 || output.getQueuedBytes() + replies.getHeldBytes() >= MAX_REPLY_BYTES;
     }
@@ -397,7 +476,11 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
         // The capacity counts, because one unparsed byte keeps the whole buffer of a large request.
         long byteCount = isClosed()
                 ? 0
-                : input.capacity() + getPartialRequestBytes() + output.getQueuedBytes() + replies.getHeldBytes();
+                : input.capacity()
+                        + getPartialRequestBytes()
+                        + (backgroundParse == null ? 0 : backgroundParse.wireBytes)
+                        + output.getQueuedBytes()
+                        + replies.getHeldBytes();
         if (byteCount != bufferedBytes) {
             processor.budget.addBufferedBytes(byteCount - bufferedBytes);
             bufferedBytes = byteCount;

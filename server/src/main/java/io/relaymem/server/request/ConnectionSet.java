@@ -43,7 +43,7 @@ final class ConnectionSet {
     /** Flushes each scheduled connection once. One that is scheduled again waits for the next iteration. */
     void flushConnections() {
         for (int remaining = flushQueue.size(); remaining > 0; remaining--) {
-            flushQueue.remove().flushAndResume();
+            flushQueue.remove().flushOrDefer();
         }
         if (budget.getExcessBufferedBytes() > 0) {
             evictLargestConnections();

@@ -43,7 +43,7 @@ abstract sealed class PendingRequest permits PendingWrite, PendingRecall {
         slot = connection.replies.reserveSlot(format.isOrdered());
         namespaceHash = BarrierKeys.computeNamespaceHash(request);
         receivedNanos = connection.processor.getNowNanos();
-        deadlineNanos = receivedNanos + connection.processor.timeout.getTimeoutNanos();
+        deadlineNanos = receivedNanos + connection.processor.timeout.getTimeoutNanos() - connection.parseDelayNanos;
         heapBytes = 384 + 2 * wireBytes;
     }
 

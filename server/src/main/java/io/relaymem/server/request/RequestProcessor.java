@@ -1,5 +1,6 @@
 package io.relaymem.server.request;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.Request;
 import io.relaymem.api.RequestException;
@@ -15,6 +16,8 @@ import io.relaymem.server.reply.ReplyFormat;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,9 @@ public final class RequestProcessor {
     final ConnectionSet connections;
     final RequestAdmission admission;
     final RecallScheduler recalls;
+
+    /** Runs one {@link BackgroundParse} at a time, because a parser needs several times its input's memory. */
+    final Executor parseExecutor = MoreExecutors.newSequentialExecutor(ForkJoinPool.commonPool());
 
     private final IoLoop loop;
 
@@ -85,6 +91,17 @@ public final class RequestProcessor {
         admission.addRequest(pending);
         if (!format.isOrdered() || connection.order.addRequest(pending)) {
             startRequest(pending);
+        }
+    }
+
+    /** Accepts a request of {@code wireBytes}, or answers it with the result of {@link #findRefusal}. */
+    public void admitRequest(
+            ClientConnection connection, RequestKind kind, Request request, ReplyFormat format, int wireBytes) {
+        RequestException refusal = findRefusal(connection, kind, request.namespace());
+        if (refusal == null) {
+            acceptRequest(connection, kind, request, format, wireBytes);
+        } else {
+            connection.sendError(format, refusal);
         }
     }
 

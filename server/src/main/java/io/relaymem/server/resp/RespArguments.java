@@ -2,6 +2,7 @@ package io.relaymem.server.resp;
 
 import com.fasterxml.jackson.core.io.NumberInput;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.relaymem.api.parse.RequestErrors;
 import java.nio.ByteOrder;
@@ -39,6 +40,18 @@ final class RespArguments {
         }
         offsets[count] = offset;
         lengths[count++] = length;
+    }
+
+    /** Returns arguments that own their bytes, for use on another thread. There must be at least one. */
+    RespArguments copyArguments() {
+        int start = offsets[0];
+        int byteCount = offsets[count - 1] + lengths[count - 1] - start;
+        RespArguments copy = new RespArguments();
+        copy.reset(Unpooled.wrappedBuffer(ByteBufUtil.getBytes(buffer, start, byteCount)));
+        for (int index = 0; index < count; index++) {
+            copy.addRange(offsets[index] - start, lengths[index]);
+        }
+        return copy;
     }
 
     int getCount() {

@@ -53,7 +53,8 @@ public final class RespConnection extends ClientConnection {
             StatusSource statusSource,
             @Nullable FleetRouter fleet,
             ClientSecurity security) {
-        ClientIdentity identity = security.acceptClient(channel, new RespFormat(false, RespFormat.ORDERED));
+        ClientIdentity identity =
+                security.acceptClient(channel, processor.getLoop(), new RespFormat(false, RespFormat.ORDERED));
         channel.pipeline().addLast(new RespConnection(channel, processor, statusSource, fleet, identity));
     }
 
@@ -119,6 +120,7 @@ public final class RespConnection extends ClientConnection {
 
     private void dispatchOtherCommand(RespArguments arguments, RespFormat format) {
         CommandAccess.checkCommand(session.identity, arguments);
+        countImmediateReply();
         if (arguments.matchesKeyword(0, "MEM.STATUS")) {
             sendStatus(format);
         } else {
@@ -138,8 +140,21 @@ public final class RespConnection extends ClientConnection {
             sendError(format, refusal);
             return;
         }
+        if (wireBytes > MAX_LOOP_PARSE_BYTES) {
+            parseLargeCommand(kind, namespace, arguments.copyArguments(), format, wireBytes);
+            return;
+        }
         Request request = RespRequestParser.parseRequest(kind, namespace, arguments, dimension);
         processor.acceptRequest(this, kind, request, format, wireBytes);
+    }
+
+    private void parseLargeCommand(
+            RequestKind kind, byte[] namespace, RespArguments arguments, RespFormat format, int wireBytes) {
+        parseInBackground(
+                format,
+                wireBytes,
+                () -> RespRequestParser.parseRequest(kind, namespace, arguments, dimension),
+                request -> processor.admitRequest(this, kind, request, format, wireBytes));
     }
 
     private void redirectToOwner(FleetRouter router, byte[] namespace, RespFormat format) {

@@ -2,8 +2,10 @@ package io.relaymem.server.security;
 
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslHandler;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.loop.Sockets;
 import io.relaymem.server.reply.ReplyFormat;
 import java.nio.file.Path;
@@ -42,9 +44,11 @@ public final class ClientSecurity implements AutoCloseable {
      *
      * @param plaintextFormat encodes the refusal of a client that does not use TLS
      */
-    public ClientIdentity acceptClient(SocketChannel channel, ReplyFormat plaintextFormat) {
+    public ClientIdentity acceptClient(SocketChannel channel, IoLoop loop, ReplyFormat plaintextFormat) {
         if (tls != null) {
-            channel.pipeline().addLast(new PlaintextRefuser(plaintextFormat), tls.createServerHandler());
+            SslHandler handler = tls.createServerHandler();
+            channel.pipeline()
+                    .addLast(new HandshakeThrottle(loop, handler), new PlaintextRefuser(plaintextFormat), handler);
         }
         ClientIdentity identity = new ClientIdentity(tokens);
         if (identity.isAnonymous()) {

@@ -81,6 +81,9 @@ public final class RequestWarmup {
                         channel, processor, config, operatorEndpoints, null, security));
         int dimension = config.settings().dimension();
         int roundCount = ROUND_COUNT * Limits.DEFAULT_DIMENSION / Math.max(dimension, Limits.DEFAULT_DIMENSION);
+        // The first refusal of each kind loads and links classes for up to 10 ms.
+        resp.sendRequests(WarmupPipelines.formatBadRespPipeline());
+        http.sendRequests(WarmupPipelines.formatBadHttpPipeline());
         WarmupPipelines pipelines = new WarmupPipelines(dimension);
         for (int round = 0; round < roundCount; round += WarmupPipelines.ROUNDS_PER_PIPELINE) {
             resp.sendRequests(pipelines.formatRespPipeline());

@@ -1,7 +1,9 @@
 package io.relaymem.server.warmup;
 
+import io.relaymem.api.Limits;
 import java.util.Collections;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -27,6 +29,20 @@ final class WarmupPipelines {
     String formatHttpPipeline() {
         return formatRounds(this::formatHttpRound)
                 + "GET /v1/status HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+    }
+
+    static String formatBadRespPipeline() {
+        return formatBadBatches(operations -> formatCommand("MEM.BATCH n REQID r " + operations))
+                + formatCommand("QUIT");
+    }
+
+    static String formatBadHttpPipeline() {
+        return formatBadBatches(operations -> formatPost("batch", "'operations':" + operations)) + "malformed\r\n\r\n";
+    }
+
+    /** Formats a syntax error, and a wrong type in a request that is large enough to be parsed in the background. */
+    private static String formatBadBatches(UnaryOperator<String> formatter) {
+        return formatter.apply("[{") + formatter.apply("\t".repeat(Limits.MAX_REQUEST_BYTES / 16) + "[7]");
     }
 
     private String formatRounds(IntFunction<String> formatter) {

@@ -16,14 +16,18 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The warm-up executes valid requests, and neither clients nor the node's data are affected by it. */
+/** The warm-up executes valid requests and a few bad ones, and neither clients nor the node's data are affected by it. */
 final class RequestWarmupTest {
+    private static final int BAD_REQUEST_COUNT = 5;
+
     @Test
     void requestsSucceedWithoutReachingTheReplica(@TempDir Path directory) throws Exception {
         try (InProcessCluster cluster = InProcessCluster.startServing(directory, 1)) {
             RequestCounters counters = cluster.getNode(1).warmUpRequests();
 
-            assertThat(ErrorCode.values()).allMatch(code -> counters.getErrorCount(code) == 0);
+            assertThat(ErrorCode.values())
+                    .allMatch(code -> counters.getErrorCount(code)
+                            == (code == ErrorCode.INVALID_ARGUMENT ? BAD_REQUEST_COUNT : 0));
             assertThat(List.of(
                             RequestKind.REMEMBER,
                             RequestKind.FORGET,

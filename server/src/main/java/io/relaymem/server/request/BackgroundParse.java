@@ -1,0 +1,54 @@
+package io.relaymem.server.request;
+
+import io.relaymem.api.Request;
+import io.relaymem.api.RequestException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The parsing of one large request on another thread. On an event loop, 4 MiB of JSON would take about 40 ms. */
+final class BackgroundParse {
+    /** After this wait, too little of the request's timeout would remain. */
+    private static final long MAX_QUEUE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    final int wireBytes;
+    final long receivedNanos;
+
+    /** Holds the request's bytes until it has run or is cancelled. */
+    private volatile @Nullable Supplier<Request> parser;
+
+    private @Nullable Request request;
+    private RequestException error = Refusals.OVERLOADED;
+
+    BackgroundParse(Supplier<Request> parser, int wireBytes, long receivedNanos) {
+        this.parser = parser;
+        this.wireBytes = wireBytes;
+        this.receivedNanos = receivedNanos;
+    }
+
+    void runParser() {
+        Supplier<Request> currentParser = parser;
+        parser = null;
+        if (currentParser == null || System.nanoTime() - receivedNanos > MAX_QUEUE_NANOS) {
+            return;
+        }
+        try {
+            request = currentParser.get();
+        } catch (RequestException e) {
+            error = e;
+        }
+    }
+
+    /** Frees the bytes of a queued request, which no budget counts once its connection has closed. */
+    void cancel() {
+        parser = null;
+    }
+
+    /** Returns the result of {@link #runParser}, or throws its {@link RequestException}. */
+    Request getRequest() {
+        if (request == null) {
+            throw error;
+        }
+        return request;
+    }
+}
