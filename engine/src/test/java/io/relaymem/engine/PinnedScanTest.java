@@ -2,6 +2,8 @@ package io.relaymem.engine;
 
 import static io.relaymem.engine.Requests.toBytes;
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.Limits;
 import io.relaymem.api.RecallRequest;
@@ -16,8 +18,11 @@ import io.relaymem.engine.query.SearchScan;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.Pin;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -76,6 +81,35 @@ final class PinnedScanTest {
                 result.onNamespaces(
                         index, scan.getPage().getNextCursor(), scan.getPage().getNames());
                 ReferenceRecalls.checkResult(expectedState, request, result);
+            }
+        }
+    }
+
+    @Test
+    void namespaceListingResumesWithinAShard() {
+        NavigableSet<String> names = new TreeSet<>();
+        for (int count = 0; count < 30_000; count++) {
+            String name = Integer.toString(random.nextInt(20_000));
+            if (names.add(name)) {
+                memories.createNamespace(toBytes(name));
+            } else {
+                names.remove(name);
+                memories.deleteNamespace(memories.findNamespace(toBytes(name)));
+            }
+        }
+        memories.publishIndex(memories.getAppliedIndex() + 1);
+
+        for (String cursor : List.of("0", "1", "15", names.higher("17"), "1999", "2")) {
+            var request = new RecallRequest.ListNamespaces(toBytes("1"), 1_000, toBytes(cursor), 0);
+            try (NamespaceScan scan = new NamespaceScan(memories.getNamespaces(), request, memories::getAppliedIndex)) {
+                scan.selectIndex();
+                while (!scan.runStep()) {}
+                assertThat(scan.getPage().getNames())
+                        .map(name -> new String(name, UTF_8))
+                        .isEqualTo(names.tailSet(cursor, false).stream()
+                                .filter(name -> name.startsWith("1"))
+                                .limit(1_000)
+                                .toList());
             }
         }
     }

@@ -1,14 +1,11 @@
 package io.relaymem.engine.query;
 
 import io.relaymem.api.RecallRequest;
-import io.relaymem.engine.offheap.HashIndex;
-import io.relaymem.engine.offheap.Prefetcher;
-import io.relaymem.engine.store.Namespace;
 import io.relaymem.engine.store.NamespaceChanges.Change;
 import io.relaymem.engine.store.NamespaceTable;
 import io.relaymem.engine.store.Shard;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Queue;
 import java.util.Set;
@@ -17,27 +14,31 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * Lists namespace names as they were at one index. The table is unordered, so a page reads all of it, one segment for
- * each hold of a shard's lock. For a name that the writer changes meanwhile, its first change tells whether it existed.
+ * Lists namespace names as they were at one index. It reads each shard in order until a name is beyond the page, and
+ * releases the lock between steps. For a name that the writer changes meanwhile, its first change tells whether it existed.
  */
 public final class NamespaceScan implements AutoCloseable {
+    private static final int MAX_NAMES_PER_STEP = 32;
+
     private final NamespaceTable table;
     private final NamespacePage page;
     private final LongSupplier readableIndex;
     private final Queue<Change> changes = new ConcurrentLinkedQueue<>();
     private final Consumer<Change> listener = changes::add;
     private final Set<ByteBuffer> changedNames = new HashSet<>();
-    private final LongArrayList segment = new LongArrayList();
-    private final Prefetcher prefetcher = new Prefetcher();
+    private final byte[] firstName;
+    private byte[] nextName;
     private long index;
     private int shardIndex;
-    private long segmentCursor;
+    private int stepNameCount;
 
     /** {@code readableIndex} returns the applied index, or throws if the store must not be read. */
     public NamespaceScan(NamespaceTable table, RecallRequest.ListNamespaces request, LongSupplier readableIndex) {
         this.table = table;
         this.page = new NamespacePage(request);
         this.readableIndex = readableIndex;
+        firstName = computeFirstName(request);
+        nextName = firstName;
         table.getChanges().addListener(listener);
     }
 
@@ -52,18 +53,23 @@ public final class NamespaceScan implements AutoCloseable {
         return index;
     }
 
-    /** Reads one segment, and returns whether the scan is complete. */
+    /** Reads some names of one shard, and returns whether the scan is complete. */
     public boolean runStep() {
         Shard shard = table.getShard(shardIndex);
         shard.lockRead();
         try {
             var _ = readableIndex.getAsLong(); // A restore may have freed the table since the last step.
             undoChanges();
-            readSegment();
+            stepNameCount = 0;
+            table.getTree(shardIndex).visitNames(nextName, this::visitName);
         } finally {
             shard.unlockRead();
         }
-        return segmentCursor == 0 && ++shardIndex == NamespaceTable.SHARD_COUNT;
+        if (stepNameCount == MAX_NAMES_PER_STEP) {
+            return false;
+        }
+        nextName = firstName;
+        return ++shardIndex == NamespaceTable.SHARD_COUNT;
     }
 
     public NamespacePage getPage() {
@@ -86,18 +92,27 @@ public final class NamespaceScan implements AutoCloseable {
         }
     }
 
-    private void readSegment() {
-        segment.clear();
-        segmentCursor = HashIndex.visitSegment(table.getTable(shardIndex), segmentCursor, segment::add);
-        for (int i = 0; i < segment.size(); i++) {
-            prefetcher.addLine(Namespace.getNameAddress(segment.getLong(i)));
+    /** Returns whether the step continues. */
+    private boolean visitName(byte[] name) {
+        if (!page.acceptsName(name)) {
+            return false;
         }
-        prefetcher.loadLines();
-        for (int i = 0; i < segment.size(); i++) {
-            byte[] name = Namespace.copyName(segment.getLong(i));
-            if (page.acceptsName(name) && !changedNames.contains(ByteBuffer.wrap(name))) {
-                page.addName(name);
-            }
+        if (!changedNames.contains(ByteBuffer.wrap(name))) {
+            page.addName(name);
         }
+        nextName = computeSuccessor(name);
+        return ++stepNameCount < MAX_NAMES_PER_STEP;
+    }
+
+    /** Returns the lowest name that has the prefix or sorts after it, and that follows the cursor. */
+    private static byte[] computeFirstName(RecallRequest.ListNamespaces request) {
+        byte[] cursor = request.cursor();
+        return cursor == null || Arrays.compareUnsigned(cursor, request.prefix()) < 0
+                ? request.prefix()
+                : computeSuccessor(cursor);
+    }
+
+    private static byte[] computeSuccessor(byte[] name) {
+        return Arrays.copyOf(name, name.length + 1);
     }
 }

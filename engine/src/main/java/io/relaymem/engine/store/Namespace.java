@@ -20,7 +20,8 @@ import io.relaymem.engine.offheap.Prefetcher;
 
 /** The off-heap layout of a namespace: its totals, the headers of its indexes, and its name. It is its address. */
 public final class Namespace {
-    private static final int NAME_HASH = 0;
+    private static final int TREE_LINKS = 0;
+    private static final int NAME_HASH = TREE_LINKS + 2 * Long.BYTES;
     private static final int DIGEST = NAME_HASH + Long.BYTES;
     private static final int LOGICAL_BYTES = DIGEST + Long.BYTES;
     private static final int TAG_COUNT = LOGICAL_BYTES + Long.BYTES;
@@ -69,7 +70,7 @@ public final class Namespace {
 
     /** Queues the fields and the start of the name. */
     static void prefetchFields(long namespace, Prefetcher prefetcher) {
-        prefetcher.addRange(namespace, NAME + Long.BYTES);
+        prefetcher.addRange(namespace + NAME_HASH, NAME - NAME_HASH + Long.BYTES);
     }
 
     static int getNameLength(long namespace) {
@@ -94,6 +95,11 @@ public final class Namespace {
         putLong(namespace + LOGICAL_BYTES, getLogicalBytes(namespace) + sign * MemoryRecord.getLogicalBytes(record));
         putLong(namespace + TAG_COUNT, getTagCount(namespace) + sign * MemoryRecord.getTagCount(record));
         putInt(namespace + MEMORY_COUNT, getMemoryCount(namespace) + (int) sign);
+    }
+
+    /** Returns the address of the field for the child on {@code side} (0 or 1) in the {@link NamespaceTree}. */
+    static long getTreeLink(long namespace, int side) {
+        return namespace + TREE_LINKS + (long) side * Long.BYTES;
     }
 
     static long getIdTable(long namespace) {

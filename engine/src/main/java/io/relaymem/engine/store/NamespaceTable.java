@@ -15,6 +15,7 @@ public final class NamespaceTable {
     private static final int SHARD_HASH_SHIFT = 24;
 
     private final Shard[] shards = new Shard[SHARD_COUNT];
+    private final NamespaceTree[] trees = new NamespaceTree[SHARD_COUNT];
     private final NamespaceChanges changes = new NamespaceChanges();
     private final Allocator allocator;
     private final HashIndex names;
@@ -26,6 +27,7 @@ public final class NamespaceTable {
         this.names = new HashIndex(allocator, tableHasher, Namespace.NAME, Namespace::getNameLength);
         this.tables = allocator.allocateZeroed(SHARD_COUNT * HashIndex.HEADER_BYTES);
         Arrays.setAll(shards, _ -> new Shard());
+        Arrays.setAll(trees, _ -> new NamespaceTree());
     }
 
     public long hashName(byte[] name) {
@@ -49,6 +51,10 @@ public final class NamespaceTable {
         return shards[shardIndex];
     }
 
+    public NamespaceTree getTree(int shardIndex) {
+        return trees[shardIndex];
+    }
+
     Shard getShardOf(long namespace) {
         return shards[Namespace.getShardIndex(namespace)];
     }
@@ -70,10 +76,11 @@ public final class NamespaceTable {
 
     void insertNamespace(long namespace) {
         lockShardOf(namespace);
+        trees[Namespace.getShardIndex(namespace)].addNamespace(namespace);
         names.addItem(getTable(Namespace.getShardIndex(namespace)), namespace);
     }
 
-    /** Passes all namespaces to {@code visitor} and frees the hash tables, which must not be used again. */
+    /** Passes all namespaces to {@code visitor} and frees the hash tables. This table must not be used again. */
     void drainNamespaces(LongConsumer visitor) {
         for (int shardIndex = 0; shardIndex < SHARD_COUNT; shardIndex++) {
             long cursor = 0;
@@ -85,6 +92,7 @@ public final class NamespaceTable {
     }
 
     void removeNamespace(long namespace) {
+        trees[Namespace.getShardIndex(namespace)].removeNamespace(namespace);
         names.removeItem(getTable(Namespace.getShardIndex(namespace)), namespace);
     }
 

@@ -1,0 +1,104 @@
+package io.relaymem.engine.store;
+
+import static io.relaymem.engine.offheap.NativeMemory.NULL;
+import static io.relaymem.engine.offheap.NativeMemory.compareBytes;
+import static io.relaymem.engine.offheap.NativeMemory.getLong;
+import static io.relaymem.engine.offheap.NativeMemory.putLong;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+import java.util.function.Predicate;
+
+/**
+ * The namespaces of one shard in the order of their names, as a treap whose links are in the namespaces. A priority is a
+ * hash of the address, which clients cannot choose, so the depth is logarithmic. The shard's lock guards it.
+ */
+public final class NamespaceTree {
+    private static final int LEFT = 0;
+    private static final int RIGHT = 1;
+
+    private long root = NULL;
+
+    /** Passes the names from {@code firstName} on to {@code visitor}, in order, until that returns false. */
+    public void visitNames(byte[] firstName, Predicate<byte[]> visitor) {
+        visitSubtree(root, firstName, visitor);
+    }
+
+    void addNamespace(long namespace) {
+        setChild(namespace, LEFT, NULL);
+        setChild(namespace, RIGHT, NULL);
+        root = insertNode(root, namespace);
+    }
+
+    void removeNamespace(long namespace) {
+        root = removeNode(root, namespace);
+    }
+
+    private static boolean visitSubtree(long node, byte[] firstName, Predicate<byte[]> visitor) {
+        if (node == NULL) {
+            return true;
+        }
+        byte[] name = Namespace.copyName(node);
+        boolean continues = Arrays.compareUnsigned(name, firstName) < 0
+                || (visitSubtree(getChild(node, LEFT), firstName, visitor) && visitor.test(name));
+        return continues && visitSubtree(getChild(node, RIGHT), firstName, visitor);
+    }
+
+    /** Returns the new root of {@code subtree}, as do the next two methods. */
+    private static long insertNode(long subtree, long node) {
+        if (subtree == NULL) {
+            return node;
+        }
+        int side = selectSide(subtree, node);
+        long child = insertNode(getChild(subtree, side), node);
+        if (hasHigherPriority(subtree, child)) {
+            setChild(subtree, side, child);
+            return subtree;
+        }
+        setChild(subtree, side, getChild(child, RIGHT - side));
+        setChild(child, RIGHT - side, subtree);
+        return child;
+    }
+
+    private static long removeNode(long subtree, long node) {
+        if (subtree == node) {
+            return mergeSubtrees(getChild(node, LEFT), getChild(node, RIGHT));
+        }
+        int side = selectSide(subtree, node);
+        setChild(subtree, side, removeNode(getChild(subtree, side), node));
+        return subtree;
+    }
+
+    private static long mergeSubtrees(long left, long right) {
+        if (left == NULL || right == NULL) {
+            return left == NULL ? right : left;
+        }
+        if (hasHigherPriority(left, right)) {
+            setChild(left, RIGHT, mergeSubtrees(getChild(left, RIGHT), right));
+            return left;
+        }
+        setChild(right, LEFT, mergeSubtrees(left, getChild(right, LEFT)));
+        return right;
+    }
+
+    private static int selectSide(long parent, long node) {
+        int order = compareBytes(
+                Namespace.getNameAddress(node),
+                Namespace.getNameLength(node),
+                Namespace.getNameAddress(parent),
+                Namespace.getNameLength(parent));
+        return order < 0 ? LEFT : RIGHT;
+    }
+
+    private static boolean hasHigherPriority(long node, long other) {
+        return HashCommon.murmurHash3(node) > HashCommon.murmurHash3(other);
+    }
+
+    private static long getChild(long node, int side) {
+        return getLong(Namespace.getTreeLink(node, side));
+    }
+
+    private static void setChild(long node, int side, long child) {
+        putLong(Namespace.getTreeLink(node, side), child);
+    }
+}
