@@ -92,18 +92,20 @@ public record BackupFile(Path path) {
     }
 
     private static void writeFile(Path target, BackupHeader header, ChunkSource source) throws IOException {
+        long byteCount = header.snapshot().byteCount();
         // Throttled, because the file may be on a node's disk.
-        try (DiskFile file = DISK.openFile(target, OpenMode.BULK)) {
-            file.write(header.encode(), 0);
-            for (long offset = 0; offset < header.snapshot().byteCount(); ) {
+        try (DiskFile file = DISK.openFile(target, OpenMode.DIRECT_BULK);
+                WriteBehindWriter writer = new WriteBehindWriter(DISK, file)) {
+            writer.appendBytes(header.encode());
+            for (long offset = 0; offset < byteCount; ) {
                 byte[] chunk = source.readChunk(offset);
                 if (chunk.length == 0) {
                     throw new CorruptionException("the source sent no bytes for offset " + offset);
                 }
-                file.write(ByteBuffer.wrap(chunk), BackupHeader.BYTES + offset);
+                writer.appendBytes(ByteBuffer.wrap(chunk));
                 offset += chunk.length;
             }
-            file.sync();
+            writer.finishFile();
         }
     }
 
