@@ -153,6 +153,27 @@ class RelaymemClientTest {
     }
 
     @Test
+    void aLongScanIsProbedInsteadOfRepeated() {
+        CompletableFuture<Boolean> manyProbesAnswered = new CompletableFuture<>();
+        for (ScriptedNode node : List.of(first, second)) {
+            node.replies = () -> {
+                if (node.dataCommands.size() > 10) {
+                    manyProbesAnswered.complete(true);
+                }
+                return node.dataCommands.getLast().contains("MEM.GET") ? NO_MEMORIES : NO_REPLY;
+            };
+        }
+
+        CompletableFuture<Recall> scan = client.recallAsync("u1", Query.list());
+
+        assertThat(manyProbesAnswered).succeedsWithin(Duration.ofSeconds(30));
+        assertThat(scan).isNotDone();
+        assertThat(Stream.concat(first.dataCommands.stream(), second.dataCommands.stream()))
+                .filteredOn(command -> command.contains("MEM.LIST"))
+                .hasSizeLessThan(5);
+    }
+
+    @Test
     void recallsAvoidANodeThatRefusesQuickly() {
         first.setReply("-CLUSTERDOWN OVERLOADED busy\r\n");
         second.setReply(NO_MEMORIES);

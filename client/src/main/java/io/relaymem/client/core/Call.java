@@ -1,13 +1,17 @@
 package io.relaymem.client.core;
 
+import io.relaymem.api.RecallRequest;
 import io.relaymem.api.Request;
 import io.relaymem.api.WriteRequest;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One request, from submission to its outcome, across all attempts. */
 final class Call {
+    private static final byte[] PROBE_ID = {0};
+
     final Request request;
 
     /** A hash slot of the cluster that must answer. */
@@ -49,6 +53,22 @@ final class Call {
         this.callback = callback;
         this.deadlineNanos = deadlineNanos;
         write = request instanceof WriteRequest;
+    }
+
+    /**
+     * If this recall may scan a namespace, returns a get that needs the same permission and read barrier. That call is
+     * finished from the start, so it is never repeated and reaches no callback.
+     */
+    Optional<Call> createProbe() {
+        if (!(request instanceof RecallRequest recall)
+                || recall instanceof RecallRequest.Get
+                || recall instanceof RecallRequest.ListNamespaces) {
+            return Optional.empty();
+        }
+        Request get = new RecallRequest.Get(recall.namespace(), PROBE_ID, recall.minIndex(), /* withVector= */ false);
+        Call probe = new Call(get, routingSlot, quota, callback, deadlineNanos);
+        probe.finished = true;
+        return Optional.of(probe);
     }
 
     void addSupersededNode(Node node) {

@@ -9,6 +9,7 @@ import io.relaymem.api.WriteResult;
 import io.relaymem.client.core.AttemptWindow.Attempt;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
         ByteBuf buffer = channel.alloc().ioBuffer(output.getLength());
         var _ = channel.writeAndFlush(
                 buffer.writeBytes(output.getArray(), 0, output.getLength()), channel.voidPromise());
+    }
+
+    Optional<Call> findOldestCall() {
+        return Optional.ofNullable(window.findAttempt(window.getOldestSequence()))
+                .map(Attempt::call);
     }
 
     void checkTimeout(long nowNanos) {

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 final class Node {
     private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MIN_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final int PROBE_DELAY_DIVISOR = 4;
 
     private final ClientCore core;
     private final ClusterRouter router;
@@ -34,6 +35,7 @@ final class Node {
     private long lastProgressNanos;
     private long nextConnectNanos;
     private boolean silent;
+    private boolean probeSent;
     private boolean down;
 
     Node(ClientCore core, ClusterRouter router, InetSocketAddress address, long nowNanos) {
@@ -130,9 +132,12 @@ final class Node {
     void runTimers(long nowNanos, long hedgeDelayNanos) {
         openConnections(nowNanos);
         health.decayRefusals(nowNanos);
-        boolean becameSilent = !silent
-                && inFlightCount > 0
-                && nowNanos - lastProgressNanos > Math.max(MIN_SILENCE_NANOS, 2 * hedgeDelayNanos);
+        long silenceNanos = inFlightCount > 0 ? nowNanos - lastProgressNanos : 0;
+        long maxSilenceNanos = Math.max(MIN_SILENCE_NANOS, 2 * hedgeDelayNanos);
+        if (silenceNanos > maxSilenceNanos / PROBE_DELAY_DIVISOR && !probeSent) {
+            sendProbe(nowNanos);
+        }
+        boolean becameSilent = !silent && silenceNanos > maxSilenceNanos;
         silent |= becameSilent;
         Consumer<Call> hedger = call -> router.hedgeCall(call, this);
         for (Connection connection : connections) {
@@ -142,6 +147,16 @@ final class Node {
             connection.visitOverdueCalls(nowNanos - hedgeDelayNanos, hedger);
             connection.checkTimeout(nowNanos);
         }
+    }
+
+    /** A long scan looks like a paused node, and would be repeated on every other one. A reply to a get tells them apart. */
+    private void sendProbe(long nowNanos) {
+        probeSent = true;
+        connections.stream()
+                .flatMap(connection -> connection.findOldestCall().flatMap(Call::createProbe).stream())
+                .findFirst()
+                .filter(this::hasCapacity)
+                .ifPresent(probe -> sendCall(probe, nowNanos));
     }
 
     /** A node that is down gets one connection attempt at a time. */
@@ -185,6 +200,7 @@ final class Node {
 
     void onReply() {
         lastProgressNanos = core.getNowNanos();
+        probeSent = false;
         if (silent) {
             silent = false;
             health.beginCatchUp(lastProgressNanos);
