@@ -61,13 +61,13 @@ final class PeerLink {
     }
 
     /** Connects to {@code replacement} from now on. It may have connected before the replica learnt of it. */
-    void replacePeer(NodeAddress replacement) {
+    void replacePeer(NodeAddress replacement, DialTarget replacementTarget) {
         if (connection != null && replacement.generation() > hello.receiverGeneration()) {
             connection.close();
         }
         hello = hello.withReceiverGenerationAtLeast(replacement.generation());
         host = replacement.host();
-        target = new DialTarget(loop, host, replacement.peerPort());
+        target = replacementTarget;
     }
 
     void sendMessage(Envelope envelope) {

@@ -24,6 +24,7 @@ public final class PeerTransport implements Transport {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerTransport.class);
     private static final long REJECTION_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    private final NodeConfig config;
     private final IoLoop loop;
     private final PeerListener listener;
     private final ClusterSecret secret;
@@ -34,6 +35,7 @@ public final class PeerTransport implements Transport {
     private long nextRejectionLogNanos = System.nanoTime();
 
     public PeerTransport(NodeConfig config, IoLoop loop, PeerListener listener) {
+        this.config = config;
         this.loop = loop;
         this.listener = listener;
         secret = ClusterSecret.readSecret(config.secretFile());
@@ -42,7 +44,7 @@ public final class PeerTransport implements Transport {
         listenAddress = Sockets.resolveAddress(local.host(), local.peerPort());
         for (NodeAddress peer : config.nodes()) {
             if (peer.id() != local.id()) {
-                addLinks(config, peer);
+                addLinks(peer);
             }
         }
     }
@@ -69,7 +71,7 @@ public final class PeerTransport implements Transport {
     /** Drops the connections to the old machine of a node id, and connects to {@code replacement}. */
     public void replacePeer(NodeAddress replacement) {
         for (TrafficClass trafficClass : TrafficClass.values()) {
-            getLink(replacement.id(), trafficClass).replacePeer(replacement);
+            getLink(replacement.id(), trafficClass).replacePeer(replacement, createDialTarget(replacement));
         }
     }
 
@@ -126,11 +128,19 @@ public final class PeerTransport implements Transport {
         }
     }
 
-    private void addLinks(NodeConfig config, NodeAddress peer) {
+    /** An override stands for the configured address, so it applies to a replacement only if that has the same one. */
+    private DialTarget createDialTarget(NodeAddress peer) {
+        NodeAddress configured = config.getNode(peer.id());
+        boolean hasConfiguredAddress =
+                peer.host().equals(configured.host()) && peer.peerPort() == configured.peerPort();
         DialOverride address = config.dialOverrides().stream()
-                .filter(override -> override.id() == peer.id())
+                .filter(override -> hasConfiguredAddress && override.id() == peer.id())
                 .findFirst()
                 .orElse(new DialOverride(peer.id(), peer.host(), peer.peerPort()));
+        return new DialTarget(loop, address.host(), address.port());
+    }
+
+    private void addLinks(NodeAddress peer) {
         for (TrafficClass trafficClass : TrafficClass.values()) {
             PeerHello hello = new PeerHello(
                     config.clusterId(),
@@ -141,7 +151,7 @@ public final class PeerTransport implements Transport {
                     peer.id(),
                     peer.generation(),
                     trafficClass);
-            links.add(new PeerLink(this, hello, peer.host(), new DialTarget(loop, address.host(), address.port())));
+            links.add(new PeerLink(this, hello, peer.host(), createDialTarget(peer)));
         }
     }
 }
