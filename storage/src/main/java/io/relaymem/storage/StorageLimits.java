@@ -28,8 +28,6 @@ public record StorageLimits(
     public static final StorageLimits DEFAULT = new StorageLimits(
             512, LocalDisk.PAGE_BYTES, 256 << 10, 1 << 20, 1 << 20, 128 << 20, 256 << 10, 16 << 20, 40);
 
-    /** Limits under which a few records reach every code path, for simulation. */
-    public static final StorageLimits TINY = new StorageLimits(64, 128, 512, 512, 512, 64 << 20, 512, 2048, 2);
 
     public StorageLimits {
         requireMultiple("pageBytes", pageBytes, sectorBytes);

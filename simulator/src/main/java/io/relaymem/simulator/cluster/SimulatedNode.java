@@ -47,7 +47,7 @@ public final class SimulatedNode {
         // As with System.nanoTime, the origin is arbitrary and can be negative.
         this.clock = new NodeClock(cluster.getEvents(), cluster.getRandom().nextLong(-1000, 1000) * EventQueue.SECOND);
         this.disk = new NodeDisk(this, cluster.getRandom().nextLong());
-        this.storageConfig = SimulatedDisk.createConfig(id, StorageLimits.TINY);
+        this.storageConfig = SimulatedDisk.createConfig(id, SimulatedDisk.TINY_LIMITS);
         if (generation.equals(Generation.INITIAL)) {
             NodeStorage.format(disk.getDevice(), storageConfig);
         } else {

@@ -8,7 +8,7 @@ import java.util.function.BooleanSupplier;
 
 /** The content of a simulated file, both in the page cache and on the device. */
 final class Inode {
-    static final int SECTOR_BYTES = StorageLimits.TINY.sectorBytes();
+    static final int SECTOR_BYTES = SimulatedDisk.TINY_LIMITS.sectorBytes();
 
     private final BitSet dirtySectors = new BitSet();
     private byte[] cached = new byte[0];

@@ -34,7 +34,7 @@ final class PartListContent implements SnapshotContent {
         for (int count = random.nextInt(1, 3); count > 0; count--) {
             int byteCount = random.nextBoolean()
                     ? random.nextInt(1, 1200)
-                    : random.nextInt(3) * StorageLimits.TINY.blockBytes();
+                    : random.nextInt(3) * SimulatedDisk.TINY_LIMITS.blockBytes();
             parts.put(
                     random.nextLong(), new String(random.ints(byteCount, 0, 256).toArray(), 0, byteCount));
         }

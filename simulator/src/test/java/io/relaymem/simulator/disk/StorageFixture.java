@@ -34,7 +34,7 @@ final class StorageFixture {
         random = new SplittableRandom(seed);
         disk = new SimulatedDisk(seed);
         directory = new DataDirectory(disk, StorageProcess.CONFIG);
-        workload = new StorageWorkload(random, StorageLimits.TINY);
+        workload = new StorageWorkload(random, SimulatedDisk.TINY_LIMITS);
         NodeStorage.format(disk, StorageProcess.CONFIG);
     }
 

@@ -29,7 +29,7 @@ import java.util.random.RandomGenerator;
 
 /** One run of a node's storage, whose executors the test steps in a seeded order. */
 final class StorageProcess implements RecoveryTarget, AutoCloseable {
-    static final StorageConfig CONFIG = SimulatedDisk.createConfig(1, StorageLimits.TINY);
+    static final StorageConfig CONFIG = SimulatedDisk.createConfig(1, SimulatedDisk.TINY_LIMITS);
 
     final PartListContent content = new PartListContent();
     final List<StorageException> fatalErrors = new ArrayList<>();

@@ -81,13 +81,13 @@ class WalLimitsTest {
             fixture.workload.runRounds(current, 5);
             current.runUntilIdle();
 
-            assertThat(fixture.disk.getUsedBytes()).isLessThan(12L * StorageLimits.TINY.maxSegmentBytes());
+            assertThat(fixture.disk.getUsedBytes()).isLessThan(12L * SimulatedDisk.TINY_LIMITS.maxSegmentBytes());
         }
     }
 
     @Test
     void stalledDiskStopsTheNodeAtTheBufferLimit() {
-        EntryBatch entries = new EntryBatch(1, ByteBuffer.allocate((int) StorageLimits.TINY.maxPendingBytes() / 4));
+        EntryBatch entries = new EntryBatch(1, ByteBuffer.allocate((int) SimulatedDisk.TINY_LIMITS.maxPendingBytes() / 4));
         for (int count = 0; count < 4; count++) {
             assertThat(process.fatalErrors).isEmpty();
             process.storage.getWal().appendEntries(Position.ORIGIN, 0, entries);
