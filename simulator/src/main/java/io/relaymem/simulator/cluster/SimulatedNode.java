@@ -17,7 +17,6 @@ import io.relaymem.simulator.network.Packet;
 import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.StorageConfig;
 import io.relaymem.storage.StorageException;
-import io.relaymem.storage.StorageLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

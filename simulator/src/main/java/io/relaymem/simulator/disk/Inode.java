@@ -1,6 +1,5 @@
 package io.relaymem.simulator.disk;
 
-import io.relaymem.storage.StorageLimits;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -19,8 +19,8 @@ import java.util.TreeMap;
 
 /** One node's disk and tmpfs in memory, with seeded faults. Directories are implicit. Not thread-safe. */
 public final class SimulatedDisk implements Disk {
-/** Limits under which a few records reach every code path. */
-public static final StorageLimits TINY_LIMITS = new StorageLimits(64, 128, 512, 512, 512, 64 << 20, 512, 2048, 2);
+    /** Limits under which a few records reach every code path. */
+    public static final StorageLimits TINY_LIMITS = new StorageLimits(64, 128, 512, 512, 512, 64 << 20, 512, 2048, 2);
 
     private static final Path DATA_DIRECTORY = Path.of("/data");
     private static final Path TMPFS_DIRECTORY = Path.of("/tmpfs");

@@ -12,7 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Carries messages between the nodes through the production codec. Links are judged when a packet arrives. */
+/** Carries messages between the nodes through the production codec. Links are checked when a packet arrives. */
 public final class Network {
     private static final int MAX_LATE_PACKET_COUNT = 100;
 

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /**
  * Keeps disk faults within what the protocol tolerates: a minority of stale nodes and one undetected old disk at a time.
- * A node counts until its current status is durable, and an altered disk counts as both until a start has judged it.
+ * A node counts until its current status is durable, and an altered disk counts as both until a start has diagnosed it.
  */
 final class DiskFaultBound implements ClusterObserver {
     private final SimulatedCluster cluster;

@@ -18,7 +18,7 @@ public final class RandomActivity {
     private final Workload workload;
     private final DiskFaultBound diskFaultBound;
     private final Faults faults;
-    private final AimedFaults aimedFaults;
+    private final TriggeredFaults triggeredFaults;
     private final CoarseSteps coarseSteps;
 
     public RandomActivity(Script script) {
@@ -29,11 +29,11 @@ public final class RandomActivity {
         this.workload = new Workload(cluster, schedule);
         this.diskFaultBound = new DiskFaultBound(cluster);
         this.faults = new Faults(cluster, schedule, diskFaultBound);
-        this.aimedFaults = new AimedFaults(cluster, schedule, faults);
+        this.triggeredFaults = new TriggeredFaults(cluster, schedule, faults);
         this.coarseSteps = new CoarseSteps(script, schedule, workload);
         cluster.addObserver(diskFaultBound);
         cluster.addObserver(faults);
-        cluster.addObserver(aimedFaults);
+        cluster.addObserver(triggeredFaults);
     }
 
     /** Adds the {@link MaintenanceFaults} to the faults that this run can draw. */
@@ -66,7 +66,7 @@ public final class RandomActivity {
         cluster.getNodes().forEach(faults::saveDiskImage);
         cluster.getNetwork().setFaults(RandomSettings.drawNetworkFaults(random));
         script.runAll().allowElections();
-        aimedFaults.setEnabled(true);
+        triggeredFaults.setEnabled(true);
         schedule.runRepeatedly(durationNanos / random.drawChoice(5, 20, 50), () -> workload.submitWrites(drawTarget()));
         schedule.runRepeatedly(
                 durationNanos / random.drawChoice(5, 30), () -> workload.submitRecall(schedule.drawNode()));
@@ -77,7 +77,7 @@ public final class RandomActivity {
         schedule.runRepeatedly(durationNanos / 30, () -> cluster.getNetwork().deliverLatePackets(2));
         schedule.runRepeatedly(durationNanos / 6, () -> faults.saveDiskImage(schedule.drawNode()));
         script.runFor(durationNanos);
-        aimedFaults.setEnabled(false);
+        triggeredFaults.setEnabled(false);
     }
 
     /**

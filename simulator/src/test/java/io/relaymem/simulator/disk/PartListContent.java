@@ -2,7 +2,6 @@ package io.relaymem.simulator.disk;
 
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.storage.Buffers;
-import io.relaymem.storage.StorageLimits;
 import io.relaymem.storage.snapshot.SnapshotContent;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;

@@ -4,7 +4,6 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import io.relaymem.storage.DataDirectory;
 import io.relaymem.storage.NodeStorage;
-import io.relaymem.storage.StorageLimits;
 import io.relaymem.storage.file.DiskFile;
 import io.relaymem.storage.file.OpenMode;
 import java.io.IOException;

@@ -14,7 +14,6 @@ import io.relaymem.storage.StorageConfig;
 import io.relaymem.storage.StorageContext;
 import io.relaymem.storage.StorageException;
 import io.relaymem.storage.StorageExecutors;
-import io.relaymem.storage.StorageLimits;
 import io.relaymem.storage.file.Disk;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;

@@ -10,7 +10,6 @@ import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.port.WriteAheadLog;
 import io.relaymem.consensus.view.DiskStatus;
-import io.relaymem.storage.StorageLimits;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,7 +86,8 @@ class WalLimitsTest {
 
     @Test
     void stalledDiskStopsTheNodeAtTheBufferLimit() {
-        EntryBatch entries = new EntryBatch(1, ByteBuffer.allocate((int) SimulatedDisk.TINY_LIMITS.maxPendingBytes() / 4));
+        EntryBatch entries =
+                new EntryBatch(1, ByteBuffer.allocate((int) SimulatedDisk.TINY_LIMITS.maxPendingBytes() / 4));
         for (int count = 0; count < 4; count++) {
             assertThat(process.fatalErrors).isEmpty();
             process.storage.getWal().appendEntries(Position.ORIGIN, 0, entries);

@@ -9,7 +9,7 @@ import io.relaymem.simulator.cluster.MigrationAttempt;
 import io.relaymem.simulator.event.EventQueue;
 import org.junit.jupiter.api.Test;
 
-/** Operator commands are judged by the phase at their own log entry. */
+/** Operator commands are validated against the phase at their own log entry. */
 class MigrationCommandTest extends Scenario {
     @Test
     void intentAfterAnAbortHasNoEffect() {

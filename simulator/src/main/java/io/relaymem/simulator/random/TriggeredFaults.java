@@ -11,7 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Injects faults directly after the short steps of elections, the handoff, snapshots and compaction. */
-final class AimedFaults implements ClusterObserver {
+final class TriggeredFaults implements ClusterObserver {
     /** Ends a cycle in which each fault causes the step that triggers the next. */
     private static final int MAX_FAULT_COUNT = 10;
 
@@ -35,7 +35,7 @@ final class AimedFaults implements ClusterObserver {
     private final int messageRate;
     private int remainingCount;
 
-    AimedFaults(SimulatedCluster cluster, Schedule schedule, Faults faults) {
+    TriggeredFaults(SimulatedCluster cluster, Schedule schedule, Faults faults) {
         this.cluster = cluster;
         this.random = cluster.getRandom();
         this.schedule = schedule;
@@ -53,18 +53,18 @@ final class AimedFaults implements ClusterObserver {
     @Override
     public void onReplicaEvent(SimulatedNode node, ReplicaListener.Event event, String detail) {
         if (random.drawEvent(ratesByEvent[event.ordinal()])) {
-            aimFault(node);
+            scheduleFault(node);
         }
     }
 
     @Override
     public void onDelivered(Packet packet) {
         if (messageType.isInstance(packet.message()) && random.drawEvent(messageRate)) {
-            aimFault(cluster.getNode(random.nextBoolean() ? packet.sender() : packet.receiver()));
+            scheduleFault(cluster.getNode(random.nextBoolean() ? packet.sender() : packet.receiver()));
         }
     }
 
-    private void aimFault(SimulatedNode node) {
+    private void scheduleFault(SimulatedNode node) {
         if (remainingCount == 0) {
             return;
         }
