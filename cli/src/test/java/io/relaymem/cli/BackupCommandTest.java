@@ -40,14 +40,8 @@ class BackupCommandTest {
     @EnumSource(names = {"SHADOW", "RAFT"})
     void backupDuringWritesRestoresExactlyTheStateAtItsIndex(Phase phase) throws IOException {
         Path file = backupDirectory.resolve("daily backup");
-        LocalCluster source = LocalCluster.start(
-                sourceFixture.getDirectory(),
-                ClusterOptions.builder()
-                        .nodeCount(3)
-                        .phase(phase)
-                        .dimension(8)
-                        .basePort(FreePorts.findBasePort())
-                        .build());
+        LocalCluster source = sourceFixture.startCluster(
+                ClusterOptions.builder().nodeCount(3).phase(phase).dimension(8));
         MemoryRequests requests = new MemoryRequests(source);
         JsonNode firstWrite = MemoryRequests.createRemember("forgotten", "a secret");
         JsonNode firstResult = requests.sendUntilSuccess(1, "remember", firstWrite);

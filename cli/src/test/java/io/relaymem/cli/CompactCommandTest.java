@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.MemoryRequests;
 import io.relaymem.cluster.ClusterOptions;
-import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.Polling;
 import io.relaymem.consensus.view.Phase;
@@ -27,14 +26,8 @@ class CompactCommandTest {
     @Test
     void forgottenTextLeavesAllFilesOnCommandAndOnAnIdleClustersSchedule() throws IOException {
         Path directory = fixture.getDirectory();
-        LocalCluster cluster = LocalCluster.start(
-                directory,
-                ClusterOptions.builder()
-                        .nodeCount(3)
-                        .phase(Phase.SHADOW)
-                        .snapshotTriggerBytes(1)
-                        .basePort(FreePorts.findBasePort())
-                        .build());
+        LocalCluster cluster = fixture.startCluster(
+                ClusterOptions.builder().nodeCount(3).phase(Phase.SHADOW).snapshotTriggerBytes(1));
         MemoryRequests requests = new MemoryRequests(cluster);
         requests.rememberText("kept", "x".repeat(1_000));
         requests.rememberText("first", FIRST_SECRET);

@@ -10,7 +10,6 @@ import io.relaymem.cli.support.MemoryRequests;
 import io.relaymem.cli.support.ProgramResult;
 import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.ClusterOptions;
-import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.Polling;
 import io.relaymem.consensus.request.MigrationStep;
@@ -37,8 +36,8 @@ class MaintenanceCommandTest {
     @Test
     void transfersAndARollingRestartFailNoRequest() throws IOException {
         // A client's request would time out long before this lease expired.
-        LocalCluster cluster =
-                startCluster(ClusterOptions.builder().phase(Phase.SHADOW).leaseMs(600_000));
+        LocalCluster cluster = fixture.startCluster(
+                ClusterOptions.builder().phase(Phase.SHADOW).leaseMs(600_000));
         try (JavaClientLoad load = new JavaClientLoad(cluster)) {
             transferToNextNode(cluster, load);
             List<Long> formerPids =
@@ -63,7 +62,7 @@ class MaintenanceCommandTest {
 
     @Test
     void replacementsTakeOverAndTheOldMachinesStop() throws IOException {
-        LocalCluster cluster = startCluster(ClusterOptions.builder().phase(Phase.RAFT));
+        LocalCluster cluster = fixture.startCluster(ClusterOptions.builder().phase(Phase.RAFT));
         MemoryRequests requests = new MemoryRequests(cluster);
         requests.rememberText("marker", "written before the replacements");
         try (JavaClientLoad load = new JavaClientLoad(cluster)) {
@@ -95,12 +94,6 @@ class MaintenanceCommandTest {
         assertThat(cluster.getAdmin(2).getStatus().json().findValuesAsText("host"))
                 .containsExactly("127.0.0.2", "127.0.0.1", "127.0.0.1", "127.0.0.1", "127.0.0.3");
         assertReplacementNeedsConsentWithoutAQuorum(cluster.getNode(2));
-    }
-
-    private LocalCluster startCluster(ClusterOptions.Builder options) {
-        return LocalCluster.start(
-                fixture.getDirectory(),
-                options.basePort(FreePorts.findBasePort()).build());
     }
 
     private int transferToNextNode(LocalCluster cluster, JavaClientLoad load) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.MemoryRequests;
 import io.relaymem.cluster.ClusterOptions;
-import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.NodeDisk;
 import io.relaymem.cluster.Polling;
@@ -25,12 +24,7 @@ class RecoverCommandTest {
     @EnumSource(names = {"LEGACY", "RAFT"})
     void declareCurrentRestoresAQuorumAfterThreeDisksAreLost(Phase phase) {
         Path directory = fixture.getDirectory();
-        LocalCluster cluster = LocalCluster.start(
-                directory,
-                ClusterOptions.builder()
-                        .phase(phase)
-                        .basePort(FreePorts.findBasePort())
-                        .build());
+        LocalCluster cluster = fixture.startCluster(ClusterOptions.builder().phase(phase));
         MemoryRequests requests = new MemoryRequests(cluster);
         cluster.killNodes(1, 2);
         requests.rememberText("marker", "durable on nodes 3 to 5");

@@ -28,7 +28,6 @@ public record StorageLimits(
     public static final StorageLimits DEFAULT = new StorageLimits(
             512, LocalDisk.PAGE_BYTES, 256 << 10, 1 << 20, 1 << 20, 128 << 20, 256 << 10, 16 << 20, 40);
 
-
     public StorageLimits {
         requireMultiple("pageBytes", pageBytes, sectorBytes);
         requireMultiple("blockBytes", blockBytes, pageBytes);

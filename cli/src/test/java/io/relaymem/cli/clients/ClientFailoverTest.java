@@ -7,7 +7,6 @@ import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.Concurrency;
 import io.relaymem.client.RelaymemClient;
 import io.relaymem.cluster.ClusterOptions;
-import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.cluster.security.TokenFileEditor;
@@ -36,14 +35,8 @@ class ClientFailoverTest {
     @Test
     void acknowledgedWritesSurviveAHandoffAndAKilledLeader() {
         Endpoint.Security security = createDataToken();
-        LocalCluster cluster = LocalCluster.start(
-                fixture.getDirectory(),
-                ClusterOptions.builder()
-                        .nodeCount(3)
-                        .tokens(true)
-                        .tls(true)
-                        .basePort(FreePorts.findBasePort())
-                        .build());
+        LocalCluster cluster = fixture.startCluster(
+                ClusterOptions.builder().nodeCount(3).tokens(true).tls(true));
         availableNodeIds.addAll(cluster.getNodeIds());
         Endpoint endpoint = new Endpoint(
                 () -> cluster.getNode(availableNodeIds.getFirst()).getRespAddress(), Optional.of(security));

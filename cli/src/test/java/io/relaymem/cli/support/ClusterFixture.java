@@ -45,9 +45,14 @@ public final class ClusterFixture implements BeforeEachCallback, AfterEachCallba
         return directory;
     }
 
+    /** Starts a cluster on free ports, without a load. */
+    public LocalCluster startCluster(ClusterOptions.Builder options) {
+        return LocalCluster.start(
+                directory, options.basePort(FreePorts.findBasePort()).build());
+    }
+
     public LocalCluster startUnderLoad(ClusterOptions.Builder options) {
-        cluster = LocalCluster.start(
-                getDirectory(), options.basePort(FreePorts.findBasePort()).build());
+        cluster = startCluster(options);
         load = CheckedRun.start(
                 cluster, WorkloadOptions.atRate(REQUESTS_PER_SECOND).withSeed(1), getHistoryFile());
         waitForWrites();

@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Applies one acknowledged write to a copy of a namespace's state, and judges its conditions and count. */
+/** Applies one acknowledged write to a copy of a namespace's state, and checks its conditions and count. */
 final class WriteModel {
     private final Map<String, StoredMemory> state;
     private final Comparison comparison = new Comparison();
