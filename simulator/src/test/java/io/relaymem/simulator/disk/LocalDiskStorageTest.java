@@ -80,7 +80,7 @@ class LocalDiskStorageTest {
                 config.witnessDirectory(),
                 config.clusterId(),
                 config.nodeId() + 1,
-                StorageLimits.TINY);
+                SimulatedDisk.TINY_LIMITS);
         NodeStorage.format(disk, smallPages);
 
         assertThatThrownBy(() -> openAndDiagnose(smallPages)).hasMessageContaining("does not support direct I/O");
