@@ -18,7 +18,7 @@ assemble_distribution() {
     exit_with_error "jlink of $JAVA_HOME failed. conda-forge's JDK cannot create a runtime; set JAVA_HOME to Temurin."
   cp "$PROJECT_DIRECTORY/packaging/relaymem" "$output_directory/bin"
   cp "$PROJECT_DIRECTORY/scripts/launch.sh" "$NODE_JVM_OPTIONS_FILE" "$output_directory/lib"
-  cp -r "$PROJECT_DIRECTORY"/{CHANGELOG.md,LICENSE,README.md,docs,journal,python} "$output_directory"
+  cp -r "$PROJECT_DIRECTORY"/{CHANGELOG.md,LICENSE,README.md,docs,journal,monitoring,python} "$output_directory"
 }
 
 build_archive() {

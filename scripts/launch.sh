@@ -10,6 +10,8 @@ launch_command() {
     shift
   fi
   jar_file=$(find_jar "$module")
+  # Containers, cron and MCP clients set no locale, and the JVM would then decode arguments and paths as ASCII.
+  [[ ${LC_ALL:-${LC_CTYPE:-${LANG:-C}}} != @(C|POSIX) ]] || export LC_ALL=C.UTF-8
   case $command in
     node)
       read -ra jvm_options <<<"${RELAYMEM_NODE_JVM_OPTIONS:-}"

@@ -11,7 +11,7 @@ const { NODE_URL, OPERATOR_TOKEN, THIRD_NODE_PID } = process.env;
 const browser = await chromium.launch({
   executablePath: execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim(),
   // Chromium otherwise looks up its vendor's hosts at every start.
-  args: ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"],
+  args: ["--host-resolver-rules=MAP rebound.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"],
 });
 after(() => browser.close());
 
@@ -125,6 +125,18 @@ test("names what blocks the handoff, and shows markup as text", async () => {
   await waitForText("#blockers", "digests differ at index 1,234");
   await Promise.all(["#identity", "#blockers", "#recovery", "#nodes"].map((selector) => waitForText(selector, markup)));
   assert.equal(await page.locator("#injected").count(), 0);
+});
+
+test("the node refuses a form of another origin, and a rebound host name", async () => {
+  const otherPage = await browser.newPage();
+  await otherPage.setContent(`<form method="post" enctype="text/plain" action="${NODE_URL}/v1/forget-all"><button>`);
+  const formResponse = otherPage.waitForResponse("**/v1/forget-all");
+  await otherPage.getByRole("button").click();
+  assert.equal((await formResponse).status(), 403);
+
+  const reboundPage = await browser.newPage();
+  const reboundResponse = await reboundPage.goto(`http://rebound.test:${new URL(NODE_URL).port}/health`);
+  assert.equal(reboundResponse.status(), 403);
 });
 
 test("fits a narrow screen", async () => {

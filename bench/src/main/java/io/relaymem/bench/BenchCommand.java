@@ -7,6 +7,7 @@ import io.relaymem.bench.relaymem.FleetTarget;
 import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Workload;
 import io.relaymem.client.core.Addresses;
+import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.LocalFleet;
 import io.relaymem.cluster.security.CredentialOptions;
 import java.net.InetSocketAddress;
@@ -25,7 +26,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** The {@code bench} command. */
-@Command(name = "bench", description = "Measure throughput and latency under a workload, checking every answer.")
+@Command(name = "bench", description = "Measures throughput and latency under a workload, checking every answer.")
 public final class BenchCommand implements Callable<Integer> {
     @Mixin
     private BenchOptions options = new BenchOptions();
@@ -38,11 +39,11 @@ public final class BenchCommand implements Callable<Integer> {
     private @Nullable Path directory;
 
     @Option(
-            names = "--endpoint",
+            names = "--address",
             paramLabel = "HOST:PORT",
             converter = AddressConverter.class,
             description = "Use the cluster or fleet of the node with this RESP port, for a workload without events.")
-    private @Nullable InetSocketAddress endpoint;
+    private @Nullable InetSocketAddress address;
 
     @Option(names = "--protocol", paramLabel = "resp|http", description = "Client protocol. Default: resp.")
     private ClientProtocol protocol = ClientProtocol.RESP;
@@ -64,22 +65,22 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private Target startTarget(Workload workload) {
-        if (endpoint == null && directory != null && LocalFleet.isFleetDirectory(directory)) {
+        if (address == null && directory != null && LocalFleet.isFleetDirectory(directory)) {
             return attachFleet(directory);
         }
-        if (endpoint == null) {
+        if (address == null) {
             return directory == null
                     ? ClusterTarget.startCluster(workload, protocol)
-                    : ClusterTarget.attachCluster(directory, protocol);
+                    : ClusterTarget.attachCluster(LocalCluster.open(directory, credentials.readOptions()), protocol);
         }
         if (directory != null
                 || protocol == ClientProtocol.HTTP
                 || !workload.events().isEmpty()) {
             throw new ParameterException(
                     Objects.requireNonNull(spec).commandLine(),
-                    "--endpoint cannot be combined with --dir, --protocol http or a workload that has events");
+                    "--address cannot be combined with --dir, --protocol http or a workload that has events");
         }
-        return new EndpointTarget(List.of(endpoint), credentials.readCredentials());
+        return new EndpointTarget(List.of(address), credentials.readCredentials());
     }
 
     private Target attachFleet(Path fleetDirectory) {
@@ -87,10 +88,11 @@ public final class BenchCommand implements Callable<Integer> {
         if (protocol == ClientProtocol.HTTP) {
             throw new ParameterException(commandLine, "--protocol http cannot be used with a fleet");
         }
-        return new FleetTarget(fleetDirectory, keepData, commandLine.getErr()::println);
+        return new FleetTarget(
+                LocalFleet.open(fleetDirectory, credentials.readOptions()), keepData, commandLine.getErr()::println);
     }
 
-    /** Parses {@code --endpoint}. */
+    /** Parses {@code --address}. */
     static final class AddressConverter implements ITypeConverter<InetSocketAddress> {
         @Override
         public InetSocketAddress convert(String value) {

@@ -1,8 +1,10 @@
 package io.relaymem.cli;
 
+import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.consensus.view.Phase;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +95,15 @@ final class ClusterCreationOptions {
     ClusterOptions.Builder applyTo(ClusterOptions.Builder builder) {
         listSettings().forEach(setting -> setting.applyTo(builder));
         return builder;
+    }
+
+    /** Fails before an existing cluster starts without the protection that the command asks for. */
+    void requireRequestedSecurity(ClusterOptions storedOptions) {
+        if ((Objects.equals(tokens, true) && !storedOptions.tokens())
+                || (Objects.equals(tls, true) && !storedOptions.tls())) {
+            throw new ClusterException(
+                    "--tokens and --tls cannot be added to an existing cluster; use a new --dir, and restore a backup into it to keep the data");
+        }
     }
 
     void warnAboutIgnoredOptions(ClusterOptions storedOptions, ReportOutput output) {

@@ -39,6 +39,8 @@ final class ClusterUpCommand implements Runnable {
     public void run() {
         if (backupFile != null) {
             restoreCluster(new BackupFile(backupFile));
+        } else if (LocalCluster.isClusterDirectory(directory.getPath())) {
+            creation.requireRequestedSecurity(directory.openCluster().getOptions());
         }
         try (LocalCluster cluster =
                 LocalCluster.start(directory.getPath(), creation.createBuilder().build())) {

@@ -1,22 +1,24 @@
 package io.relaymem.cli;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.cluster.AdminException;
-import io.relaymem.cluster.ClusterException;
+import io.relaymem.cluster.ParallelTasks;
+import io.relaymem.cluster.StorageClient;
 import io.relaymem.consensus.port.SnapshotDescriptor;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-/** {@code relaymem compact}. The nodes compact one after another, so that only one disk is busy. */
+/** {@code relaymem compact}. A cluster's nodes compact one after another, so that only one of its disks is busy. */
 @Command(
         name = "compact",
         description =
                 "Erases forgotten, replaced and expired memories from the nodes' files, and deletes quarantined files.")
 final class CompactCommand implements Runnable {
+    private static final int CONCURRENT_CLUSTER_COUNT = 10;
+
     @Mixin
     private StorageOptions target = new StorageOptions();
 
@@ -25,26 +27,35 @@ final class CompactCommand implements Runnable {
 
     @Override
     public void run() {
-        ObjectNode report = JsonNodeFactory.instance.objectNode();
-        ArrayNode results = report.putArray("nodes");
-        List<String> lines = new ArrayList<>();
-        List<String> failedNames = new ArrayList<>();
-        target.openAllNodes().forEach((name, client) -> {
-            ObjectNode result = results.addObject().put("name", name);
-            try {
-                SnapshotDescriptor snapshot = client.compactFiles();
-                long index = snapshot.metadata().getClientIndex();
-                result.put("index", index).put("snapshot_bytes", snapshot.byteCount());
-                lines.add(name + ": compacted through index " + index + ", " + snapshot.byteCount() + " bytes");
-            } catch (AdminException error) {
-                result.put("error", error.getMessage());
-                lines.add(name + ": " + error.getMessage());
-                failedNames.add(name);
-            }
-        });
-        output.printReport(report, String.join("\n", lines));
-        if (!failedNames.isEmpty()) {
-            throw new ClusterException("forgotten data may remain on " + String.join(", ", failedNames));
+        compactClusters(List.of(target.openAllNodes()), output);
+    }
+
+    /** Compacts the named nodes of each cluster, and fails at the end if any of them failed. */
+    static void compactClusters(List<Map<String, StorageClient>> clusters, ReportOutput output) {
+        List<ObjectNode> results = ParallelTasks.mapAll(
+                        clusters,
+                        CONCURRENT_CLUSTER_COUNT,
+                        nodes -> nodes.entrySet().stream()
+                                .map(node -> compactNode(node.getKey(), node.getValue(), output))
+                                .toList())
+                .stream()
+                .flatMap(List::stream)
+                .toList();
+        output.printResults("nodes", results, "forgotten data may remain on ");
+    }
+
+    private static ObjectNode compactNode(String name, StorageClient client, ReportOutput output) {
+        try {
+            SnapshotDescriptor snapshot = client.compactFiles();
+            long index = snapshot.metadata().getClientIndex();
+            output.printProgress(name + ": compacted through index " + index + ", " + snapshot.byteCount() + " bytes");
+            return JsonNodeFactory.instance
+                    .objectNode()
+                    .put("name", name)
+                    .put("index", index)
+                    .put("snapshot_bytes", snapshot.byteCount());
+        } catch (AdminException error) {
+            return output.printFailure(name, error);
         }
     }
 }

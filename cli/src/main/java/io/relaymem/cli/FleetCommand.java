@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "fleet",
         description = "Manages many clusters that divide the namespaces among them.",
-        subcommands = {FleetMigrateCommand.class, FleetConfigureCommand.class})
+        subcommands = {FleetMigrateCommand.class, FleetConfigureCommand.class, FleetBackupCommand.class})
 final class FleetCommand {
     @Command(
             name = "up",
@@ -36,7 +36,12 @@ final class FleetCommand {
                     Integer clusterCount,
             @Mixin ClusterCreationOptions creation,
             @Mixin ReportOutput output) {
-        if (clusterCount == null && !LocalFleet.isFleetDirectory(directory.getPath())) {
+        if (LocalFleet.isFleetDirectory(directory.getPath())) {
+            creation.requireRequestedSecurity(LocalFleet.open(directory.getPath())
+                    .getClusters()
+                    .getFirst()
+                    .getOptions());
+        } else if (clusterCount == null) {
             throw new ClusterException("--clusters is required, because " + directory.getPath() + " has no fleet yet");
         }
         LocalFleet fleet = LocalFleet.start(
@@ -60,8 +65,23 @@ final class FleetCommand {
             @Mixin ReportOutput output) {
         List<ClusterHealth> clusters = printHealth(location.listAdmins(credentials), output);
         if (clusters.stream().allMatch(cluster -> cluster.statuses().isEmpty())) {
-            throw new ClusterException("no node of the fleet reported its status");
+            throw new ClusterException("no node of the fleet reported its status; the first "
+                    + clusters.getFirst().errorsByNodeId().get(1));
         }
+    }
+
+    @Command(
+            name = "compact",
+            description = "Erases forgotten, replaced and expired memories from the files of all nodes.")
+    void compactFleet(
+            @ArgGroup(multiplicity = "1") FleetLocation location,
+            @Mixin CredentialOptions credentials,
+            @Mixin ReportOutput output) {
+        CompactCommand.compactClusters(
+                location.listAdmins(credentials).stream()
+                        .map(ClusterAdmin::openAllNodes)
+                        .toList(),
+                output);
     }
 
     @Command(name = "down", description = "Stops all nodes of a fleet on this machine and keeps their data.")

@@ -21,7 +21,8 @@ final class FleetLocation {
 
     List<ClusterAdmin> listAdmins(CredentialOptions credentials) {
         return file == null
-                ? openLocalFleet().listAdmins()
+                ? LocalFleet.open(Objects.requireNonNull(directory), credentials.readOptions())
+                        .listAdmins()
                 : ClusterAdmin.listAdmins(FleetMap.readFile(file), credentials.readCredentials());
     }
 

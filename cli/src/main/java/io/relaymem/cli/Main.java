@@ -9,6 +9,7 @@ import io.relaymem.cli.data.ImportCommand;
 import io.relaymem.cli.data.NamespacesCommand;
 import io.relaymem.cli.data.RecallCommand;
 import io.relaymem.cli.data.RememberCommand;
+import io.relaymem.consensus.view.Phase;
 import io.relaymem.simulator.SimulateCommand;
 import io.relaymem.verification.chaos.ChaosCommand;
 import io.relaymem.verification.check.CheckHistoryCommand;
@@ -27,11 +28,11 @@ import picocli.CommandLine.Model.OptionSpec;
         name = "relaymem",
         description = "A replicated memory database for assistant agents.",
         footer = {
-            "  mcp            Serves one namespace to an agent, as an MCP server.",
+            "  mcp               Serves one namespace to an agent, as an MCP server.",
             "Only in a checkout:",
-            "  test           Checks the format, lints, and runs all tests.",
-            "  archive        Builds an archive with its own Java runtime.",
-            "  peers          Runs the benchmark against other systems.",
+            "  test              Checks the format, lints, and runs all tests.",
+            "  archive           Builds an archive with its own Java runtime.",
+            "  peers             Runs the benchmark against other systems.",
             "%n`relaymem COMMAND --help` describes a command. To begin, run `relaymem demo`."
         },
         mixinStandardHelpOptions = true,
@@ -61,7 +62,8 @@ import picocli.CommandLine.Model.OptionSpec;
             PowerLossCommand.class,
             CheckHistoryCommand.class,
             SimulateCommand.class,
-            CompletionCommand.class
+            CompletionCommand.class,
+            CommandLine.HelpCommand.class
         })
 public final class Main {
     private Main() {}
@@ -77,7 +79,8 @@ public final class Main {
         CommandLine commandLine = new CommandLine(new Main())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
-                .setParameterExceptionHandler((exception, _) -> ErrorReporter.reportUsageError(exception))
+                .registerConverter(Phase.class, new PhaseConverter())
+                .setParameterExceptionHandler(ErrorReporter::reportUsageError)
                 .setExecutionExceptionHandler(
                         (exception, command, _) -> ErrorReporter.reportFailure(exception, command));
         addHelpOptions(commandLine);

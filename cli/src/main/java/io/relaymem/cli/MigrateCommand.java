@@ -37,14 +37,24 @@ final class MigrateCommand {
         AdminClient openAnyNode(CredentialOptions credentials) {
             return endpoint != null
                     ? endpoint.createAdmin(credentials)
-                    : LocalCluster.open(Objects.requireNonNull(directory)).selectAdmin();
+                    : LocalCluster.open(Objects.requireNonNull(directory), credentials.readOptions())
+                            .selectAdmin();
         }
 
         MigrationTarget openTarget(CredentialOptions credentials) {
             return endpoint != null
                     ? endpoint.createAdmin(credentials)
-                    : LocalCluster.open(Objects.requireNonNull(directory));
+                    : LocalCluster.open(Objects.requireNonNull(directory), credentials.readOptions());
         }
+    }
+
+    @Command(name = "status", description = "Prints the phase, the owner, the epoch and the leader.")
+    void printStatus(
+            @ArgGroup(multiplicity = "1") TargetOptions target,
+            @Mixin CredentialOptions credentials,
+            @Mixin ReportOutput output) {
+        NodeStatus status = target.openAnyNode(credentials).getStatus();
+        output.printReport(status.json(), TextReports.formatView(status));
     }
 
     @Command(name = "start", description = "Starts Raft in shadow. The legacy layer keeps the writes.")
@@ -63,7 +73,8 @@ final class MigrateCommand {
         DigestReport report = target.openTarget(credentials).checkDigests();
         output.printReport(report.json(), TextReports.formatDigests(report));
         if (report.hasDifference()) {
-            throw new ClusterException("the state digests differ, which blocks the handoff; see docs/operations.md");
+            throw new ClusterException(
+                    "the state digests differ, which blocks the handoff; see docs/migration-runbook.md");
         }
     }
 

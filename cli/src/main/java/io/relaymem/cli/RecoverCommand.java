@@ -43,7 +43,8 @@ final class RecoverCommand {
 
         AdminClient openAdmin(CredentialOptions credentials) {
             return localNode != null
-                    ? LocalCluster.open(localNode.directory).getAdmin(localNode.nodeId)
+                    ? LocalCluster.open(localNode.directory, credentials.readOptions())
+                            .getAdmin(localNode.nodeId)
                     : Objects.requireNonNull(endpoint).createAdmin(credentials);
         }
     }

@@ -65,7 +65,8 @@ final class ReplaceNodeCommand implements Runnable {
         MachineReplacement replacement = new MachineReplacement(host, acceptsDataLoss);
         NodeAddress address = node.local == null
                 ? replacement.replaceMachine(node.remote.endpoint.createAdmin(credentials), node.remote.configFile)
-                : replacement.replaceLocalNode(LocalCluster.open(node.local.directory), node.local.nodeId);
+                : replacement.replaceLocalNode(
+                        LocalCluster.open(node.local.directory, credentials.readOptions()), node.local.nodeId);
         output.printReport(
                 JsonNodeFactory.instance
                         .objectNode()

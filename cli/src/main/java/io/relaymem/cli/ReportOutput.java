@@ -1,6 +1,10 @@
 package io.relaymem.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.relaymem.cluster.ClusterException;
+import java.util.List;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -25,5 +29,27 @@ final class ReportOutput {
 
     void printWarning(String message) {
         command.commandLine().getErr().println("relaymem: warning: " + message);
+    }
+
+    /** Reports that the work on the node or cluster {@code name} failed, and returns its entry for {@link #printResults}. */
+    ObjectNode printFailure(String name, RuntimeException error) {
+        printProgress(name + ": " + error.getMessage());
+        return JsonNodeFactory.instance.objectNode().put("name", name).put("error", error.getMessage());
+    }
+
+    /** Ends a command that has printed each result as progress. Throws {@code failurePrefix} and the failed names, if any. */
+    void printResults(String key, List<ObjectNode> results, String failurePrefix) {
+        if (json) {
+            command.commandLine()
+                    .getOut()
+                    .println(JsonNodeFactory.instance.objectNode().putPOJO(key, results));
+        }
+        List<String> failedNames = results.stream()
+                .filter(result -> result.has("error"))
+                .map(result -> result.path("name").asText())
+                .toList();
+        if (!failedNames.isEmpty()) {
+            throw new ClusterException(failurePrefix + String.join(", ", failedNames));
+        }
     }
 }

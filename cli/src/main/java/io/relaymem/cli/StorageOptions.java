@@ -3,10 +3,8 @@ package io.relaymem.cli;
 import io.relaymem.cluster.AdminClient;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.MigrationTarget;
-import io.relaymem.cluster.NodeStatus;
 import io.relaymem.cluster.StorageClient;
 import io.relaymem.cluster.security.CredentialOptions;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import picocli.CommandLine.ArgGroup;
@@ -37,7 +35,7 @@ final class StorageOptions {
         return clients;
     }
 
-    /** Returns the node of an endpoint, or one of a directory: if possible a follower, which spares the leader's disk. */
+    /** Returns the node of an endpoint, or the best source of a backup in a directory. */
     StorageClient openOneNode() {
         MigrationTarget opened = target.openTarget(credentials);
         return new StorageClient(
@@ -45,9 +43,7 @@ final class StorageOptions {
     }
 
     private static AdminClient selectNode(LocalCluster cluster) {
-        return cluster.getStatuses().stream()
-                .filter(status -> status.servesRecalls() && !status.acceptsWrites())
-                .max(Comparator.comparingLong(NodeStatus::appliedIndex))
+        return StorageClient.findBackupSource(cluster.getStatuses())
                 .map(status -> cluster.getAdmin(status.node()))
                 .orElseGet(cluster::selectAdmin);
     }

@@ -25,7 +25,14 @@ class CommandErrorTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            clustr                                           | did you mean cluster
+            clustr                                           | cluster, compact
+            migrate stat                                     | start, status
+            cluster up --dir DIR --node 3                    | did you mean --nodes
+            cluster up --dir DIR --phase shadwo              | expected legacy, shadow, raft or finalized
+            remember --dir DIR u1 m1 -cold                   | put -- before
+            backup verify --file absent                      | absent (No such file or directory)
+            fleet configure --hosts absent --output DIR      | absent (No such file or directory)
+            migrate check --dir DIR --token-file absent      | token file: absent (No such file or directory)
             cluster                                          | start-node
             cluster up                                       | --dir
             cluster up --dir DIR --nodes 4                   | nodes must be 3, 5 or 7, got 4

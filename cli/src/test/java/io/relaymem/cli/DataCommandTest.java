@@ -87,6 +87,7 @@ class DataCommandTest {
         assertThat(runSuccessfully("recall", "basic", "m2", "--json"))
                 .contains("\"text\":\"@second\"", "expires_at_ms");
         assertOneLineError(runOnFleet("remember", "basic", "m1", "other", "--if-version=0"), "if_version");
+        assertThat(runOnFleet("recall", "basic", "a question").errorOutput()).contains("no memory has this ID");
         assertOneLineError(runOnFleet("forget", "basic"), "ID and --all");
         assertThat(runSuccessfully("forget", "basic", "m1", "--json")).contains("\"count\":1");
         assertThat(runSuccessfully("recall", "basic")).isEqualTo("m2  @second\n");
@@ -125,6 +126,15 @@ class DataCommandTest {
                 .isEqualTo(expected);
         assertThat(client.get("copy/1", "expiring").orElseThrow().expiresAt())
                 .isBetween(expiresAt.minusSeconds(1), expiresAt.plus(ClientOptions.DEFAULTS.timeout()));
+    }
+
+    @Test
+    void importOfOverASecondReportsProgress() throws IOException {
+        Files.writeString(file, "{\"id\":\"m1\",\"text\":\"tea\"}\n".repeat(8));
+
+        assertThat(runOnFleet("import", file, "--namespace=progress", "--rate=5")
+                        .errorOutput())
+                .containsPattern("import: [2-8] of 8 memories");
     }
 
     @Test

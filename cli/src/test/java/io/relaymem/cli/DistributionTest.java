@@ -60,9 +60,9 @@ class DistributionTest {
                 "--tokens",
                 "--base-port",
                 FreePorts.findBasePort());
-        runInstalledCommand("remember", "--dir", directory, "u1", "m1", "likes tea");
+        runInstalledCommand("remember", "--dir", directory, "u1", "m1", "likes café");
 
-        assertThat(runInstalledCommand("recall", "--dir", directory, "u1")).contains("likes tea");
+        assertThat(runInstalledCommand("recall", "--dir", directory, "u1")).contains("likes café");
         LocalCluster cluster = LocalCluster.open(directory);
         assertThat(cluster.getAdmin(1).get("/metrics").body()).contains("relaymem_memories");
         assertThat(ProcessHandle.of(cluster.getNode(1).pid())
@@ -78,7 +78,8 @@ class DistributionTest {
     }
 
     @Test
-    void mcpServerIsIncluded() {
+    void mcpServerAndAlertRulesAreIncluded() {
+        assertThat(installation.resolve("monitoring/alerts.yml")).isNotEmptyFile();
         assertThat(runInstalledCommand("mcp", "--help")).contains("Usage: relaymem mcp");
     }
 

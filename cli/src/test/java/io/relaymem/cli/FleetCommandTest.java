@@ -21,6 +21,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -77,6 +78,10 @@ class FleetCommandTest {
                 assertThat(owner.getNode(1).respPort()).isEqualTo(basePort + 100 * index + 1);
             }
         }
+        assertThat(Commands.runWithEnvironment(
+                                Map.of("RELAYMEM_CA_FILE", "another-fleet.pem"), "namespaces", "--dir", directory)
+                        .requireOutput())
+                .hasLineCount(CLUSTER_COUNT);
         assertThat(ProgramResult.runRedisCli(seed, "CLUSTER", "SLOTS"))
                 .containsSubsequence("0", "5461", "5462", "10922", "10923", "16383");
         assertThat(listRedisNodeIds(seed))
@@ -115,7 +120,7 @@ class FleetCommandTest {
 
     @Test
     @Order(3)
-    void aFailedClusterStopsTheMigrationButNotTheOtherClusters() {
+    void aFailedClusterStopsTheMigrationButNotTheOtherClusters(@TempDir Path backupDirectory) {
         Commands.assertOneLineError(
                 runFleet("migrate", "--health-timeout", 0, "--skip", "c1,c3"),
                 "stopped at cluster c2",
@@ -135,6 +140,10 @@ class FleetCommandTest {
                             .count())
                     .isEqualTo(1);
         }
+
+        Commands.assertOneLineError(runFleet("backup", "--output", backupDirectory), "no backup was created of c2\n");
+        assertThat(backupDirectory.toFile().list()).containsExactlyInAnyOrder("c1.backup", "c3.backup");
+        Commands.assertOneLineError(runFleet("compact"), "may remain on c2 node 1, c2 node 2, c2 node 3\n");
 
         runFleet("up").requireOutput();
         assertThat(fleet.readMap().clusters().get(1).nodes().stream().map(FleetNode::pid))
@@ -231,6 +240,10 @@ class FleetCommandTest {
         Commands.assertOneLineError(runFleet("migrate", "--wave-size", 0), "--wave-size must be at least 1, got 0");
         Commands.assertOneLineError(runFleet("migrate", "--skip", "c9"), "no cluster named 'c9'");
         Commands.assertOneLineError(Commands.runCommand("cluster", "up", "--dir", directory), "holds a fleet");
+        Commands.assertOneLineError(Commands.runCommand("compact", "--dir", directory), "holds a fleet");
+        Commands.assertOneLineError(runFleet("up", "--tls"), "cannot be added to an existing cluster");
+        Commands.assertOneLineError(
+                Commands.runCommand("cluster", "up", "--dir", directory.resolve("c1"), "--tokens"), "cannot be added");
         Commands.assertOneLineError(Commands.runCommand("fleet", "status", "--dir", emptyDirectory), "has no fleet");
         Commands.assertOneLineError(
                 Commands.runCommand("fleet", "up", "--dir", emptyDirectory, "--clusters", 0), "clusters must be 1 to");

@@ -11,6 +11,7 @@ import io.relaymem.cluster.FreePorts;
 import io.relaymem.server.Node;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.verification.FileSearch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,19 +56,7 @@ class FleetConfigureCommandTest {
         Path tokenFile = directory.resolve("out/security/operator.token");
         Path caFile = directory.resolve("out/security/ca.pem");
 
-        assertThat(Commands.runCommand(
-                                "fleet",
-                                "migrate",
-                                "--fleet",
-                                fleetFile,
-                                "--observe",
-                                0,
-                                "--token-file",
-                                tokenFile,
-                                "--ca-file",
-                                caFile)
-                        .requireOutput())
-                .contains("Clusters: 2 raft");
+        assertThat(runAsOperator("migrate", "--observe=0").requireOutput()).contains("Clusters: 2 raft");
         assertThat(Commands.runCommand("fleet", "status", "--fleet", fleetFile, "--ca-file", caFile)
                         .output())
                 .contains("UNAUTHENTICATED");
@@ -78,6 +67,15 @@ class FleetConfigureCommandTest {
             assertThat(client.write("foo", Change.remember("m1", "likes tea")).count())
                     .isEqualTo(1);
         }
+        assertThat(runAsOperator("compact", "--json").requireJson().findValues("index"))
+                .hasSameSizeAs(HOSTS);
+        runAsOperator("backup", "--output=" + directory.resolve("monday")).requireOutput();
+        assertThat(FileSearch.findFilesContaining(directory.resolve("monday"), "likes tea"))
+                .containsExactly(directory.resolve("monday/c2.backup"));
+        Commands.assertOneLineError(Commands.runCommand("fleet", "status", "--fleet", fleetFile), "--ca-file");
+        Commands.assertOneLineError(
+                Commands.runCommand("fleet", "status", "--dir", directory.resolve("out")), "use --fleet");
+
         nodes.removeFirst().close();
         Commands.assertOneLineError(
                 Commands.runCommand("fleet", "init-node", "--config", getConfigFile(HOSTS.getFirst())),
@@ -126,6 +124,16 @@ class FleetConfigureCommandTest {
     void namesTheBadLineAndWritesNothing(String commaSeparatedLines, String expectedMessage) throws IOException {
         Commands.assertOneLineError(runConfigure(commaSeparatedLines.replace(',', '\n'), "out", 7400), expectedMessage);
         assertThat(directory.resolve("out")).doesNotExist();
+    }
+
+    private ProgramResult runAsOperator(String subcommand, String option) {
+        return Commands.runCommand(
+                "fleet",
+                subcommand,
+                option,
+                "--fleet=" + directory.resolve("out/fleet.json"),
+                "--token-file=" + directory.resolve("out/security/operator.token"),
+                "--ca-file=" + directory.resolve("out/security/ca.pem"));
     }
 
     private ProgramResult runConfigure(String hostsText, String outputName, int basePort) throws IOException {

@@ -27,6 +27,11 @@ class HelpTest {
     }
 
     @Test
+    void helpCommandDescribesAnotherCommand() {
+        assertThat(Commands.runCommand("help", "cluster").requireOutput()).contains("Usage: relaymem cluster");
+    }
+
+    @Test
     void bashCompletesCommandsAndOptions(@TempDir Path directory) throws IOException {
         Path script = Files.writeString(
                 directory.resolve("completion"),

@@ -22,6 +22,10 @@ class MigrateCommandTest {
         LocalCluster cluster = fixture.startUnderLoad(ClusterOptions.builder());
         assertStepIsBlocked("handoff");
         runStepTwice("start", "shadow");
+        assertThat(Commands.runCommand("migrate", "status", "--dir", fixture.getDirectory())
+                        .requireOutput())
+                .startsWith("phase ")
+                .contains("owner legacy");
         assertStepIsBlocked("finalize");
         runStepTwice("abort", "legacy");
         runStepTwice("start", "shadow");

@@ -24,9 +24,11 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -172,6 +174,44 @@ class SecuredClusterTest {
         assertThat(Commands.runWithEnvironment(environment, "migrate", "start", endpoint)
                         .requireOutput())
                 .contains("phase shadow");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "migrate check",
+                "leader transfer",
+                "compact",
+                "recover declare-current --node=1",
+                "namespaces",
+                "bench --workload=steady"
+            })
+    void tokenFileOverridesTheOperatorTokenOfTheDirectory(String command, @TempDir Path tokenDirectory)
+            throws IOException {
+        Path tokenFile = Files.writeString(tokenDirectory.resolve("token"), "unknown");
+
+        ProgramResult result = runCommand(Stream.concat(
+                        Arrays.stream(command.split(" ")), Stream.of("--dir", directory, "--token-file", tokenFile))
+                .toArray());
+
+        assertThat(result.exitCode()).isNotZero();
+        assertThat(result.output() + result.errorOutput()).contains("the token is unknown");
+    }
+
+    @Test
+    void refusalsNameTheMissingOption() {
+        String address = "--address=127.0.0.1:" + cluster.getNode(1).respPort();
+        assertOneLineError(runCommand("namespaces", address), "--ca-file");
+        assertOneLineError(runCommand("namespaces", address, "--ca-file", caFile), "--token-file");
+        assertOneLineError(
+                runCommand("namespaces", "--dir", directory, "--token-file", agentTokenFile), "give a prefix");
+        assertOneLineError(
+                runCommand(
+                        "namespaces",
+                        "--address=127.0.0.1:" + cluster.getNode(1).httpPort(),
+                        "--ca-file",
+                        caFile),
+                "an HTTP port");
     }
 
     @ParameterizedTest

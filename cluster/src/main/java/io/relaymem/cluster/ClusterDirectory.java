@@ -52,12 +52,13 @@ record ClusterDirectory(Path root) {
                 options.fleet() == null ? root : FleetDirectory.ofCluster(this).root());
     }
 
-    Credentials readCredentials(ClusterOptions options) {
-        Credentials credentials = options.tls()
-                ? Credentials.NONE.withCaFile(getSecurityDirectory(options).getCaFile())
-                : Credentials.NONE;
-        return options.tokens()
-                ? credentials.withTokenFile(getSecurityDirectory(options).getOperatorTokenFile())
+    /** Returns {@code overrides}, completed from the directory's files with the parts that the cluster needs. */
+    Credentials readCredentials(ClusterOptions options, Credentials overrides) {
+        SecurityDirectory files = getSecurityDirectory(options);
+        Credentials credentials =
+                options.tls() && overrides.tlsContext() == null ? overrides.withCaFile(files.getCaFile()) : overrides;
+        return options.tokens() && overrides.token() == null
+                ? credentials.withTokenFile(files.getOperatorTokenFile())
                 : credentials;
     }
 
@@ -123,8 +124,16 @@ record ClusterDirectory(Path root) {
         return Files.exists(getOptionsFile());
     }
 
+    void requireNoFleet() {
+        if (new FleetDirectory(root).hasFleet()) {
+            throw new ClusterException(
+                    root + " holds a fleet; use a `relaymem fleet` command, or the directory of one of its clusters");
+        }
+    }
+
     ClusterOptions readOptions() {
         if (!hasCluster()) {
+            requireNoFleet();
             throw new ClusterException(
                     root + " has no cluster (options.json is missing); create one with `relaymem cluster up`");
         }

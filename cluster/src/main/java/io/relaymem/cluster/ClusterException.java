@@ -16,8 +16,7 @@ public class ClusterException extends RuntimeException {
 
     /** Describes a failed I/O call; {@code action} completes the sentence "cannot ...". */
     public static ClusterException fromIoFailure(String action, IOException cause) {
-        String detail = cause.getMessage() == null ? "" : " (" + cause.getMessage() + ")";
-        return new ClusterException("cannot " + action + ": " + cause.getClass().getSimpleName() + detail, cause);
+        return new ClusterException("cannot " + action + ": " + cause, cause);
     }
 
     /** Restores the thread's interrupt flag and describes the interruption. */

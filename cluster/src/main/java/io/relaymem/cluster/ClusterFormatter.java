@@ -44,10 +44,7 @@ final class ClusterFormatter {
     /** Validates everything without writing, so that a refused command can be repeated with other options. */
     void checkPreconditions() {
         createSettings();
-        if (LocalFleet.isFleetDirectory(directory.root())) {
-            throw new ClusterException(directory.root()
-                    + " holds a fleet; use `relaymem fleet up`, or the directory of one of its clusters");
-        }
+        directory.requireNoFleet();
         requireNoClusterFiles();
         nodes.forEach(FreePorts::requireFreePorts);
     }

@@ -49,15 +49,15 @@ public final class ConnectionOptions {
     }
 
     public Credentials readCredentials() {
-        return credentials.applyTo(
-                directory == null
-                        ? Credentials.NONE
-                        : openClusters(directory).getFirst().getCredentials());
+        return directory == null
+                ? credentials.readCredentials()
+                : openClusters(directory).getFirst().getCredentials();
     }
 
-    private static List<LocalCluster> openClusters(Path directory) {
-        return LocalFleet.isFleetDirectory(directory)
-                ? LocalFleet.open(directory).getClusters()
-                : List.of(LocalCluster.open(directory));
+    private List<LocalCluster> openClusters(Path path) {
+        Credentials overrides = credentials.readOptionsAndTokenVariables();
+        return LocalFleet.isFleetDirectory(path)
+                ? LocalFleet.open(path, overrides).getClusters()
+                : List.of(LocalCluster.open(path, overrides));
     }
 }

@@ -28,10 +28,10 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
     private final NodeSupervisor supervisor;
     private final @Nullable PeerNetwork network;
 
-    private LocalCluster(ClusterDirectory directory, boolean ownsProxy) {
+    private LocalCluster(ClusterDirectory directory, boolean ownsProxy, Credentials overrides) {
         this.directory = directory;
         this.options = directory.readOptions();
-        this.credentials = directory.readCredentials(options);
+        this.credentials = directory.readCredentials(options, overrides);
         this.supervisor = new NodeSupervisor(directory, options, credentials);
         this.network = ownsProxy && options.proxyPeers() ? new PeerNetwork(options, directory.readNodes()) : null;
     }
@@ -48,7 +48,7 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
                 new ClusterFormatter(directory, creationOptions).formatCluster();
             }
         });
-        LocalCluster cluster = new LocalCluster(directory, true);
+        LocalCluster cluster = new LocalCluster(directory, true, Credentials.NONE);
         try {
             cluster.startAllNodes();
             return cluster;
@@ -63,7 +63,16 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
 
     /** Attaches to an existing cluster without starting anything. */
     public static LocalCluster open(Path path) {
-        return new LocalCluster(new ClusterDirectory(path), false);
+        return open(path, Credentials.NONE);
+    }
+
+    /** The token and the TLS context of {@code overrides}, where present, replace those of the directory. */
+    public static LocalCluster open(Path path, Credentials overrides) {
+        return new LocalCluster(new ClusterDirectory(path), false, overrides);
+    }
+
+    public static boolean isClusterDirectory(Path path) {
+        return new ClusterDirectory(path).hasCluster();
     }
 
     public Path getDirectory() {

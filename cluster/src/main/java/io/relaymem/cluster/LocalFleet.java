@@ -21,11 +21,16 @@ public final class LocalFleet {
     private final FleetDirectory directory;
     private final List<LocalCluster> clusters;
 
-    private LocalFleet(FleetDirectory directory) {
+    private LocalFleet(FleetDirectory directory, Credentials overrides) {
         this.directory = directory;
-        clusters = directory.readMap().clusters().stream()
+        FleetMap map = directory.readMap();
+        if (findDataDirectory(map).isEmpty()) {
+            throw new ClusterException(directory.root() + " describes a fleet on separate machines; use --fleet "
+                    + directory.getFleetFile());
+        }
+        clusters = map.clusters().stream()
                 .map(cluster ->
-                        LocalCluster.open(directory.getCluster(cluster.name()).root()))
+                        LocalCluster.open(directory.getCluster(cluster.name()).root(), overrides))
                 .toList();
     }
 
@@ -35,12 +40,17 @@ public final class LocalFleet {
 
     /** Attaches to an existing fleet without starting anything. */
     public static LocalFleet open(Path path) {
-        return new LocalFleet(new FleetDirectory(path));
+        return open(path, Credentials.NONE);
+    }
+
+    /** The token and the TLS context of {@code overrides}, where present, replace those of the directory. */
+    public static LocalFleet open(Path path, Credentials overrides) {
+        return new LocalFleet(new FleetDirectory(path), overrides);
     }
 
     /** Returns the local fleet in which the data directories of {@code map} lie, if there is one. */
     public static Optional<LocalFleet> findFleet(FleetMap map) {
-        return Optional.ofNullable(map.clusters().getFirst().getNode(1).dataDir())
+        return findDataDirectory(map)
                 .map(dataDirectory -> dataDirectory.resolve("../../.."))
                 .filter(LocalFleet::isFleetDirectory)
                 .map(LocalFleet::open);
@@ -61,7 +71,7 @@ public final class LocalFleet {
                 formatFleet(directory, listClusterOptions(clusterCount, template));
             }
         });
-        LocalFleet fleet = new LocalFleet(directory);
+        LocalFleet fleet = new LocalFleet(directory, Credentials.NONE);
         int concurrency = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_STARTING_CLUSTER);
         ParallelTasks.runAll(fleet.clusters, concurrency, cluster -> {
             startCluster(cluster);
@@ -96,6 +106,11 @@ public final class LocalFleet {
     public void destroy() {
         ParallelTasks.runAll(clusters, STOP_CONCURRENCY, LocalCluster::destroy);
         ClusterDirectory.deletePath(directory.root());
+    }
+
+    /** Only the map of a local fleet names data directories. */
+    private static Optional<Path> findDataDirectory(FleetMap map) {
+        return Optional.ofNullable(map.clusters().getFirst().getNode(1).dataDir());
     }
 
     private static void startCluster(LocalCluster cluster) {

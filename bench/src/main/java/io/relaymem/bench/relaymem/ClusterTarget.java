@@ -54,9 +54,9 @@ public final class ClusterTarget implements Target {
                 cluster.getNodes().stream().map(ClusterNode::getRespAddress).toList(), cluster.getCredentials());
     }
 
-    /** Uses the running cluster in {@code directory}, and leaves it running. */
-    public static Target attachCluster(Path directory, ClientProtocol protocol) {
-        return new ClusterTarget(LocalCluster.open(directory), protocol, false);
+    /** Uses the running {@code cluster}, and leaves it running. */
+    public static Target attachCluster(LocalCluster cluster, ClientProtocol protocol) {
+        return new ClusterTarget(cluster, protocol, false);
     }
 
     /** Starts a cluster for {@code workload} in a temporary directory; {@link #close} removes it. */

@@ -20,7 +20,6 @@ import io.relaymem.cluster.fleet.MigrationPolicy;
 import io.relaymem.consensus.view.Phase;
 import io.relaymem.server.config.FleetCluster;
 import io.relaymem.server.config.FleetMap;
-import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -59,13 +58,12 @@ public final class FleetTarget implements Target {
         }
     }
 
-    public FleetTarget(Path directory, boolean keepData, Consumer<String> progress) {
+    public FleetTarget(LocalFleet fleet, boolean keepData, Consumer<String> progress) {
         this.keepData = keepData;
         this.progress = progress;
-        fleet = LocalFleet.open(directory);
+        this.fleet = fleet;
         members = fleet.getClusters().stream()
-                .map(cluster ->
-                        new Member(cluster, ClusterTarget.attachCluster(cluster.getDirectory(), ClientProtocol.RESP)))
+                .map(cluster -> new Member(cluster, ClusterTarget.attachCluster(cluster, ClientProtocol.RESP)))
                 .toList();
         // The client learns the other clusters from the first one, as an application would.
         endpoint = new EndpointTarget(

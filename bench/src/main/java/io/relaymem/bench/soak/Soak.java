@@ -62,7 +62,7 @@ final class Soak {
 
     private CycleReport runCycle(int index, Action action, int seconds) {
         RunSettings run = new RunSettings(
-                _ -> ClusterTarget.attachCluster(cluster.getDirectory(), ClientProtocol.RESP),
+                _ -> ClusterTarget.attachCluster(cluster, ClientProtocol.RESP),
                 createWorkload(index, action, seconds),
                 settings.seed + index,
                 1,

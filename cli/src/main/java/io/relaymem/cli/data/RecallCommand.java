@@ -104,7 +104,12 @@ public final class RecallCommand extends DataCommand {
     private void printText(Recall recall) {
         recall.memories().forEach(memory -> printLine(formatMemory(memory)));
         if (recall.memories().isEmpty()) {
-            command.commandLine().getErr().println("no memory matches");
+            command.commandLine()
+                    .getErr()
+                    .println(
+                            id == null
+                                    ? "no memory matches"
+                                    : "no memory has this ID; --tag, --filter and --vector search");
         } else if (recall.cursor() != null) {
             command.commandLine().getErr().println("next page: --cursor " + recall.cursor());
         }

@@ -21,7 +21,7 @@ final class TransferProgress {
 
     private long intervalNanos;
     private long nextMemoryNanos = System.nanoTime();
-    private long nextReportNanos = nextMemoryNanos + REPORT_INTERVAL_NANOS;
+    private long nextReportNanos;
     private long memoryCount;
     private String totalText = "";
 
@@ -54,7 +54,9 @@ final class TransferProgress {
 
     private void reportIfDue(String stage, long count) {
         long nowNanos = System.nanoTime();
-        if (nowNanos - nextReportNanos >= 0) {
+        if (count == 1) {
+            nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
+        } else if (nowNanos - nextReportNanos >= 0) {
             nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
             command.commandLine().getErr().println(stage + ": " + count + totalText + " memories");
         }

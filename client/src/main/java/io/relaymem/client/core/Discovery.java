@@ -77,6 +77,9 @@ public final class Discovery {
     }
 
     static List<ClusterLayout> parseNodeTable(String replies) throws IOException {
+        if (replies.startsWith("HTTP/")) {
+            throw new IOException("this is an HTTP port");
+        }
         Optional<Refusal> refusal = replies.lines()
                 .filter(line -> line.startsWith("-"))
                 .findFirst()

@@ -9,16 +9,19 @@ import io.relaymem.cluster.MigrationTarget;
 import io.relaymem.cluster.NodeStatus;
 import io.relaymem.cluster.ParallelTasks;
 import io.relaymem.cluster.Polling;
+import io.relaymem.cluster.StorageClient;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.server.config.FleetCluster;
 import io.relaymem.server.config.FleetMap;
 import io.relaymem.server.config.FleetNode;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Operates one cluster of a fleet through its HTTP ports alone, so its nodes may run on any machine. */
 public record ClusterAdmin(FleetCluster cluster, Credentials credentials) implements MigrationTarget {
@@ -54,12 +57,27 @@ public record ClusterAdmin(FleetCluster cluster, Credentials credentials) implem
 
     @Override
     public NodeStatus migrate(MigrationStep step) {
-        return Polling.retryAdminCall(RETRY_TIMEOUT, () -> selectNode().migrate(step));
+        return Polling.retryAdminCall(
+                RETRY_TIMEOUT, () -> selectNode(ClusterHealth::findBestStatus).migrate(step));
     }
 
     @Override
     public DigestReport checkDigests() {
-        return Polling.retryAdminCall(RETRY_TIMEOUT, () -> selectNode().checkDigests());
+        return Polling.retryAdminCall(
+                RETRY_TIMEOUT, () -> selectNode(ClusterHealth::findBestStatus).checkDigests());
+    }
+
+    /** Returns every node by its name in reports. */
+    public Map<String, StorageClient> openAllNodes() {
+        Map<String, StorageClient> clients = new LinkedHashMap<>();
+        cluster.nodes()
+                .forEach(node ->
+                        clients.put(getName() + " node " + node.id(), new StorageClient(createClient(node), false)));
+        return clients;
+    }
+
+    public StorageClient selectBackupSource() {
+        return new StorageClient(selectNode(health -> StorageClient.findBackupSource(health.statuses())), false);
     }
 
     private Optional<NodeStatus> queryNode(FleetNode node, Consumer<String> errorHandler) {
@@ -79,11 +97,12 @@ public record ClusterAdmin(FleetCluster cluster, Credentials credentials) implem
         return Optional.empty();
     }
 
-    private AdminClient selectNode() {
-        return queryHealth()
-                .findBestStatus()
+    private AdminClient selectNode(Function<ClusterHealth, Optional<NodeStatus>> selector) {
+        ClusterHealth health = queryHealth();
+        return selector.apply(health)
                 .map(status -> createClient(cluster.getNode(status.node())))
-                .orElseThrow(() -> new ClusterException("no node answers"));
+                .orElseThrow(() -> new ClusterException(
+                        "no node answers; node 1 " + health.errorsByNodeId().get(1)));
     }
 
     private AdminClient createClient(FleetNode node) {

@@ -8,7 +8,6 @@ import picocli.CommandLine.Option;
 
 /** The options of every command that connects to nodes. None takes a token itself, because other users can see it there. */
 public final class CredentialOptions {
-    private static final String TOKEN_VARIABLE = "RELAYMEM_TOKEN";
 
     @Option(
             names = "--token-file",
@@ -24,21 +23,35 @@ public final class CredentialOptions {
                     "Uses TLS, and trusts the certificate authorities in this PEM file (default: $RELAYMEM_CA_FILE).")
     private @Nullable Path caFile;
 
+    /** Returns what the options provide, and the environment variables in place of absent options. */
     public Credentials readCredentials() {
-        return applyTo(Credentials.NONE);
+        Credentials credentials = readOptionsAndTokenVariables();
+        return credentials.tlsContext() != null
+                ? credentials
+                : findVariable("RELAYMEM_CA_FILE")
+                        .map(Path::of)
+                        .map(credentials::withCaFile)
+                        .orElse(credentials);
     }
 
-    /** Returns {@code defaults} with the parts replaced that an option or an environment variable provides. */
-    public Credentials applyTo(Credentials defaults) {
-        Credentials withToken = findFile(tokenFile, "RELAYMEM_TOKEN_FILE")
-                .map(defaults::withTokenFile)
-                .or(() -> findVariable(TOKEN_VARIABLE).map(String::strip).map(defaults::withToken))
-                .orElse(defaults);
-        return findFile(caFile, "RELAYMEM_CA_FILE").map(withToken::withCaFile).orElse(withToken);
+    /** Returns what overrides a local directory's credentials in an operator's command. The variables may be meant for another cluster. */
+    public Credentials readOptions() {
+        Credentials credentials = caFile == null ? Credentials.NONE : Credentials.NONE.withCaFile(caFile);
+        return tokenFile == null ? credentials : credentials.withTokenFile(tokenFile);
     }
 
-    private static Optional<Path> findFile(@Nullable Path option, String variableName) {
-        return Optional.ofNullable(option).or(() -> findVariable(variableName).map(Path::of));
+    /** Returns what overrides them in a data command, which must not get the operator's access if it was given a lesser token. */
+    public Credentials readOptionsAndTokenVariables() {
+        Credentials credentials = readOptions();
+        return credentials.token() != null
+                ? credentials
+                : findVariable("RELAYMEM_TOKEN_FILE")
+                        .map(Path::of)
+                        .map(credentials::withTokenFile)
+                        .or(() -> findVariable("RELAYMEM_TOKEN")
+                                .map(String::strip)
+                                .map(credentials::withToken))
+                        .orElse(credentials);
     }
 
     private static Optional<String> findVariable(String name) {

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
+import com.fasterxml.jackson.databind.exc.InvalidFormatException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
@@ -18,12 +19,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and writes a {@link NodeConfig} as JSON. Every failure is a {@link ConfigException}. */
 public final class NodeConfigFile {
     private static final SnakeCaseStrategy NAMING = new SnakeCaseStrategy();
+    private static final Set<Class<?>> INTEGER_TYPES = Set.of(int.class, Integer.class, long.class, Long.class);
 
     /** Syntax errors quote only a few characters, in case a file with a secret was named by mistake. */
     private static final JsonFactory FACTORY = JsonFactory.builder()
@@ -118,8 +122,13 @@ public final class NodeConfigFile {
                 .map(step -> step.getFieldName() == null ? "[" + step.getIndex() + "]" : "." + step.getFieldName())
                 .collect(Collectors.joining())
                 .replaceFirst("^\\.", "");
-        String reason =
-                error.getCause() instanceof ConfigException cause ? cause.getMessage() : error.getOriginalMessage();
-        return (key.isEmpty() ? "" : key + ": ") + reason;
+        return (key.isEmpty() ? "" : key + ": ") + describeReason(error);
+    }
+
+    private static @Nullable String describeReason(JsonMappingException error) {
+        if (error instanceof InvalidFormatException invalid && INTEGER_TYPES.contains(invalid.getTargetType())) {
+            return "expected an integer, got " + invalid.getValue();
+        }
+        return error.getCause() instanceof ConfigException cause ? cause.getMessage() : error.getOriginalMessage();
     }
 }

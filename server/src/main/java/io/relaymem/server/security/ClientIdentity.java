@@ -59,11 +59,13 @@ public final class ClientIdentity {
         if (!permissions.allowsAccess(namespace, write)) {
             throw new RequestException(
                     ErrorCode.FORBIDDEN,
-                    "token '%s' has no %s access to namespace %s"
+                    "token '%s' has no %s access to %s"
                             .formatted(
                                     permissions.tokenName(),
                                     write ? "write" : "read",
-                                    RequestErrors.quoteValue(new String(namespace, UTF_8))));
+                                    namespace.length == 0
+                                            ? "all namespaces; give a prefix"
+                                            : "namespace " + RequestErrors.quoteValue(new String(namespace, UTF_8))));
         }
     }
 

@@ -46,7 +46,7 @@ class NodeConfigFileTest {
             "version": 1   | "version": 2       | version must be 1, got 2
             "node_id": 1   | "node_id": 2       | node_id must be from 1 to 1, got 2
             "resp_port": 1 | "resp_port": 70000 | resp_port must be from 1 to 65535, got 70000
-            500            | "soon"             | settings.lease_ms
+            500            | "soon"             | settings.lease_ms: expected an integer, got soon
             500            | 500,               | line 6
             """)
     void namesTheBadKey(String original, String replacement, String expectedMessage) {
