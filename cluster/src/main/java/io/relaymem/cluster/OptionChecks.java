@@ -16,4 +16,12 @@ public final class OptionChecks {
                     command, "%s must be from %d to %d, got %s".formatted(optionName, minimum, maximum, value));
         }
     }
+
+    /** Rejects the command line unless {@code value} is absent or at least {@code minimum}. */
+    public static void requireAtLeast(CommandLine command, String optionName, @Nullable Number value, long minimum) {
+        if (value != null && value.longValue() < minimum) {
+            throw new ParameterException(
+                    command, "%s must be at least %d, got %s".formatted(optionName, minimum, value));
+        }
+    }
 }

@@ -3,6 +3,7 @@ package io.relaymem.cluster;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Waits for conditions in other processes, which offer no notification. */
@@ -31,21 +32,36 @@ public final class Polling {
 
     /** Repeats {@code idempotentCall} after each retryable error, until {@code timeout} has passed. */
     public static <T> T retryAdminCall(Duration timeout, Supplier<T> idempotentCall) {
+        return retryCall(
+                timeout,
+                INTERVAL,
+                error -> error instanceof AdminException admin && admin.isRetryable(),
+                idempotentCall);
+    }
+
+    /** Repeats {@code call} at {@code interval} while its error {@code isRetryable}, until {@code timeout} has passed. */
+    public static <T> T retryCall(
+            Duration timeout, Duration interval, Predicate<ClusterException> isRetryable, Supplier<T> call) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (true) {
             try {
-                return idempotentCall.get();
-            } catch (AdminException e) {
-                if (!e.isRetryable() || System.nanoTime() - deadlineNanos >= 0) {
+                return call.get();
+            } catch (ClusterException e) {
+                if (!isRetryable.test(e) || System.nanoTime() - deadlineNanos >= 0) {
                     throw e;
                 }
-                sleepInterval();
+                sleepFor(interval);
             }
         }
     }
 
     static void sleepInterval() {
         sleepFor(INTERVAL);
+    }
+
+    /** Returns at once if {@code durationMs} is negative. */
+    public static void sleepMillis(long durationMs) {
+        sleepFor(Duration.ofMillis(durationMs));
     }
 
     public static void sleepFor(Duration duration) {

@@ -2,6 +2,7 @@ package io.relaymem.verification;
 
 import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.Polling;
+import io.relaymem.consensus.request.MigrationStep;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -16,10 +17,10 @@ public final class BackgroundTask implements AutoCloseable {
         task = new FutureTask<>(action, true);
     }
 
-    public static BackgroundTask createMigration(CheckedRun run, List<String> steps) {
+    public static BackgroundTask createMigration(CheckedRun run, List<MigrationStep> steps) {
         return new BackgroundTask(
                 "the migration steps " + steps,
-                () -> steps.forEach(step -> run.migrate(step, CheckedRun.RECOVERY_TIMEOUT)));
+                () -> steps.forEach(step -> run.runMigrationStep(step, CheckedRun.RECOVERY_TIMEOUT)));
     }
 
     public void start() {

@@ -1,13 +1,10 @@
 package io.relaymem.verification;
 
-import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.DigestReport;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.NodeStatus;
 import io.relaymem.cluster.Polling;
 import io.relaymem.consensus.request.MigrationStep;
-import io.relaymem.verification.check.CheckReport;
-import io.relaymem.verification.check.HistoryChecker;
 import io.relaymem.verification.history.ActionResult;
 import io.relaymem.verification.history.DigestSample;
 import io.relaymem.verification.history.Event;
@@ -34,6 +31,7 @@ public final class CheckedRun implements AutoCloseable {
     private static final int FINAL_WRITE_COUNT = 500;
 
     private static final long FINAL_LOAD_MS = 1500;
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
     private final LocalCluster cluster;
     private final HistoryWriter history;
@@ -101,9 +99,9 @@ public final class CheckedRun implements AutoCloseable {
         workload.repeatEarlierWrites(count);
     }
 
-    /** Requests the step (start, abort, handoff or finalize) until it is done. */
-    public NodeStatus migrate(String stepName, Duration timeout) {
-        MigrationStep step = MigrationStep.valueOf(stepName.toUpperCase(Locale.ROOT));
+    /** Requests {@code step} until it is done. */
+    public NodeStatus runMigrationStep(MigrationStep step, Duration timeout) {
+        String stepName = step.name().toLowerCase(Locale.ROOT);
         recordEvent(EventKind.MIGRATION, List.of(), stepName + " requested");
         NodeStatus status = repeatUntilSuccess(timeout, () -> cluster.migrate(step));
         recordEvent(EventKind.MIGRATION, List.of(), stepName + " done");
@@ -112,31 +110,14 @@ public final class CheckedRun implements AutoCloseable {
 
     /** Repeats an operator's command after any failure, which a concurrent fault may cause, until {@code timeout}. */
     public static <T> T repeatUntilSuccess(Duration timeout, Supplier<T> command) {
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        while (true) {
-            try {
-                return command.get();
-            } catch (ClusterException e) {
-                if (System.nanoTime() > deadlineNanos) {
-                    throw e;
-                }
-                HistoryClock.sleepMillis(100);
-            }
-        }
-    }
-
-    /** Completes and checks the history. All nodes must be running and connected. */
-    public CheckReport finish() {
-        completeHistory();
-        close();
-        return HistoryChecker.checkFile(history.getFile());
+        return Polling.retryCall(timeout, RETRY_INTERVAL, _ -> true, command);
     }
 
     /** Requires progress, stops the load, resolves unknown outcomes, reads everything back and compares digests. */
     public void completeHistory() {
         cluster.waitUntilServing(RECOVERY_TIMEOUT);
         waitForAcknowledgedWrites(FINAL_WRITE_COUNT, RECOVERY_TIMEOUT);
-        HistoryClock.sleepMillis(FINAL_LOAD_MS);
+        Polling.sleepMillis(FINAL_LOAD_MS);
         workload.stopLoad();
         workload.repeatEarlierWrites(FINAL_WRITE_COUNT);
         workload.readBack(workload.getNamespaceNames());

@@ -1,6 +1,7 @@
 package io.relaymem.verification;
 
 import io.relaymem.cluster.LocalCluster;
+import io.relaymem.cluster.Polling;
 import io.relaymem.verification.history.ActionResult;
 import io.relaymem.verification.history.EventKind;
 import io.relaymem.verification.history.HistoryClock;
@@ -50,7 +51,7 @@ public final class FaultInjector {
     /** The first probes are sent after the other nodes have moved on, and are read before the node learns of it. */
     private void resumeNode(int nodeId) {
         run.sendProbes(nodeId, PROBE_COUNT);
-        HistoryClock.sleepMillis(20);
+        Polling.sleepMillis(20);
         cluster.resumeNode(nodeId);
         run.recordEvent(EventKind.RESUME, nodeId);
         run.sendProbes(nodeId, PROBE_COUNT);

@@ -1,6 +1,8 @@
 package io.relaymem.verification;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.relaymem.cluster.JsonFiles;
+import io.relaymem.cluster.OptionChecks;
 import io.relaymem.verification.check.CheckReport;
 import java.io.PrintWriter;
 import java.util.Map;
@@ -10,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** The {@code --json} option, and the output of the commands that check a history. */
@@ -31,7 +32,7 @@ public final class OutputOptions {
         PrintWriter output = getCommandLine().getOut();
         Map<String, ?> sortedDetails = new TreeMap<>(details);
         if (json) {
-            ObjectNode document = result.toJson();
+            ObjectNode document = JsonFiles.toTree(result);
             sortedDetails.forEach(document::putPOJO);
             output.println(document.toPrettyString());
         } else {
@@ -44,12 +45,8 @@ public final class OutputOptions {
         return result.passed() ? 0 : 1;
     }
 
-    /** Rejects the command line unless the value of {@code optionName} is at least {@code minimum}. */
-    public void requireAtLeast(String optionName, long value, long minimum) {
-        if (value < minimum) {
-            throw new ParameterException(
-                    getCommandLine(), optionName + " must be at least " + minimum + ", but is " + value);
-        }
+    public void requireAtLeast(String optionName, @Nullable Number value, long minimum) {
+        OptionChecks.requireAtLeast(getCommandLine(), optionName, value, minimum);
     }
 
     private CommandLine getCommandLine() {

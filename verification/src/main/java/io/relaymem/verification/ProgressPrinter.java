@@ -1,5 +1,6 @@
 package io.relaymem.verification;
 
+import io.relaymem.cluster.Polling;
 import io.relaymem.verification.history.HistoryClock;
 import io.relaymem.verification.workload.BackgroundLoops;
 import io.relaymem.verification.workload.Workload;
@@ -30,7 +31,7 @@ public final class ProgressPrinter {
             long recallCount = counters.getRecalledCount();
             long unavailableCount = counters.getUnavailableCount();
             long start = HistoryClock.getMicros();
-            HistoryClock.sleepMillis(intervalMs);
+            Polling.sleepMillis(intervalMs);
             double seconds = (HistoryClock.getMicros() - start) / 1e6;
             printStep(String.format(
                     Locale.ROOT,

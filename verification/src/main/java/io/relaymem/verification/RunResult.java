@@ -1,8 +1,5 @@
 package io.relaymem.verification;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.verification.check.CheckReport;
 import io.relaymem.verification.check.Promise;
 import io.relaymem.verification.check.PromiseResult;
@@ -14,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What a command reports. {@code failure} says why the scenario could not run to its end, such as a cluster that did not recover. */
 public record RunResult(boolean passed, @Nullable String failure, long attemptCount, List<PromiseResult> promises) {
-    private static final ObjectMapper MAPPER =
-            new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
     public static RunResult create(CheckReport report, @Nullable String failure, Set<Promise> mayLackEvidence) {
         return new RunResult(
@@ -23,10 +18,6 @@ public record RunResult(boolean passed, @Nullable String failure, long attemptCo
                 failure,
                 report.attemptCount(),
                 report.promises());
-    }
-
-    public ObjectNode toJson() {
-        return MAPPER.valueToTree(this);
     }
 
     public String formatSummary() {

@@ -1,5 +1,6 @@
 package io.relaymem.cli.scenario;
 
+import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
@@ -21,7 +22,7 @@ class CrashRecoveryTest {
     @Test
     void killingEachPairOfNodesDuringTheMigrationLosesNoWrite() {
         LocalCluster cluster = fixture.startUnderLoad(ClusterOptions.builder());
-        Map<Integer, String> stepAfterPairsOfNode = Map.of(1, "start", 2, "handoff", 3, "finalize");
+        Map<Integer, MigrationStep> stepAfterPairsOfNode = Map.of(1, MigrationStep.START, 2, MigrationStep.HANDOFF, 3, MigrationStep.FINALIZE);
         for (int firstId = 1; firstId <= 5; firstId++) {
             for (int secondId = firstId + 1; secondId <= 5; secondId++) {
                 fixture.killNodes(firstId, secondId);
@@ -37,7 +38,7 @@ class CrashRecoveryTest {
     @Test
     void killingAllNodesOrWipingTheLeaderLosesNoWriteInAnyPhase() {
         LocalCluster cluster = fixture.startUnderLoad(ClusterOptions.builder().snapshotTriggerBytes(32 << 10));
-        for (String nextStep : List.of("start", "handoff", "finalize")) {
+        for (MigrationStep nextStep : List.of(MigrationStep.START, MigrationStep.HANDOFF, MigrationStep.FINALIZE)) {
             restartNodes(cluster, _ -> {}, fixture.listAllNodes());
             restartNodes(cluster, NodeDisk::wipe, fixture.waitForLeader());
             fixture.runMigrationStep(nextStep);

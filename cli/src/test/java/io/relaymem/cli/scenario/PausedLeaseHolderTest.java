@@ -1,5 +1,6 @@
 package io.relaymem.cli.scenario;
 
+import io.relaymem.consensus.request.MigrationStep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -35,7 +36,7 @@ class PausedLeaseHolderTest {
         fixture.pauseNode(holderId);
         Instant resumeTime = Instant.now().plus(PAUSE_DURATION);
         fixture.getLoad().sendProbes(holderId, PROBE_COUNT);
-        fixture.runMigrationStep("handoff");
+        fixture.runMigrationStep(MigrationStep.HANDOFF);
         requests.rememberText("marker", "after the handoff");
         JsonNode fence =
                 cluster.getAdmin(fixture.waitForLeader()).getStatus().json().required("fence");

@@ -1,5 +1,6 @@
 package io.relaymem.cli.scenario;
 
+import io.relaymem.consensus.request.MigrationStep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -33,7 +34,7 @@ class RetryTest {
         forgetResult = requests.sendUntilSuccess(2, "forget", forgetRequest);
         assertThat(forgetResult.required("count").asInt()).isOne();
 
-        fixture.runMigrationStep("handoff");
+        fixture.runMigrationStep(MigrationStep.HANDOFF);
         assertRetriesHaveNoEffect();
 
         int leaderId = fixture.waitForLeader();

@@ -1,5 +1,6 @@
 package io.relaymem.cli.scenario;
 
+import io.relaymem.consensus.request.MigrationStep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.cli.support.ClusterFixture;
@@ -28,12 +29,12 @@ class SingleViewTest {
         cluster = fixture.startUnderLoad(
                 ClusterOptions.builder().leaseMs(10_000).jvmOptions(FsyncBreakpoint.JVM_OPTIONS));
         assertServingNodesAgree(Phase.LEGACY);
-        fixture.runMigrationStep("start");
+        fixture.runMigrationStep(MigrationStep.START);
         Polling.waitUntil("different leaders in the two layers", ClusterFixture.TIMEOUT, this::trySeparateLeaders);
         assertServingNodesAgree(Phase.SHADOW);
         assertNodesAgreeDuringHandoff();
         assertServingNodesAgree(Phase.RAFT);
-        fixture.runMigrationStep("finalize");
+        fixture.runMigrationStep(MigrationStep.FINALIZE);
         assertServingNodesAgree(Phase.FINALIZED);
         fixture.checkHistory(Promise.P6_MINORITY);
     }
@@ -59,7 +60,7 @@ class SingleViewTest {
                 .map(nodeId -> new FsyncBreakpoint(cluster, nodeId))
                 .toList();
         CompletableFuture<Void> handoff =
-                CompletableFuture.runAsync(() -> fixture.runMigrationStep("handoff"), Thread::startVirtualThread);
+                CompletableFuture.runAsync(() -> fixture.runMigrationStep(MigrationStep.HANDOFF), Thread::startVirtualThread);
         try {
             Polling.waitUntil("the phase sealing", ClusterFixture.TIMEOUT, () -> {
                 boolean isSealing = cluster.getStatuses().stream().anyMatch(status -> status.phase() == Phase.SEALING);

@@ -1,5 +1,11 @@
 package io.relaymem.cli.support;
 
+import io.relaymem.consensus.request.MigrationStep;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.relaymem.verification.check.HistoryChecker;
+import io.relaymem.verification.check.CheckReport;
+import java.util.List;
+import java.util.Set;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
@@ -83,8 +89,8 @@ public final class ClusterFixture implements BeforeEachCallback, AfterEachCallba
         return cluster.getNodeIds().stream().mapToInt(Integer::intValue).toArray();
     }
 
-    public void runMigrationStep(String step) {
-        load.migrate(step, TIMEOUT);
+    public void runMigrationStep(MigrationStep step) {
+        load.runMigrationStep(step, TIMEOUT);
     }
 
     public void killNodes(int... nodeIds) {
@@ -110,7 +116,8 @@ public final class ClusterFixture implements BeforeEachCallback, AfterEachCallba
     /** Ends the load. Fails on any violation, and if a promise other than {@code unexercised} has no evidence. */
     public void checkHistory(Promise... unexercised) {
         cluster.waitUntilServing(TIMEOUT);
-        load.finish().requirePassedExcept(unexercised);
+        load.completeHistory(); load.close(); CheckReport report = HistoryChecker.checkFile(getHistoryFile());
+assertThat(report.hasPassed(Set.copyOf(List.of(unexercised)))).withFailMessage(report::formatText).isTrue();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.relaymem.verification.chaos;
 
+import io.relaymem.consensus.request.MigrationStep;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -75,10 +76,10 @@ record ChaosPlan(
         episodes.set(
                 start,
                 random.nextBoolean()
-                        ? first.withMigrationSteps("start")
-                        : first.withMigrationSteps("start", "abort", "start"));
-        episodes.set(handoff, episodes.get(handoff).withMigrationSteps("handoff"));
-        episodes.set(finalization, episodes.get(finalization).withMigrationSteps("finalize"));
+                        ? first.withMigrationSteps(MigrationStep.START)
+                        : first.withMigrationSteps(MigrationStep.START, MigrationStep.ABORT, MigrationStep.START));
+        episodes.set(handoff, episodes.get(handoff).withMigrationSteps(MigrationStep.HANDOFF));
+        episodes.set(finalization, episodes.get(finalization).withMigrationSteps(MigrationStep.FINALIZE));
     }
 
     private static boolean affectsAllNodes(FaultKind fault) {

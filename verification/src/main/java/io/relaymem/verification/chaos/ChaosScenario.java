@@ -1,11 +1,12 @@
 package io.relaymem.verification.chaos;
 
 import io.relaymem.cluster.LocalCluster;
+import io.relaymem.cluster.Polling;
+import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.verification.BackgroundTask;
 import io.relaymem.verification.CheckedRun;
 import io.relaymem.verification.FaultInjector;
 import io.relaymem.verification.HandoffTiming;
-import io.relaymem.verification.history.HistoryClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -71,11 +72,11 @@ final class ChaosScenario {
         if (episode.fault() == FaultKind.REPLACE_DISK || episode.fault() == FaultKind.REBOOT_ALL) {
             disks.waitUntilAllCurrent();
         }
-        boolean aimsAtHandoff =
-                episode.migratesFirst() && episode.migrationSteps().contains("handoff");
-        int raftLeader = aimsAtHandoff ? HandoffTiming.waitForRaftLeader(cluster) : 0;
+        boolean targetsHandoff =
+                episode.migratesFirst() && episode.migrationSteps().contains(MigrationStep.HANDOFF);
+        int raftLeader = targetsHandoff ? HandoffTiming.waitForRaftLeader(cluster) : 0;
         Deque<Integer> targets = drawTargets(
-                aimsAtHandoff && random.nextInt(3) != 0
+                targetsHandoff && random.nextInt(3) != 0
                         ? raftLeader
                         : run.getWorkload().getLeaderId(),
                 random);
@@ -84,7 +85,7 @@ final class ChaosScenario {
             if (episode.migratesFirst()) {
                 migration.start();
             }
-            if (aimsAtHandoff) {
+            if (targetsHandoff) {
                 HandoffTiming.waitForRandomStep(cluster, raftLeader, random);
             }
             Runnable repair = injectFault(episode.fault(), targets, random.nextInt(1, 3), random);
@@ -95,21 +96,21 @@ final class ChaosScenario {
             migration.waitUntilDone();
             overlappingMaintenance.waitUntilDone();
         }
-        HistoryClock.sleepMillis(episode.gapMs());
+        Polling.sleepMillis(episode.gapMs());
     }
 
     private void holdAndRepair(Episode episode, Runnable repair, Deque<Integer> targets, RandomGenerator random) {
         List<Runnable> repairs = new ArrayList<>(List.of(repair));
         int overlapDelayMs = random.nextInt(episode.holdMs() + 1);
-        HistoryClock.sleepMillis(overlapDelayMs);
+        Polling.sleepMillis(overlapDelayMs);
         if (episode.overlappingFault() != null) {
             repairs.add(injectFault(episode.overlappingFault(), targets, 1, random));
         }
-        HistoryClock.sleepMillis(episode.holdMs() - overlapDelayMs);
+        Polling.sleepMillis(episode.holdMs() - overlapDelayMs);
         Collections.shuffle(repairs, random);
         repairs.removeFirst().run();
         for (Runnable secondRepair : repairs) {
-            HistoryClock.sleepMillis(random.nextInt(1500));
+            Polling.sleepMillis(random.nextInt(1500));
             secondRepair.run();
         }
     }

@@ -1,5 +1,6 @@
 package io.relaymem.verification.chaos;
 
+import io.relaymem.consensus.request.MigrationStep;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,11 +14,11 @@ record Episode(
         @Nullable FaultKind overlappingFault,
         int holdMs,
         int gapMs,
-        List<String> migrationSteps,
+        List<MigrationStep> migrationSteps,
         boolean migratesFirst,
         long seed) {
 
-    Episode withMigrationSteps(String... steps) {
+    Episode withMigrationSteps(MigrationStep... steps) {
         return new Episode(fault, overlappingFault, holdMs, gapMs, List.of(steps), migratesFirst, seed);
     }
 }

@@ -1,6 +1,7 @@
 package io.relaymem.verification.chaos;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.relaymem.cluster.JsonFiles;
 import io.relaymem.verification.RunResult;
 import io.relaymem.verification.check.Promise;
 import java.io.IOException;
@@ -18,7 +19,7 @@ final class HtmlReport {
     private HtmlReport() {}
 
     static void writeReport(Path file, String commandLine, RunResult result, Timeline timeline) throws IOException {
-        ObjectNode data = result.toJson().put("command", commandLine).put("summary", result.formatSummary());
+        ObjectNode data = JsonFiles.toTree(result).put("command", commandLine).put("summary", result.formatSummary());
         data.putPOJO("timeline", timeline.buildSeries());
         ObjectNode titles = data.putObject("titles");
         Stream.of(Promise.values()).forEach(promise -> titles.put(promise.name(), promise.getTitle()));

@@ -19,17 +19,6 @@ public record CheckReport(long attemptCount, List<PromiseResult> promises) {
                         || (result.verdict() == Verdict.NO_EVIDENCE && mayLackEvidence.contains(result.promise())));
     }
 
-    public void requirePassed() {
-        requirePassedExcept();
-    }
-
-    /** Throws an {@link AssertionError} on any violation, or if a promise that is not named has no evidence. */
-    public void requirePassedExcept(Promise... mayLackEvidence) {
-        if (!hasPassed(Set.copyOf(List.of(mayLackEvidence)))) {
-            throw new AssertionError("the history does not pass:\n" + formatText());
-        }
-    }
-
     public String formatText() {
         StringBuilder text = new StringBuilder();
         for (PromiseResult result : promises) {

@@ -2,6 +2,8 @@ package io.relaymem.verification.demo;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.relaymem.cluster.LocalCluster;
+import io.relaymem.cluster.Polling;
+import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.verification.CheckedRun;
 import io.relaymem.verification.FaultInjector;
 import io.relaymem.verification.HandoffTiming;
@@ -42,14 +44,14 @@ final class DemoScenario {
             restartLeader();
             isolateLeader();
             progress.printStep("[7/7] Finalizing the migration, and repeating 1,000 earlier request ids");
-            run.migrate("finalize", TIMEOUT);
+            run.runMigrationStep(MigrationStep.FINALIZE, TIMEOUT);
             run.retryEarlierWrites(1000);
         }
     }
 
     private void startShadow() {
         progress.printStep("[2/7] Starting Raft in shadow");
-        run.migrate("start", TIMEOUT);
+        run.runMigrationStep(MigrationStep.START, TIMEOUT);
         int raftLeader = HandoffTiming.waitForRaftLeader(cluster);
         progress.printStep("Raft elected node " + raftLeader + ". The legacy layer, on node "
                 + cluster.waitForLeader(TIMEOUT) + ", still owns writes");
@@ -62,11 +64,12 @@ final class DemoScenario {
                 + ", for 8 s of its 10 s lease, and handing off to Raft");
         Runnable resume = faults.pauseNodes(List.of(holder));
         long pauseStart = HistoryClock.getMicros();
-        JsonNode fence = run.migrate("handoff", TIMEOUT).json().path("fence");
+        JsonNode fence =
+                run.runMigrationStep(MigrationStep.HANDOFF, TIMEOUT).json().path("fence");
         long elapsedMs = (HistoryClock.getMicros() - pauseStart) / 1000;
         progress.printStep("Raft owns writes after " + elapsedMs + " ms. The fence is at epoch " + fence.path("epoch")
                 + ", index " + fence.path("index"));
-        HistoryClock.sleepMillis(PAUSE_MS - elapsedMs);
+        Polling.sleepMillis(PAUSE_MS - elapsedMs);
         progress.printStep("[4/7] Resuming node " + holder
                 + " with writes and recalls waiting in its sockets, and sending it more");
         resume.run();
@@ -97,6 +100,6 @@ final class DemoScenario {
 
     private void observeLoad() {
         run.waitForAcknowledgedWrites(100, TIMEOUT);
-        HistoryClock.sleepMillis(STEP_MS);
+        Polling.sleepMillis(STEP_MS);
     }
 }

@@ -15,14 +15,4 @@ public final class HistoryClock {
     public static long getMicros() {
         return ORIGIN_MICROS + (System.nanoTime() - ORIGIN_NANOS) / 1000;
     }
-
-    /** Sleeps, and turns an interrupt into an unchecked exception. */
-    public static void sleepMillis(long durationMs) {
-        try {
-            Thread.sleep(Math.max(0, durationMs));
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new IllegalStateException("interrupted during a sleep of " + durationMs + " ms", e);
-        }
-    }
 }

@@ -1,6 +1,8 @@
 package io.relaymem.verification.powerloss;
 
 import io.relaymem.cluster.LocalCluster;
+import io.relaymem.cluster.Polling;
+import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.view.Phase;
 import io.relaymem.verification.BackgroundTask;
 import io.relaymem.verification.CheckedRun;
@@ -10,12 +12,10 @@ import io.relaymem.verification.ProgressPrinter;
 import io.relaymem.verification.RunResult;
 import io.relaymem.verification.check.Promise;
 import io.relaymem.verification.history.EventKind;
-import io.relaymem.verification.history.HistoryClock;
 import io.relaymem.verification.workload.WorkloadOptions;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
@@ -69,7 +69,7 @@ final class PowerLossLoadCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         output.requireAtLeast("--rate", rate, 0);
         output.requireAtLeast("--timeout", timeoutSeconds, 0);
-        output.requireAtLeast("--handoff-at", Objects.requireNonNullElse(handoffSeconds, 0), 0);
+        output.requireAtLeast("--handoff-at", handoffSeconds, 0);
         ProgressPrinter progress = output.createProgressPrinter();
         try (PowerLossRound round = new PowerLossRound(
                 options, WorkloadOptions.atRate(rate).withSeed(seed).withWriteFraction(0.7))) {
@@ -80,11 +80,11 @@ final class PowerLossLoadCommand implements Callable<Integer> {
             round.getRun().getWorkload().startLoad();
             round.getRun().waitForAcknowledgedWrites(500, CheckedRun.RECOVERY_TIMEOUT);
             if (handoffSeconds != null) {
-                HistoryClock.sleepMillis(handoffSeconds * 1000L);
+                Polling.sleepMillis(handoffSeconds * 1000L);
                 progress.printStep("All nodes are paused; " + pauseDuringHandoff(round.getCluster(), round.getRun()));
             }
             progress.printStep(READY_MESSAGE);
-            HistoryClock.sleepMillis(timeoutSeconds * 1000L);
+            Polling.sleepMillis(timeoutSeconds * 1000L);
             progress.printStep("No power cut within --timeout " + timeoutSeconds + "; killing the nodes");
         }
         return 0;
@@ -104,7 +104,9 @@ final class PowerLossLoadCommand implements Callable<Integer> {
                 .getStatus()
                 .phase();
         if (phase == Phase.LEGACY && (startsShadow || handoffSeconds != null)) {
-            return round.getRun().migrate("start", CheckedRun.RECOVERY_TIMEOUT).phase();
+            return round.getRun()
+                    .runMigrationStep(MigrationStep.START, CheckedRun.RECOVERY_TIMEOUT)
+                    .phase();
         }
         if (handoffSeconds != null && phase != Phase.SHADOW) {
             throw new IllegalArgumentException("--handoff-at needs a cluster before its handoff, but the phase is "
@@ -117,12 +119,12 @@ final class PowerLossLoadCommand implements Callable<Integer> {
     private String pauseDuringHandoff(LocalCluster cluster, CheckedRun run) throws IOException {
         int raftLeader = HandoffTiming.waitForRaftLeader(cluster);
         try (PreparedPause pause = new PreparedPause(cluster.getNodes());
-                BackgroundTask handoff = BackgroundTask.createMigration(run, List.of("handoff"))) {
+                BackgroundTask handoff = BackgroundTask.createMigration(run, List.of(MigrationStep.HANDOFF))) {
             run.recordEvent(EventKind.PAUSE, cluster.getNodeIds(), "during the handoff");
             handoff.start();
             Phase lastPhase = HandoffTiming.waitForRandomStep(cluster, raftLeader, new SplittableRandom(seed));
             pause.pauseNodes();
-            HistoryClock.sleepMillis(200);
+            Polling.sleepMillis(200);
             return "the Raft leader last reported phase " + lastPhase + ", and the handoff request is "
                     + (handoff.isDone() ? "answered" : "unanswered");
         }

@@ -238,7 +238,7 @@ final class JsonCodec {
     static long getLong(JsonNode object, String field) {
         JsonNode value = object.required(field);
         if (!value.isIntegralNumber()) {
-            throw new IllegalArgumentException(field + " must be an integer, but is " + value);
+            throw new IllegalArgumentException(field + " must be an integer, got " + value);
         }
         return value.asLong();
     }

@@ -1,5 +1,6 @@
 package io.relaymem.verification.workload;
 
+import io.relaymem.cluster.Polling;
 import io.relaymem.verification.history.HistoryClock;
 import io.relaymem.verification.history.HistoryWriter;
 import io.relaymem.verification.history.RecorderStall;
@@ -40,7 +41,7 @@ final class ClusterMonitor implements AutoCloseable {
 
     private void sampleView(HttpChannel channel, boolean health) {
         channel.sampleView(health).ifPresent(this::updateLeader);
-        HistoryClock.sleepMillis(SAMPLE_INTERVAL_MS);
+        Polling.sleepMillis(SAMPLE_INTERVAL_MS);
     }
 
     private synchronized void updateLeader(ViewSample sample) {
@@ -53,7 +54,7 @@ final class ClusterMonitor implements AutoCloseable {
 
     private static void detectStall(HistoryWriter history) {
         long expectedTime = HistoryClock.getMicros() + STALL_PROBE_INTERVAL_MS * 1000;
-        HistoryClock.sleepMillis(STALL_PROBE_INTERVAL_MS);
+        Polling.sleepMillis(STALL_PROBE_INTERVAL_MS);
         long now = HistoryClock.getMicros();
         if (now - expectedTime >= MIN_STALL_MICROS) {
             history.append(new RecorderStall(expectedTime, now));

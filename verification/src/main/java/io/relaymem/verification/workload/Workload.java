@@ -4,7 +4,6 @@ import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.Polling;
 import io.relaymem.verification.history.Call;
-import io.relaymem.verification.history.HistoryClock;
 import io.relaymem.verification.history.HistoryWriter;
 import io.relaymem.verification.history.Protocol;
 import io.relaymem.verification.history.RecallCall;
@@ -147,7 +146,7 @@ public final class Workload implements AutoCloseable {
                                 COMPLETION_TIMEOUT.toSeconds(),
                                 replies.getLast()));
             } else {
-                HistoryClock.sleepMillis(50);
+                Polling.sleepMillis(50);
             }
         }
     }

@@ -7,7 +7,7 @@ public record WorkloadOptions(int rate, long seed, double writeFraction) {
 
     public WorkloadOptions {
         if (rate < 0) {
-            throw new IllegalArgumentException("rate must be 0 (unthrottled) or positive, but is " + rate);
+            throw new IllegalArgumentException("rate must be 0 (unthrottled) or positive, got " + rate);
         }
     }
 

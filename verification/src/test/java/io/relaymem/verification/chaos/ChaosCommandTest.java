@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.verification.CommandRunner;
 import io.relaymem.verification.RunResult;
 import io.relaymem.verification.check.CheckHistoryCommand;
@@ -59,7 +60,7 @@ class ChaosCommandTest {
             assertThat(plan).isEqualTo(ChaosPlan.create(seed, seed));
             assertThat(plan.episodes())
                     .flatExtracting(Episode::migrationSteps)
-                    .endsWith("start", "handoff", "finalize");
+                    .endsWith(MigrationStep.START, MigrationStep.HANDOFF, MigrationStep.FINALIZE);
             assertThat(plan.episodes()).extracting(Episode::fault).contains(FaultKind.ISOLATE_MINORITY);
         }
     }
@@ -71,7 +72,7 @@ class ChaosCommandTest {
         assertThat(List.of(plan.leaseMs(), plan.snapshotTriggerBytes(), plan.ioThreadCount(), plan.episodes())
                         .toString()
                         .hashCode())
-                .isEqualTo(-530791963);
+                .isEqualTo(1985216037);
     }
 
     @Test

@@ -5,7 +5,6 @@ import static io.relaymem.verification.check.HistoryBuilder.LEADER_VIEW;
 import static io.relaymem.verification.check.HistoryBuilder.createRemember;
 import static io.relaymem.verification.check.HistoryBuilder.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.relaymem.verification.history.EventKind;
 import io.relaymem.verification.history.FailureCode;
@@ -14,6 +13,7 @@ import io.relaymem.verification.history.Reply;
 import io.relaymem.verification.history.ViewSample;
 import io.relaymem.verification.history.WriteCall;
 import java.util.EnumSet;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Histories that violate the promises about status, partitions, the fence and response times. */
@@ -28,9 +28,8 @@ class ClusterPromisesTest extends CheckerTestBase {
                 .extracting(PromiseResult::verdict)
                 .hasSameSizeAs(EnumSet.range(Promise.P1_DURABILITY, Promise.EQUAL_DIGESTS))
                 .containsOnly(Verdict.NO_EVIDENCE);
-        assertThatThrownBy(report::requirePassed)
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("NO EVIDENCE");
+        assertThat(report.hasPassed(Set.of())).isFalse();
+        assertThat(report.formatText()).contains("NO EVIDENCE");
     }
 
     @Test
