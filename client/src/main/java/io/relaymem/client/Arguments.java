@@ -1,9 +1,8 @@
 package io.relaymem.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RequestException;
+import io.relaymem.api.parse.Utf8;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -17,15 +16,7 @@ final class Arguments {
         }
     }
 
-    /** {@link String#getBytes} alone replaces an unpaired surrogate by '?', which would make distinct names equal. */
-    static byte[] encodeText(String field, String text) {
-        if (text.codePoints().anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE)) {
-            throw new RequestException(ErrorCode.INVALID_ARGUMENT, field + " contains an unpaired UTF-16 surrogate");
-        }
-        return text.getBytes(UTF_8);
-    }
-
     static List<byte[]> encodeTags(String... tags) {
-        return Stream.of(tags).map(tag -> encodeText("tag", tag)).toList();
+        return Stream.of(tags).map(tag -> Utf8.encodeText("tag", tag)).toList();
     }
 }

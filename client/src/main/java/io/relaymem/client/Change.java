@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.Operation;
 import io.relaymem.api.RequestException;
+import io.relaymem.api.parse.Utf8;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -35,7 +36,7 @@ public final class Change {
 
     private Change(Kind kind, String id) {
         this.kind = kind;
-        this.id = Arguments.encodeText("id", id);
+        this.id = Utf8.encodeText("id", id);
     }
 
     /** Inserts a memory, or replaces all fields of the memory with this id. */
@@ -71,7 +72,7 @@ public final class Change {
 
     public Change withText(String text) {
         requireContent("text");
-        this.text = Arguments.encodeText("text", text);
+        this.text = Utf8.encodeText("text", text);
         return this;
     }
 
@@ -97,7 +98,7 @@ public final class Change {
             throw new RequestException(
                     ErrorCode.INVALID_ARGUMENT, "metadata is not valid JSON: " + e.getOriginalMessage());
         }
-        metadata = Arguments.encodeText("metadata", json);
+        metadata = Utf8.encodeText("metadata", json);
         return this;
     }
 

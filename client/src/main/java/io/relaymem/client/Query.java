@@ -4,6 +4,7 @@ import io.relaymem.api.Limits;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.filter.Filter;
 import io.relaymem.api.parse.JsonRequestParser;
+import io.relaymem.api.parse.Utf8;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,7 @@ public final class Query {
 
     private Query(Kind kind, String id, float... vector) {
         this.kind = kind;
-        this.id = Arguments.encodeText("id", id);
+        this.id = Utf8.encodeText("id", id);
         this.vector = vector.clone();
     }
 
@@ -62,7 +63,7 @@ public final class Query {
     /** Sets the filter from its JSON form. */
     public Query withFilter(String json) {
         requireApplicable("filter", kind != Kind.GET);
-        filter = JsonRequestParser.parseFilter(Arguments.encodeText("filter", json));
+        filter = JsonRequestParser.parseFilter(Utf8.encodeText("filter", json));
         return this;
     }
 
@@ -75,7 +76,7 @@ public final class Query {
     /** Continues a list after the page that returned {@code cursor}; null selects the first page. */
     public Query withCursor(@Nullable String cursor) {
         requireApplicable("cursor", kind == Kind.LIST);
-        this.cursor = cursor == null ? null : Arguments.encodeText("cursor", cursor);
+        this.cursor = cursor == null ? null : Utf8.encodeText("cursor", cursor);
         return this;
     }
 

@@ -16,6 +16,7 @@ import io.relaymem.api.RequestException;
 import io.relaymem.api.RequestIds;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.api.WriteResult;
+import io.relaymem.api.parse.Utf8;
 import io.relaymem.client.core.Addresses;
 import io.relaymem.client.core.Callback;
 import io.relaymem.client.core.ClientCore;
@@ -90,8 +91,8 @@ public final class RelaymemClient implements AutoCloseable {
 
     public CompletableFuture<WriteResult> writeAsync(String namespace, String requestId, Change... changes) {
         WriteRequest request = new WriteRequest(
-                Arguments.encodeText("namespace", namespace),
-                Arguments.encodeText("requestId", requestId),
+                Utf8.encodeText("namespace", namespace),
+                Utf8.encodeText("requestId", requestId),
                 Stream.of(changes).map(Change::toOperation).toList());
         return submitRequest(request, WriteResult.class);
     }
@@ -107,7 +108,7 @@ public final class RelaymemClient implements AutoCloseable {
     }
 
     public CompletableFuture<Recall> recallAsync(String namespace, Query query) {
-        return submitRequest(query.toRequest(Arguments.encodeText("namespace", namespace)), Recall.class);
+        return submitRequest(query.toRequest(Utf8.encodeText("namespace", namespace)), Recall.class);
     }
 
     /** Counts the memories on all pages of the list {@code query}. */
@@ -116,7 +117,7 @@ public final class RelaymemClient implements AutoCloseable {
     }
 
     public CompletableFuture<Count> countAsync(String namespace, Query query) {
-        return submitRequest(query.toCountRequest(Arguments.encodeText("namespace", namespace)), Count.class);
+        return submitRequest(query.toCountRequest(Utf8.encodeText("namespace", namespace)), Count.class);
     }
 
     /**
@@ -157,9 +158,9 @@ public final class RelaymemClient implements AutoCloseable {
     private CompletableFuture<NamespacePage> listClusterNamespaces(
             ClusterLayout cluster, String prefix, int limit, @Nullable String cursor) {
         Request request = new RecallRequest.ListNamespaces(
-                Arguments.encodeText("prefix", prefix),
+                Utf8.encodeText("prefix", prefix),
                 limit,
-                cursor == null ? null : Arguments.encodeText("cursor", cursor),
+                cursor == null ? null : Utf8.encodeText("cursor", cursor),
                 RecallRequest.LINEARIZABLE);
         return submitRequest(request, cluster.slots().getFirst().first(), NamespacePage.class);
     }

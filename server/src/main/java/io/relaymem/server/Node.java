@@ -2,6 +2,7 @@ package io.relaymem.server;
 
 import com.google.common.base.Stopwatch;
 import io.netty.channel.Channel;
+import io.relaymem.api.Futures;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
@@ -23,7 +24,6 @@ import io.relaymem.server.warmup.RequestWarmup;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -88,16 +88,13 @@ public final class Node implements AutoCloseable {
         connectPeers();
         CompletableFuture<?> loading = CompletableFuture.runAsync(
                 this::loadData, Thread.ofPlatform().name("load").daemon()::start);
-        try {
-            CompletableFuture<?> listenDelay =
-                    loading.copy().completeOnTimeout(null, MAX_LISTEN_DELAY_MS, TimeUnit.MILLISECONDS);
-            warmup.run();
-            listenDelay.join();
-            listenForClients();
-            loading.join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof RuntimeException cause ? cause : e;
-        }
+
+        CompletableFuture<?> listenDelay =
+                loading.copy().completeOnTimeout(null, MAX_LISTEN_DELAY_MS, TimeUnit.MILLISECONDS);
+        warmup.run();
+        Futures.waitForResult(listenDelay);
+        listenForClients();
+        Futures.waitForResult(loading);
     }
 
     /** Starts the event loops and the peer connections. */

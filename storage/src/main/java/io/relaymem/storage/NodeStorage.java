@@ -61,12 +61,12 @@ public final class NodeStorage implements AutoCloseable {
         WalWriter writer = new WalWriter(directory, witness, writerId);
         resources.push(writer);
         writer.startWriting(result.tail(), hardState);
-        String detail = getLowestStatus(hardState) == result.status()
+        String detail = hardState.getLowestStatus() == result.status()
                 ? result.detail()
                 : result.detail() + ", but the node had not rejoined its cluster when it last stopped";
         diagnosis = new RecoveryDiagnosis(result.status(), detail, quarantine.getNewestDirectory());
         deleteQuarantineWhenCurrent =
-                diagnosis.quarantineDirectory() != null && getLowestStatus(hardState) != DiskStatus.CURRENT;
+                diagnosis.quarantineDirectory() != null && hardState.getLowestStatus() != DiskStatus.CURRENT;
         wal = new GroupCommitWal(context, writer, this::onHardStateDurable);
         compaction = new FileCompactionStore(context, wal.createEraser(), snapshots, quarantine);
         requireDirectIo(directory, writer.getLastSegmentNumber());
@@ -169,7 +169,7 @@ public final class NodeStorage implements AutoCloseable {
     }
 
     private void onHardStateDurable(HardState hardState) {
-        if (deleteQuarantineWhenCurrent && getLowestStatus(hardState) == DiskStatus.CURRENT) {
+        if (deleteQuarantineWhenCurrent && hardState.getLowestStatus() == DiskStatus.CURRENT) {
             deleteQuarantineWhenCurrent = false;
             context.submitHousekeepingTask(() -> {
                 try {
@@ -208,10 +208,6 @@ public final class NodeStorage implements AutoCloseable {
                             .formatted(directory.config().dataDirectory(), pageBytes, LocalDisk.DIRECT_IO_PROPERTY),
                     error);
         }
-    }
-
-    private static DiskStatus getLowestStatus(HardState hardState) {
-        return DiskStatus.min(hardState.legacyStatus(), hardState.raftStatus());
     }
 
     /** The witness is locked too, which refuses a second process of this node on a copy of its directory. */

@@ -42,11 +42,15 @@ public final class CommandParameters {
     }
 
     public int requireInteger(String name, int minimum, int maximum) {
-        long value = (Long) requireValue(name);
+        long value = requireLong(name);
         if (value < minimum || value > maximum) {
             throw RequestErrors.createMismatch(name, "from " + minimum + " to " + maximum, value);
         }
         return (int) value;
+    }
+
+    public long requireLong(String name) {
+        return (Long) requireValue(name);
     }
 
     public String requireString(String name) {

@@ -6,7 +6,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 
 /** Strict UTF-8 conversions. Those of {@link String} silently replace invalid input. */
-final class Utf8 {
+public final class Utf8 {
     private Utf8() {}
 
     static void validateBytes(String field, byte[] bytes) {
@@ -29,7 +29,7 @@ final class Utf8 {
         }
     }
 
-    static byte[] encodeText(String field, String text) {
+    public static byte[] encodeText(String field, String text) {
         int index = 0;
         while (index < text.length()) {
             int codePoint = text.codePointAt(index);

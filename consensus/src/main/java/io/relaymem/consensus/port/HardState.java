@@ -26,6 +26,10 @@ public record HardState(
         return layer == Layer.LEGACY ? legacyStatus : raftStatus;
     }
 
+    public DiskStatus getLowestStatus() {
+        return DiskStatus.min(legacyStatus, raftStatus);
+    }
+
     /** Returns this state in a higher {@code epoch} of {@code layer}. A new Raft term has no vote. */
     public HardState withEpoch(Layer layer, long epoch) {
         return layer == Layer.LEGACY

@@ -2,7 +2,6 @@ package io.relaymem.consensus.snapshot;
 
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.CompactionStore;
-import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
@@ -169,8 +168,7 @@ final class FileCompaction {
 
     /** Until the node has rejoined, its quarantine may hold the only copy of acknowledged writes. */
     private boolean needsQuarantine() {
-        HardState hardState = state.getHardState();
-        return DiskStatus.min(hardState.legacyStatus(), hardState.raftStatus()) != DiskStatus.CURRENT;
+        return state.getHardState().getLowestStatus() != DiskStatus.CURRENT;
     }
 
     private void endCompaction(@Nullable String failure) {

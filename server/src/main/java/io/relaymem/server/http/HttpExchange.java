@@ -4,6 +4,8 @@ import io.relaymem.api.RequestException;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.reply.ReplyQueue;
 import io.relaymem.server.request.ClientConnection;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** A request to an operator endpoint, whose response may follow later. Use it only on its connection's loop. */
 final class HttpExchange {
@@ -24,6 +26,11 @@ final class HttpExchange {
 
     IoLoop getLoop() {
         return loop;
+    }
+
+    /** Starts {@code command} on {@code replicaLoop}, and passes its outcome to {@code handler} on this exchange's loop. */
+    <T> void runCommand(IoLoop replicaLoop, Consumer<Consumer<T>> command, BiConsumer<HttpExchange, T> handler) {
+        replicaLoop.execute(() -> command.accept(outcome -> loop.execute(() -> handler.accept(this, outcome))));
     }
 
     void sendResponse(int status, String headers, String body) {

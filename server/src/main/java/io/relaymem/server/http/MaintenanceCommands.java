@@ -1,6 +1,5 @@
 package io.relaymem.server.http;
 
-import io.relaymem.api.RequestException;
 import io.relaymem.api.parse.CommandParameters;
 import io.relaymem.api.parse.RequestErrors;
 import io.relaymem.consensus.request.MaintenanceOutcome;
@@ -89,9 +88,7 @@ final class MaintenanceCommands {
     }
 
     private void runCommand(HttpExchange exchange, Consumer<Consumer<MaintenanceOutcome>> command) {
-        replica.getLoop()
-                .execute(() ->
-                        command.accept(outcome -> exchange.getLoop().execute(() -> sendOutcome(exchange, outcome))));
+        exchange.runCommand(replica.getLoop(), command, this::sendOutcome);
     }
 
     private void sendOutcome(HttpExchange exchange, MaintenanceOutcome outcome) {
@@ -99,8 +96,7 @@ final class MaintenanceCommands {
             case MaintenanceOutcome.Done() -> statusSender.accept(exchange);
             case MaintenanceOutcome.Rejected(String reason) -> exchange.sendError(RequestErrors.createInvalid(reason));
             case MaintenanceOutcome.Unavailable(Refusal refusal, String reason) ->
-                exchange.sendError(
-                        new RequestException(Refusals.getError(refusal).getCode(), reason));
+                exchange.sendError(Refusals.createError(refusal, reason));
         }
     }
 }

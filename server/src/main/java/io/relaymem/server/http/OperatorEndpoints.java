@@ -107,9 +107,7 @@ public final class OperatorEndpoints {
 
     private void runMigration(HttpExchange exchange, byte[] body, Consumer<Consumer<MigrationOutcome>> operation) {
         var _ = CommandParameters.parseBody(body, Map.of());
-        replica.getLoop()
-                .execute(() ->
-                        operation.accept(outcome -> exchange.getLoop().execute(() -> sendOutcome(exchange, outcome))));
+        exchange.runCommand(replica.getLoop(), operation, this::sendOutcome);
     }
 
     private void sendOutcome(HttpExchange exchange, MigrationOutcome outcome) {
@@ -119,8 +117,7 @@ public final class OperatorEndpoints {
             case MigrationOutcome.Blocked(String reason) ->
                 exchange.sendError(new RequestException(ErrorCode.MIGRATION_BLOCKED, reason));
             case MigrationOutcome.Unavailable(Refusal refusal, String reason) ->
-                exchange.sendError(
-                        new RequestException(Refusals.getError(refusal).getCode(), reason));
+                exchange.sendError(Refusals.createError(refusal, reason));
         }
     }
 

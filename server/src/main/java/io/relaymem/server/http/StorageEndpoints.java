@@ -1,9 +1,9 @@
 package io.relaymem.server.http;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import com.google.common.primitives.Longs;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.parse.CommandParameters;
@@ -16,7 +16,6 @@ import io.relaymem.server.request.Refusals;
 import io.relaymem.server.request.ReplicaGateway;
 import io.relaymem.server.status.StatusJson;
 import io.relaymem.server.status.StatusSource;
-import java.io.IOException;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -28,9 +27,9 @@ final class StorageEndpoints {
     private static final String LOCAL = "local";
 
     private static final int MAX_CONCURRENT_READS = 8;
-    private static final int MAX_READ_REQUEST_BYTES = 256;
     private static final String BINARY_HEADERS = "Content-Type: application/octet-stream\r\n";
-    private static final ObjectMapper MAPPER = new ObjectMapper();
+    private static final Map<String, CommandParameters.Type> READ_PARAMETERS =
+            Map.of("snapshot_id", CommandParameters.Type.STRING, "offset", CommandParameters.Type.INTEGER);
 
     private final StatusSource statusSource;
     private final ReplicaGateway replica;
@@ -64,8 +63,7 @@ final class StorageEndpoints {
             }
             replica.checkDigests(outcome -> {
                 if (outcome instanceof MigrationOutcome.Unavailable unavailable) {
-                    sendErrorLater(
-                            exchange, Refusals.getError(unavailable.refusal()).getCode(), unavailable.reason());
+                    sendErrorLater(exchange, Refusals.createError(unavailable.refusal(), unavailable.reason()));
                 } else {
                     start.accept((MigrationOutcome.Checked) outcome);
                 }
@@ -84,7 +82,8 @@ final class StorageEndpoints {
 
     private String renderResult(CompactionOutcome.Done done, MigrationOutcome.@Nullable Checked digests) {
         NodeConfig config = statusSource.getConfig();
-        ObjectNode result = MAPPER.createObjectNode()
+        ObjectNode result = JsonNodeFactory.instance
+                .objectNode()
                 .put("node", config.nodeId())
                 .put("index", done.index())
                 .put("cluster_id", config.clusterId().toString())
@@ -101,23 +100,20 @@ final class StorageEndpoints {
     }
 
     private void handleRead(HttpExchange exchange, byte[] body) {
-        if (body.length > MAX_READ_REQUEST_BYTES) {
-            throw RequestErrors.createTooLarge("the request body", MAX_READ_REQUEST_BYTES, "bytes");
+        CommandParameters parameters = CommandParameters.parseBody(body, READ_PARAMETERS);
+        Long snapshotId = Longs.tryParse(parameters.requireString("snapshot_id"));
+        if (snapshotId == null) {
+            throw RequestErrors.createInvalid("snapshot_id must be the value that /v1/backup/begin returned");
         }
-        try {
-            JsonNode request = MAPPER.readTree(body);
-            long snapshotId = Long.parseLong(request.path("snapshot_id").asText());
-            long offset = Long.parseLong(request.path("offset").asText());
-            replica.getLoop().execute(() -> readChunk(exchange, snapshotId, offset));
-        } catch (IOException | NumberFormatException error) {
-            throw RequestErrors.createInvalid(
-                    "the request body must be a JSON object with the integers snapshot_id and offset");
-        }
+        long offset = parameters.requireLong("offset");
+        replica.getLoop().execute(() -> readChunk(exchange, snapshotId, offset));
     }
 
     private void readChunk(HttpExchange exchange, long snapshotId, long offset) {
         if (readCount >= MAX_CONCURRENT_READS) {
-            sendErrorLater(exchange, ErrorCode.OVERLOADED, MAX_CONCURRENT_READS + " backup reads are in progress");
+            sendErrorLater(
+                    exchange,
+                    new RequestException(ErrorCode.OVERLOADED, MAX_CONCURRENT_READS + " backup reads are in progress"));
             return;
         }
         readCount++;
@@ -126,16 +122,17 @@ final class StorageEndpoints {
             if (chunk == null) {
                 sendErrorLater(
                         exchange,
-                        ErrorCode.NOT_FOUND,
-                        "snapshot_id %d was replaced or has no offset %d; begin the backup again"
-                                .formatted(snapshotId, offset));
+                        new RequestException(
+                                ErrorCode.NOT_FOUND,
+                                "snapshot_id %d was replaced or has no offset %d; begin the backup again"
+                                        .formatted(snapshotId, offset)));
             } else {
                 exchange.getLoop().execute(() -> exchange.sendBytes(BINARY_HEADERS, chunk));
             }
         });
     }
 
-    private static void sendErrorLater(HttpExchange exchange, ErrorCode code, String message) {
-        exchange.getLoop().execute(() -> exchange.sendError(new RequestException(code, message)));
+    private static void sendErrorLater(HttpExchange exchange, RequestException error) {
+        exchange.getLoop().execute(() -> exchange.sendError(error));
     }
 }

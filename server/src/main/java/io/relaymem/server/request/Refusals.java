@@ -27,14 +27,19 @@ public final class Refusals {
 
     static {
         for (Refusal refusal : Refusal.values()) {
-            BY_REFUSAL.put(refusal, new RequestException(ErrorCode.valueOf(refusal.name()), describeRefusal(refusal)));
+            BY_REFUSAL.put(refusal, createError(refusal, describeRefusal(refusal)));
         }
     }
 
     private Refusals() {}
 
-    public static RequestException getError(Refusal refusal) {
+    static RequestException getError(Refusal refusal) {
         return Objects.requireNonNull(BY_REFUSAL.get(refusal));
+    }
+
+    /** Returns the error of an operator's command, which has its own {@code reason}. */
+    public static RequestException createError(Refusal refusal, String reason) {
+        return new RequestException(ErrorCode.valueOf(refusal.name()), reason);
     }
 
     private static String describeRefusal(Refusal refusal) {

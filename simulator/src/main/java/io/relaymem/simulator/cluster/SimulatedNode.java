@@ -3,7 +3,6 @@ package io.relaymem.simulator.cluster;
 import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.config.Generation;
 import io.relaymem.consensus.log.Layer;
-import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.recovery.SupersededException;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.ClusterView;
@@ -122,8 +121,7 @@ public final class SimulatedNode {
 
     /** Returns the lower of the two layers' recorded statuses. */
     public DiskStatus getLowestStatus() {
-        HardState hardState = getState().getHardState();
-        return DiskStatus.min(hardState.legacyStatus(), hardState.raftStatus());
+        return getState().getHardState().getLowestStatus();
     }
 
     /** Returns the unanswered attempts, oldest first. */
