@@ -4,28 +4,22 @@ import static io.relaymem.server.testing.SocketClient.getElement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.relaymem.server.testing.InProcessCluster;
 import io.relaymem.server.testing.SocketClient;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Tests filters, counts and the namespace listing over both protocols. */
-class QueryProtocolTest {
-    private static InProcessCluster cluster;
+class QueryProtocolTest extends SingleNodeTestBase {
     private static SocketClient http;
     private static SocketClient resp;
 
     /** Stores m3, m2 and m1 in that order, so that lists and searches for [1,0] both return m1 first. */
     @BeforeAll
-    static void startCluster(@TempDir Path directory) throws Exception {
-        cluster = InProcessCluster.startServing(directory, 1);
+    static void storeMemories() throws IOException {
         http = cluster.connectHttp(1);
         resp = cluster.connectResp(1);
         rememberFields("u", "m3", ",'vector':[0,1]");
@@ -36,11 +30,6 @@ class QueryProtocolTest {
         for (String namespace : List.of("team/é", "team/b", "team/😀", "team/a")) {
             rememberFields(namespace, "m", "");
         }
-    }
-
-    @AfterAll
-    static void stopCluster() throws IOException {
-        cluster.close();
     }
 
     @ParameterizedTest

@@ -1,10 +1,10 @@
 package io.relaymem.cli.scenario;
 
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.NodeDisk;
+import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.verification.check.Promise;
 import java.util.Arrays;
 import java.util.List;
@@ -22,7 +22,8 @@ class CrashRecoveryTest {
     @Test
     void killingEachPairOfNodesDuringTheMigrationLosesNoWrite() {
         LocalCluster cluster = fixture.startUnderLoad(ClusterOptions.builder());
-        Map<Integer, MigrationStep> stepAfterPairsOfNode = Map.of(1, MigrationStep.START, 2, MigrationStep.HANDOFF, 3, MigrationStep.FINALIZE);
+        Map<Integer, MigrationStep> stepAfterPairsOfNode =
+                Map.of(1, MigrationStep.START, 2, MigrationStep.HANDOFF, 3, MigrationStep.FINALIZE);
         for (int firstId = 1; firstId <= 5; firstId++) {
             for (int secondId = firstId + 1; secondId <= 5; secondId++) {
                 fixture.killNodes(firstId, secondId);

@@ -1,6 +1,5 @@
 package io.relaymem.cli.scenario;
 
-import io.relaymem.consensus.request.MigrationStep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,6 +8,7 @@ import io.relaymem.cli.support.MemoryRequests;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.Polling;
+import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.view.Phase;
 import io.relaymem.verification.check.Promise;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,5 @@
 package io.relaymem.cli.scenario;
 
-import io.relaymem.consensus.request.MigrationStep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.cli.support.ClusterFixture;
@@ -10,6 +9,7 @@ import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.NodeStatus;
 import io.relaymem.cluster.Polling;
+import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.view.Phase;
 import io.relaymem.verification.check.Promise;
 import java.util.List;
@@ -59,8 +59,8 @@ class SingleViewTest {
         List<FsyncBreakpoint> breakpoints = cluster.getNodeIds().stream()
                 .map(nodeId -> new FsyncBreakpoint(cluster, nodeId))
                 .toList();
-        CompletableFuture<Void> handoff =
-                CompletableFuture.runAsync(() -> fixture.runMigrationStep(MigrationStep.HANDOFF), Thread::startVirtualThread);
+        CompletableFuture<Void> handoff = CompletableFuture.runAsync(
+                () -> fixture.runMigrationStep(MigrationStep.HANDOFF), Thread::startVirtualThread);
         try {
             Polling.waitUntil("the phase sealing", ClusterFixture.TIMEOUT, () -> {
                 boolean isSealing = cluster.getStatuses().stream().anyMatch(status -> status.phase() == Phase.SEALING);

@@ -1,15 +1,14 @@
 package io.relaymem.cli.support;
 
-import io.relaymem.consensus.request.MigrationStep;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.relaymem.verification.check.HistoryChecker;
-import io.relaymem.verification.check.CheckReport;
-import java.util.List;
-import java.util.Set;
+
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
+import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.verification.CheckedRun;
+import io.relaymem.verification.check.CheckReport;
+import io.relaymem.verification.check.HistoryChecker;
 import io.relaymem.verification.check.Promise;
 import io.relaymem.verification.history.EventKind;
 import io.relaymem.verification.workload.WorkloadOptions;
@@ -18,7 +17,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.extension.AfterEachCallback;
@@ -116,8 +117,12 @@ public final class ClusterFixture implements BeforeEachCallback, AfterEachCallba
     /** Ends the load. Fails on any violation, and if a promise other than {@code unexercised} has no evidence. */
     public void checkHistory(Promise... unexercised) {
         cluster.waitUntilServing(TIMEOUT);
-        load.completeHistory(); load.close(); CheckReport report = HistoryChecker.checkFile(getHistoryFile());
-assertThat(report.hasPassed(Set.copyOf(List.of(unexercised)))).withFailMessage(report::formatText).isTrue();
+        load.completeHistory();
+        load.close();
+        CheckReport report = HistoryChecker.checkFile(getHistoryFile());
+        assertThat(report.hasPassed(Set.copyOf(List.of(unexercised))))
+                .withFailMessage(report::formatText)
+                .isTrue();
     }
 
     @Override
