@@ -99,4 +99,4 @@ them passed once a node with a stalled fsync granted no pre-vote. The other two:
   crawled at eight chunks a second. Each reply now triggers the next repetition.
 - **286748, an error in the model.** All three machines were replaced in turn, but each got the original addresses, so the
   last could reach nobody. `recover replace-node` writes current addresses, and the manual requires at least one. The model
-  now gives exactly one in that case, and is unchanged otherwise.
+  now gives exactly one in that case, and is unchanged otherwise. [A review](promises-review.md) limited that to replacements.

@@ -1,0 +1,51 @@
+# Review of the promises
+
+A model that wrote none of the code listed the promises from the requirements and the manual, read the newest code that
+they depend on, and extended `chaos`. The list is [docs/guarantees.md](../docs/guarantees.md).
+
+## Findings
+
+| Finding | How it was found | Fix and test |
+|---|---|---|
+| `compact` succeeded on a node that had not rejoined, although its quarantined files kept forgotten text. | Reading; the test failed before the fix. | The node erases the other files and fails the request. `CompactionTest.requestFailsWhileANodeMustKeepItsQuarantine` |
+| After a replacement at the same address, peers dropped their `dial_overrides` entry for it. | `chaos --seed 2001 --duration 50 --rate 1000 --background-rate 80000` reported 204 violations of P6: two isolated nodes reached the replaced one past the proxy. Three nodes are a quorum, so no answer was wrong. | An override stays while the address is the configured one. `DialOverrideTest` failed before the fix; the same chaos command passed after it. |
+| `ErrorBoundTest`'s tight case accepted any slack from 0, while 0.0027 of its slack of 0.0031 is allowances for other errors. A fine bound (0.016) that was too small by 19% would have passed. | Computed from the test's values. | The slack must be 0.0027 to 0.0035, which leaves 2.5%. |
+| The recorder discarded replies that had arrived when a later socket write failed. | Reading. It would have blamed a stopping node. | The reader thread ends the connection. |
+
+## The simulator's change for seed 286748
+
+The failure was the model's: a replacement with no current peer address cannot join, and `recover replace-node` never writes
+such a file. No invariant, timeout or fault was changed. But the new model was **slightly less strict** than the old one.
+Once all of a node's peers had been replaced, it gave one current generation to every machine that started, also to an
+original machine or a superseded one. No command edits those configurations, and the extra knowledge helps a node to reject
+old machines. Now only the latest replacement of a node id gets it. Seed 286748 is in `failed-seeds.csv`, and seeds 285,000
+to 287,499 pass.
+
+## Read without a finding
+
+All of this is reasoned, not measured.
+
+| Code | Schedule tried | Why it fails to violate |
+|---|---|---|
+| Commit from barrier replies | An old-epoch entry on three nodes; a reply after a vote or a seal; a sender that then loses its disk | `acknowledged` is fixed when the fsync is requested, and needs the entry's own epoch, no seal and a current disk. A later election without the wiped sender still meets one of the other two. |
+| `RecentWrites` | Truncation by more than the ring; a restart of the log at a snapshot; equal fingerprints | `highestIndex` never falls, so only slots of the last 2,048 indexes are trusted. Every other case gives a higher index. |
+| Lease transfer | A late or repeated resignation; a successor that lacks entries | It only ends support within one epoch. The successor needs the same grants, confirmation and fetch as any candidate. |
+| Generations | A reply counted before the replacement is known; two replacements with one number | Rounds, acknowledgements and both barrier rounds discard it. The address breaks the tie. |
+| Log budget | Dropping entries that a peer or a fetch needs | Only entries under a durable snapshot are dropped, and the snapshot is offered instead. |
+| Parallel snapshot loading | Reuse of a batch that is still queued; a deletion that overtakes a record | 33 batches rotate with at most 32 pending, each partition is one ordered sequence, and the digest is recomputed. |
+| First pass of the search | Overflow of the packed sums; underflow of the scale | A row's sum is at most 42.5 × 762 = 32,385, below 2^15, and the product of the scales is at least 2^-77. |
+| Java client | A final error while a resent write is open on a slow node | Any open or lost attempt turns an error into `OUTCOME_UNKNOWN`, unless the error is a stored result. |
+
+## Choices in `chaos`
+
+- **Maintenance is drawn after everything else**, so each seed keeps its faults and settings. A test pins one plan's hash,
+  taken from the earlier version. The requests of a seed did change, because filters, counts and listings share its generator.
+- **Peak load comes from the benchmark's generator.** Recording 280,000 requests/s as JSON would measure the recorder
+  (reasoned). The generator's own checks cover its answers, and the recorded requests run beside them.
+- **Only two backups are restored**, after the load: a restore takes about 5 s, and three more starting JVMs would delay replies.
+
+## Left
+
+- In `chaos`, the old machine has so far exited before any recorded request reached it. Old and new machines at the same
+  time are covered by `ReplacementTest` in the simulator, and by `MaintenanceCommandTest`.
+- A peer's host name is resolved once for each process and replacement, so a name that moves without `replace-node` needs a restart.
