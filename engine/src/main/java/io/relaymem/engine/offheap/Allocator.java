@@ -47,7 +47,7 @@ public final class Allocator implements AutoCloseable {
     /** Each power of two is divided into 2^5 size classes. */
     private static final int SUBCLASS_BITS = 5;
 
-    private final SpareChunk spareChunk = new SpareChunk();
+    private final ChunkSource chunkSource;
     private final LongArrayList chunks = new LongArrayList();
     private final BitSet nonEmptyClasses = new BitSet();
     private long[] freeLists = new long[0];
@@ -57,6 +57,23 @@ public final class Allocator implements AutoCloseable {
 
     /** The next block that compaction visits. It is allocated, or null between chunks. */
     private long compactionCursor;
+
+    /** Creates an allocator whose caller rarely waits for page faults. */
+    public Allocator() {
+        this(new SpareChunk());
+    }
+
+    private Allocator(ChunkSource chunkSource) {
+        this.chunkSource = chunkSource;
+    }
+
+    /**
+     * Creates an allocator whose caller makes each chunk resident at once. The threads of a load outrun the one that
+     * prepares spare chunks, and each garbage collection would then wait for their page faults.
+     */
+    public static Allocator createForLoading() {
+        return new Allocator(SystemMemory::allocateResidentChunk);
+    }
 
     /** Returns the address of at least {@code byteCount} uninitialized bytes. */
     public long allocate(int byteCount) {
@@ -213,7 +230,7 @@ public final class Allocator implements AutoCloseable {
     /** Frees every block. */
     @Override
     public void close() {
-        spareChunk.discardChunk();
+        chunkSource.discardChunk();
         chunks.forEach((long chunk) -> SystemMemory.freeChunk(chunk, getInt(chunk)));
         chunks.clear();
         nonEmptyClasses.clear();
@@ -229,11 +246,11 @@ public final class Allocator implements AutoCloseable {
 
     private long addChunk(int blockSize) {
         int chunkBytes = getNextChunkBytes(blockSize);
-        long chunk = spareChunk.takeChunk(chunkBytes);
+        long chunk = chunkSource.takeChunk(chunkBytes);
         putInt(chunk, chunkBytes);
         chunks.add(chunk);
         reservedBytes += chunkBytes;
-        spareChunk.prepareChunk(getNextChunkBytes(0));
+        chunkSource.prepareChunk(getNextChunkBytes(0));
         if ((chunk + chunkBytes) >>> ADDRESS_BITS != 0) {
             throw new IllegalStateException("native address " + chunk + " exceeds " + ADDRESS_BITS + " bits");
         }

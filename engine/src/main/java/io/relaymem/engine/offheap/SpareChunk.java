@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * An allocator's next chunk, which a background thread makes resident. In a virtual machine, the first access to a huge
  * page can take 10 ms, and the writer must not wait for that.
  */
-final class SpareChunk {
+final class SpareChunk implements ChunkSource {
     /** Smaller chunks belong to small engines, which then start no thread. */
     private static final int MIN_BYTES = 256 << 10;
 
@@ -22,7 +22,8 @@ final class SpareChunk {
     private int byteCount;
 
     /** Returns a chunk of {@code chunkBytes}: the spare one if it is ready and has that size, otherwise a new one. */
-    long takeChunk(int chunkBytes) {
+    @Override
+    public long takeChunk(int chunkBytes) {
         if (address == null || byteCount != chunkBytes || address.state() != Future.State.SUCCESS) {
             return SystemMemory.allocateChunk(chunkBytes);
         }
@@ -32,28 +33,24 @@ final class SpareChunk {
     }
 
     /** Starts to prepare a chunk of {@code chunkBytes}, unless one is being prepared already. */
-    void prepareChunk(int chunkBytes) {
+    @Override
+    public void prepareChunk(int chunkBytes) {
         if (byteCount != chunkBytes) {
             discardChunk();
         }
         if (address == null && chunkBytes >= MIN_BYTES) {
             byteCount = chunkBytes;
-            address = CompletableFuture.supplyAsync(() -> allocateResidentChunk(chunkBytes), EXECUTOR);
+            address = CompletableFuture.supplyAsync(() -> SystemMemory.allocateResidentChunk(chunkBytes), EXECUTOR);
         }
     }
 
     /** Frees the spare chunk, at once or when it is ready. */
-    void discardChunk() {
+    @Override
+    public void discardChunk() {
         int chunkBytes = byteCount;
         if (address != null) {
             var _ = address.thenAccept(chunk -> SystemMemory.freeChunk(chunk, chunkBytes));
             address = null;
         }
-    }
-
-    private static long allocateResidentChunk(int chunkBytes) {
-        long chunk = SystemMemory.allocateChunk(chunkBytes);
-        SystemMemory.touchChunk(chunk, chunkBytes);
-        return chunk;
     }
 }

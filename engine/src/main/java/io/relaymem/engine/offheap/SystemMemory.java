@@ -48,10 +48,12 @@ final class SystemMemory {
         return address;
     }
 
-    /** Makes a new chunk resident. In native code, the page faults do not delay a garbage collection. */
-    static void touchChunk(long address, long byteCount) {
+    /** Allocates a chunk and makes it resident. In native code, the page faults do not delay a garbage collection. */
+    static long allocateResidentChunk(long byteCount) {
+        long address = allocateChunk(byteCount);
         try {
             MEMSET.invokeExact(address, 0, byteCount);
+            return address;
         } catch (Throwable cause) {
             throw new IllegalStateException("memset of address " + address + " failed", cause);
         }

@@ -5,13 +5,14 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.format.StableHash;
 import io.relaymem.engine.offheap.Allocator;
+import java.util.function.Supplier;
 
 /** The whole replicated state, and the allocators that hold it. Loading a snapshot replaces the instance. */
 public final class EngineState implements AutoCloseable {
-    private final Allocator indexAllocator = new Allocator();
+    private final Allocator indexAllocator;
 
     /** It holds nothing but records, so that the {@link Compactor} can move any of its blocks. */
-    private final Allocator recordAllocator = new Allocator();
+    private final Allocator recordAllocator;
 
     /** Its blocks have few sizes and leave in order, so they are kept apart from the long-lived indexes. */
     private final Allocator requestIdAllocator = new Allocator();
@@ -25,6 +26,12 @@ public final class EngineState implements AutoCloseable {
     private long lastTimestampMs;
 
     public EngineState(int dimension, Settings settings, long hashSeed) {
+        this(dimension, settings, hashSeed, Allocator::new);
+    }
+
+    private EngineState(int dimension, Settings settings, long hashSeed, Supplier<Allocator> allocatorFactory) {
+        this.indexAllocator = allocatorFactory.get();
+        this.recordAllocator = allocatorFactory.get();
         // PolymurHash is universal: without the seed, no choice of ids makes a hash table degrade.
         Hasher64 tableHasher = Hashing.polymurHash2_0(0, hashSeed);
         this.dimension = dimension;
@@ -36,7 +43,7 @@ public final class EngineState implements AutoCloseable {
 
     /** Returns an empty state with the same parameters, in which another thread can build memories for this one. */
     public EngineState createEmptyCopy() {
-        return new EngineState(dimension, settings, hashSeed);
+        return new EngineState(dimension, settings, hashSeed, Allocator::createForLoading);
     }
 
     /** Takes over the memories of a state from {@link #createEmptyCopy}, without copying them, and closes it. */
