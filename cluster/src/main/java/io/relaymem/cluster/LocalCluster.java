@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,11 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
 
     public static boolean isClusterDirectory(Path path) {
         return new ClusterDirectory(path).hasCluster();
+    }
+
+    /** Like {@link #open}, but returns nothing if {@code path} has no cluster. */
+    public static Optional<LocalCluster> findCluster(Path path) {
+        return new ClusterDirectory(path).hasCluster() ? Optional.of(open(path)) : Optional.empty();
     }
 
     public Path getDirectory() {

@@ -2,7 +2,6 @@ package io.relaymem.bench.relaymem;
 
 import io.netty.channel.EventLoop;
 import io.relaymem.api.Limits;
-import io.relaymem.api.RequestException;
 import io.relaymem.bench.BenchException;
 import io.relaymem.bench.spi.Driver;
 import io.relaymem.bench.spi.ReplicaComparison;
@@ -31,6 +30,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
 
 /** A cluster whose processes run on this machine, so that they can be measured, killed and paused. */
 public final class ClusterTarget implements Target {
@@ -67,11 +67,16 @@ public final class ClusterTarget implements Target {
                 .maxMemoryBytes(Math.max(MIN_MEMORY_BYTES, workload.estimateDataBytes() * 6 / 5))
                 .dimension(workload.dimension() == 0 ? Limits.DEFAULT_DIMENSION : workload.dimension())
                 .build();
-        Path directory = createDirectory();
+        return startCluster(createDirectory(), options, protocol);
+    }
+
+    /** After a failed start, neither {@code directory} nor a witness remains. */
+    static ClusterTarget startCluster(Path directory, ClusterOptions options, ClientProtocol protocol) {
         try {
             return new ClusterTarget(LocalCluster.start(directory, options), protocol, true);
-        } catch (RequestException e) {
-            LocalCluster.open(directory).destroy();
+        } catch (RuntimeException e) {
+            LocalCluster.findCluster(directory).ifPresent(LocalCluster::destroy);
+            FileUtils.deleteQuietly(directory.toFile());
             throw e;
         }
     }

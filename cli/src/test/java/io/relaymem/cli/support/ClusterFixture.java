@@ -13,7 +13,6 @@ import io.relaymem.verification.check.Promise;
 import io.relaymem.verification.history.EventKind;
 import io.relaymem.verification.workload.WorkloadOptions;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -141,20 +140,14 @@ public final class ClusterFixture implements BeforeEachCallback, AfterEachCallba
         if (context.getExecutionException().isPresent()) {
             System.err.println("The logs and the history of the failed test are in " + directory);
         } else {
-            findCreatedCluster().ifPresent(LocalCluster::destroy);
+            LocalCluster.findCluster(directory).ifPresent(LocalCluster::destroy);
             FileUtils.deleteDirectory(directory.toFile());
         }
     }
 
     private void stopNodes() {
         Optional.ofNullable(cluster).ifPresent(LocalCluster::close);
-        findCreatedCluster().ifPresent(LocalCluster::stop);
-    }
-
-    private Optional<LocalCluster> findCreatedCluster() {
-        return Files.exists(directory.resolve("options.json"))
-                ? Optional.of(LocalCluster.open(directory))
-                : Optional.empty();
+        LocalCluster.findCluster(directory).ifPresent(LocalCluster::stop);
     }
 
     private Path getHistoryFile() {
