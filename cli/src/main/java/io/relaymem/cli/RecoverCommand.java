@@ -60,7 +60,7 @@ final class RecoverCommand {
             @Mixin ReportOutput output) {
         AdminClient admin = node.openAdmin(credentials);
         NodeStatus status = admin.getStatus();
-        if (status.getDiskStatus().equals("current")) {
+        if (status.isDiskCurrent()) {
             output.printReport(status.json(), "Node " + status.node() + " is already current.");
             return;
         }

@@ -59,8 +59,8 @@ final class TextReports {
                 Integer.toString(node.id()),
                 member.describeState(),
                 pid,
-                node.host() + ":" + node.respPort(),
-                node.host() + ":" + node.httpPort()));
+                node.formatRespAddress(),
+                node.formatHttpAddress()));
         NodeStatus status = member.status();
         if (status != null) {
             cells.addAll(List.of(

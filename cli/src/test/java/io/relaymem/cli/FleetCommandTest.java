@@ -62,7 +62,7 @@ class FleetCommandTest {
     @Order(1)
     void clientsReachEveryClusterFromOneAddress() {
         ClusterNode seed = getCluster(0).getNode(2);
-        try (RelaymemClient client = RelaymemClient.connect(seed.host() + ":" + seed.respPort())) {
+        try (RelaymemClient client = RelaymemClient.connect(seed.formatRespAddress())) {
             for (int index = 0; index < CLUSTER_COUNT; index++) {
                 String namespace = findNamespace(index);
                 client.write(namespace, Change.remember("m1", "from Java"));
@@ -108,10 +108,10 @@ class FleetCommandTest {
         assertThat(error.path("code").asText()).isEqualTo("WRONG_CLUSTER");
         assertThat(error.path("addresses").valueStream().map(JsonNode::asText))
                 .containsExactlyInAnyOrderElementsOf(owner.getNodes().stream()
-                        .map(node -> node.host() + ":" + node.httpPort())
+                        .map(ClusterNode::formatHttpAddress)
                         .toList())
                 .first()
-                .isNotEqualTo(oldLeader.host() + ":" + oldLeader.httpPort());
+                .isNotEqualTo(oldLeader.formatHttpAddress());
         waitForRedirect(seed, namespace, newLeader);
         assertThat(ProgramResult.runRedisCli(getCluster(2).getNode(1), "CLUSTER", "NODES"))
                 .anyMatch(line -> line.contains(":" + oldLeader.respPort() + "@") && line.contains(" slave "));
@@ -134,7 +134,7 @@ class FleetCommandTest {
                 "node 3 is unreachable");
         assertThat(getStatusColumn("phase")).containsExactly("legacy", "null", "legacy");
         ClusterNode seed = getCluster(0).getNode(3);
-        try (RelaymemClient client = RelaymemClient.connect(seed.host() + ":" + seed.respPort())) {
+        try (RelaymemClient client = RelaymemClient.connect(seed.formatRespAddress())) {
             var _ = client.writeAsync(findNamespace(1), Change.remember("m3", "unavailable"));
             assertThat(client.write(findNamespace(2), Change.remember("m3", "available"))
                             .count())
@@ -264,7 +264,7 @@ class FleetCommandTest {
     }
 
     private static void waitForRedirect(ClusterNode source, String namespace, ClusterNode target) {
-        String expected = "MOVED " + computeSlot(namespace) + " " + target.host() + ":" + target.respPort();
+        String expected = "MOVED " + computeSlot(namespace) + " " + target.formatRespAddress();
         Polling.waitUntil(
                 expected,
                 TIMEOUT,

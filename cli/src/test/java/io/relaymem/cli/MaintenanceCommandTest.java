@@ -135,7 +135,7 @@ class MaintenanceCommandTest {
                 "recover",
                 "replace-node",
                 "--endpoint",
-                survivor.host() + ":" + survivor.httpPort(),
+                survivor.formatHttpAddress(),
                 "--config",
                 configFile,
                 "--host",

@@ -35,8 +35,7 @@ class MigrateCommandTest {
         fixture.checkHistory(Promise.P6_MINORITY);
 
         for (ClusterNode node : cluster.getNodes()) {
-            JsonNode report = Commands.runCommand(
-                            "migrate", "check", "--endpoint", node.host() + ":" + node.httpPort(), "--json")
+            JsonNode report = Commands.runCommand("migrate", "check", "--endpoint", node.formatHttpAddress(), "--json")
                     .requireJson();
             assertThat(new DigestReport(report).countEqual()).as("%s", report).isEqualTo(5);
         }

@@ -5,15 +5,9 @@ import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.server.config.NodeConfigFile;
 import io.relaymem.storage.StorageConfig;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
@@ -22,9 +16,6 @@ import org.apache.commons.io.file.PathUtils;
 record ClusterDirectory(Path root) {
     private static final int OPTIONS_FORMAT_VERSION = 1;
     private static final String LOCK_FILE_NAME = "cluster.lock";
-
-    /** A file lock excludes only other processes. */
-    private static final Map<Path, ReentrantLock> THREAD_LOCKS = new ConcurrentHashMap<>();
 
     private record StoredOptions(int formatVersion, ClusterOptions options) {}
 
@@ -174,15 +165,7 @@ record ClusterDirectory(Path root) {
     /** Runs {@code action} while no other thread or process does, and creates the directory if it is absent. */
     void runLocked(Runnable action) {
         try {
-            Path lockFile = Files.createDirectories(root).toRealPath().resolve(LOCK_FILE_NAME);
-            ReentrantLock threadLock = THREAD_LOCKS.computeIfAbsent(lockFile, _ -> new ReentrantLock());
-            threadLock.lock();
-            try (FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-                    FileLock _ = channel.lock()) {
-                action.run();
-            } finally {
-                threadLock.unlock();
-            }
+            FileLocks.runLocked(root.resolve(LOCK_FILE_NAME), action);
         } catch (IOException e) {
             throw ClusterException.fromIoFailure("use " + root + " as a cluster directory", e);
         }

@@ -21,6 +21,14 @@ public record ClusterNode(int id, long pid, String host, int respPort, int httpP
         return new InetSocketAddress(host, httpPort);
     }
 
+    public String formatRespAddress() {
+        return host + ":" + respPort;
+    }
+
+    public String formatHttpAddress() {
+        return host + ":" + httpPort;
+    }
+
     public ObjectNode toJson() {
         return JsonFiles.MAPPER.valueToTree(this);
     }

@@ -36,7 +36,7 @@ public final class ConnectionOptions {
         if (directory != null) {
             return openClusters(directory).stream()
                     .flatMap(cluster -> cluster.getNodes().stream())
-                    .map(node -> node.host() + ":" + node.respPort())
+                    .map(ClusterNode::formatRespAddress)
                     .toArray(String[]::new);
         }
         if (fleetFile != null) {

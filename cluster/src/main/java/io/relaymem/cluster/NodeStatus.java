@@ -67,6 +67,10 @@ public record NodeStatus(
         return Optional.ofNullable(json.at("/recovery/quorum_problem").textValue());
     }
 
+    public boolean isDiskCurrent() {
+        return getDiskStatus().equals("current");
+    }
+
     /** Returns the lower status of the two layers: {@code stale}, {@code unverified} or {@code current}. */
     public String getDiskStatus() {
         return json.at("/recovery/disk")

@@ -112,11 +112,7 @@ public final class ScenarioRunner {
     private void destroyCluster(Scenario scenario) throws IOException {
         // The interrupt of a shutdown must not abort the wait for the nodes' exit.
         Thread.interrupted();
-        if (Files.exists(clusterDirectory.resolve("cluster.json"))) {
-            try (LocalCluster cluster = LocalCluster.open(clusterDirectory)) {
-                cluster.destroy();
-            }
-        }
+        LocalCluster.findCluster(clusterDirectory).ifPresent(LocalCluster::destroy);
         scenario.deleteFiles();
         if (shuttingDown) {
             deleteEvidence();

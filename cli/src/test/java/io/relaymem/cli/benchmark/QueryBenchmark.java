@@ -54,7 +54,7 @@ final class QueryBenchmark {
 
     static void main(String[] arguments) throws Exception {
         ClusterNode node = LocalCluster.open(Path.of(arguments[0])).getNode(1);
-        try (RelaymemClient client = RelaymemClient.connect(node.host() + ":" + node.respPort())) {
+        try (RelaymemClient client = RelaymemClient.connect(node.formatRespAddress())) {
             QueryBenchmark benchmark = new QueryBenchmark(client, node);
             for (int memoryCount : MEMORY_COUNTS) {
                 benchmark.measureFilters(memoryCount);
@@ -117,7 +117,7 @@ final class QueryBenchmark {
     }
 
     private byte[] postFields(String operation, String fields) throws IOException {
-        URLConnection connection = URI.create("http://" + node.host() + ":" + node.httpPort() + "/v1/" + operation)
+        URLConnection connection = URI.create("http://" + node.formatHttpAddress() + "/v1/" + operation)
                 .toURL()
                 .openConnection();
         connection.setDoOutput(true);

@@ -7,6 +7,7 @@ import io.relaymem.cli.support.MemoryRequests;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.NodeDisk;
+import io.relaymem.cluster.NodeStatus;
 import io.relaymem.cluster.Polling;
 import io.relaymem.consensus.view.Phase;
 import io.relaymem.verification.check.Promise;
@@ -68,7 +69,7 @@ class DiskLossTest {
                 "five current disks",
                 ClusterFixture.TIMEOUT,
                 () -> cluster.getStatuses().stream()
-                                .filter(status -> status.getDiskStatus().equals("current"))
+                                .filter(NodeStatus::isDiskCurrent)
                                 .count()
                         == 5);
         fixture.waitForWrites();

@@ -85,7 +85,7 @@ class LaggingFollowerTest {
 
     private static void appendEntries(ClusterNode leader) {
         try (RelaymemClient client = RelaymemClient.connect(
-                ClientOptions.DEFAULTS.withTimeout(ClusterFixture.TIMEOUT), leader.host() + ":" + leader.respPort())) {
+                ClientOptions.DEFAULTS.withTimeout(ClusterFixture.TIMEOUT), leader.formatRespAddress())) {
             for (int entryCount = 0; entryCount < LAG_ENTRY_COUNT; entryCount += CONCURRENT_WRITE_COUNT) {
                 IntStream.range(0, CONCURRENT_WRITE_COUNT)
                         .mapToObj(index -> client.writeAsync("bulk-" + index, Change.remember("m", "bulk")))

@@ -48,7 +48,7 @@ record ViewSample(
             return;
         }
         ClusterNode leader = cluster.getNode(status.leader());
-        String leaderAddress = leader.host() + ":" + leader.respPort();
+        String leaderAddress = leader.formatRespAddress();
         assertThat(clusterNodes)
                 .filteredOn(line -> line.contains("master"))
                 .singleElement()

@@ -27,7 +27,7 @@ public final class JavaClientLoad implements AutoCloseable {
     public JavaClientLoad(LocalCluster cluster) {
         ClusterNode node = cluster.getNode(1);
         client = RelaymemClient.connect(
-                ClientOptions.DEFAULTS.withCredentials(cluster.getCredentials()), node.host() + ":" + node.respPort());
+                ClientOptions.DEFAULTS.withCredentials(cluster.getCredentials()), node.formatRespAddress());
         threads = IntStream.range(0, THREAD_COUNT)
                 .mapToObj(index -> Concurrency.callAsynchronously(() -> sendRequests("java-client-" + index)))
                 .toList();

@@ -93,7 +93,7 @@ public record ClusterHealth(FleetCluster cluster, List<NodeStatus> statuses, Map
     }
 
     private Optional<String> findNodeProblem(NodeStatus status) {
-        if (!status.getDiskStatus().equals("current")) {
+        if (!status.isDiskCurrent()) {
             return Optional.of("is recovering (disk " + status.getDiskStatus() + ")");
         }
         if (!status.servesRecalls()) {

@@ -1,14 +1,12 @@
 package io.relaymem.cluster.security;
 
 import io.relaymem.cluster.ClusterException;
+import io.relaymem.cluster.FileLocks;
 import io.relaymem.server.security.TokenEntry;
 import io.relaymem.server.security.TokenFile;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -49,15 +47,7 @@ public record TokenFileEditor(Path file) {
     /** Without the lock, a concurrent command could write a revoked token back. */
     private void runLocked(Runnable edit) {
         try {
-            Path lockFile = Files.createDirectories(file.toAbsolutePath().resolveSibling(""))
-                    .resolve(file.getFileName() + ".lock");
-            synchronized (TokenFileEditor.class) {
-                try (FileChannel channel =
-                                FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-                        FileLock _ = channel.lock()) {
-                    edit.run();
-                }
-            }
+            FileLocks.runLocked(file.resolveSibling(file.getFileName() + ".lock"), edit);
         } catch (IOException e) {
             throw ClusterException.fromIoFailure("edit " + file, e);
         }

@@ -36,7 +36,7 @@ public record FleetMap(@Nullable Integer version, List<FleetCluster> clusters) {
 
     /** Reads {@code file}, or throws a {@link ConfigException} that names the key or line at fault. */
     public static FleetMap readFile(Path file) {
-        return NodeConfigFile.readRecord(file, FleetMap.class, _ -> {});
+        return RecordFiles.readRecord(file, FleetMap.class, _ -> {});
     }
 
     public Optional<FleetCluster> findCluster(String name) {

@@ -4,8 +4,8 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.relaymem.server.config.ConfigException;
-import io.relaymem.server.config.NodeConfigFile;
 import io.relaymem.server.config.PrivateFiles;
+import io.relaymem.server.config.RecordFiles;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -34,8 +34,7 @@ public record TokenFile(
     }
 
     public static List<TokenEntry> readTokens(Path file) {
-        return NodeConfigFile.readRecord(
-                        file, TokenFile.class, tree -> NodeConfigFile.checkVersion(file, tree, VERSION))
+        return RecordFiles.readRecord(file, TokenFile.class, tree -> RecordFiles.checkVersion(file, tree, VERSION))
                 .tokens();
     }
 

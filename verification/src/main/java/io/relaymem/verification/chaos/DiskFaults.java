@@ -9,7 +9,6 @@ import io.relaymem.verification.history.EventKind;
 import java.util.List;
 import java.util.Locale;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /** Replaces disks within the documented bound: two at a time, of which at most one is old and has no witness. */
 final class DiskFaults {
@@ -34,15 +33,9 @@ final class DiskFaults {
                 "every node's disk to be current in both layers",
                 CheckedRun.RECOVERY_TIMEOUT,
                 () -> cluster.getStatuses().stream()
-                                .filter(DiskFaults::isCurrent)
+                                .filter(NodeStatus::isDiskCurrent)
                                 .count()
                         == cluster.getNodeIds().size());
-    }
-
-    private static boolean isCurrent(NodeStatus status) {
-        return Stream.of("legacy", "raft")
-                .allMatch(layer ->
-                        status.json().at("/recovery/disk/" + layer).asText().equals("current"));
     }
 
     /** Copies the disk of a stopped or paused node; a later fault may restore it as an old disk. */

@@ -67,17 +67,13 @@ final class PowerLossRound implements AutoCloseable {
                             .snapshotTriggerBytes(1 << 20)
                             .build());
         } catch (RuntimeException e) {
-            if (hasCluster(options)) {
-                try (LocalCluster failed = LocalCluster.open(options.directory)) {
-                    killAllNodes(failed);
-                }
-            }
+            LocalCluster.findCluster(options.directory).ifPresent(PowerLossRound::killAllNodes);
             throw e;
         }
     }
 
     private static boolean hasCluster(RoundOptions options) {
-        return Files.exists(options.directory.resolve("cluster.json"));
+        return LocalCluster.findCluster(options.directory).isPresent();
     }
 
     private static void killAllNodes(LocalCluster cluster) {

@@ -120,7 +120,7 @@ public final class HttpChannel implements NodeChannel {
 
     /** Sends a POST, or a GET without {@code body}. The streaming mode disables the JDK's silent retry of a POST. */
     private Response executeRequest(String path, byte @Nullable [] body) throws IOException {
-        URI uri = URI.create("http://" + node.host() + ":" + node.httpPort() + path);
+        URI uri = URI.create("http://" + node.formatHttpAddress() + path);
         HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
         connection.setConnectTimeout((int) REPLY_TIMEOUT.toMillis());
         connection.setReadTimeout((int) REPLY_TIMEOUT.toMillis());

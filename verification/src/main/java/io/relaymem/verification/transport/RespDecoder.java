@@ -24,7 +24,7 @@ final class RespDecoder {
     private final Map<String, Integer> nodeIdByAddress = new HashMap<>();
 
     RespDecoder(List<ClusterNode> nodes) {
-        nodes.forEach(node -> nodeIdByAddress.put(node.host() + ":" + node.respPort(), node.id()));
+        nodes.forEach(node -> nodeIdByAddress.put(node.formatRespAddress(), node.id()));
     }
 
     Reply decodeReply(Call call, Object value) {

@@ -1,0 +1,131 @@
+package io.relaymem.server.config;
+
+import com.fasterxml.jackson.core.ErrorReportConfiguration;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
+import com.fasterxml.jackson.databind.exc.InvalidFormatException;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import java.io.IOException;
+import java.lang.reflect.RecordComponent;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and writes the JSON files that an operator may edit, each as one record. Every failure is a {@link
+ * ConfigException} that names the key or the line at fault.
+ */
+public final class RecordFiles {
+    private static final SnakeCaseStrategy NAMING = new SnakeCaseStrategy();
+    private static final Set<Class<?>> INTEGER_TYPES = Set.of(int.class, Integer.class, long.class, Long.class);
+
+    /** Syntax errors quote only a few characters, in case a file with a secret was named by mistake. */
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .errorReportConfiguration(
+                    ErrorReportConfiguration.builder().maxErrorTokenLength(8).build())
+            .build();
+
+    private static final JsonMapper MAPPER = JsonMapper.builder(FACTORY)
+            .propertyNamingStrategy(NAMING)
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .addModule(new SimpleModule().addSerializer(Path.class, ToStringSerializer.instance))
+            .build();
+
+    private RecordFiles() {}
+
+    /** Reads {@code file} as a {@code recordType}. {@code precondition} sees the content before its keys are checked. */
+    public static <T> T readRecord(Path file, Class<T> recordType, Consumer<JsonNode> precondition) {
+        try {
+            JsonNode tree = MAPPER.readTree(file.toFile());
+            if (!tree.isObject()) {
+                throw new ConfigException(file + ": expected a JSON object");
+            }
+            precondition.accept(tree);
+            checkKeys(file, "", tree, recordType);
+            return MAPPER.treeToValue(tree, recordType);
+        } catch (JsonMappingException e) {
+            throw new ConfigException(file + ": " + describeMappingError(e), e);
+        } catch (JsonProcessingException e) {
+            String line =
+                    e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
+            throw new ConfigException(file + line + ": " + e.getOriginalMessage(), e);
+        } catch (IOException e) {
+            throw new ConfigException("cannot read the configuration file " + e.getMessage(), e);
+        }
+    }
+
+    static void writeRecord(Path file, Record value) {
+        try {
+            Files.writeString(file, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
+        } catch (IOException e) {
+            throw new ConfigException("cannot write the configuration file %s: %s".formatted(file, e), e);
+        }
+    }
+
+    public static void checkVersion(Path file, JsonNode tree, int expectedVersion) {
+        if (tree.path("version").intValue() != expectedVersion) {
+            throw new ConfigException(
+                    "%s: version must be %d, got %s".formatted(file, expectedVersion, tree.get("version")));
+        }
+    }
+
+    /** Runs before binding, because Jackson reports a misspelt key as the absence of the correct one. */
+    private static void checkKeys(Path file, String keyPrefix, JsonNode object, Class<?> recordType) {
+        Map<String, JavaType> typesByKey = new LinkedHashMap<>();
+        for (RecordComponent component : recordType.getRecordComponents()) {
+            typesByKey.put(NAMING.translate(component.getName()), MAPPER.constructType(component.getGenericType()));
+        }
+        for (Map.Entry<String, JsonNode> entry : object.properties()) {
+            String key = keyPrefix + entry.getKey();
+            JsonNode value = entry.getValue();
+            JavaType type = typesByKey.get(entry.getKey());
+            if (type == null) {
+                throw new ConfigException(
+                        "%s: unknown key \"%s\"; expected one of %s".formatted(file, key, typesByKey.keySet()));
+            } else if (type.isRecordType()) {
+                checkKeys(file, key + ".", value, type.getRawClass());
+            } else if (type.isCollectionLikeType() && type.getContentType().isRecordType() && value.isArray()) {
+                for (int index = 0; index < value.size(); index++) {
+                    if (value.get(index).isNull()) {
+                        throw new ConfigException("%s: %s[%d] must not be null".formatted(file, key, index));
+                    }
+                    checkKeys(
+                            file,
+                            key + "[" + index + "].",
+                            value.get(index),
+                            type.getContentType().getRawClass());
+                }
+            }
+        }
+    }
+
+    private static String describeMappingError(JsonMappingException error) {
+        String key = error.getPath().stream()
+                .map(step -> step.getFieldName() == null ? "[" + step.getIndex() + "]" : "." + step.getFieldName())
+                .collect(Collectors.joining())
+                .replaceFirst("^\\.", "");
+        return (key.isEmpty() ? "" : key + ": ") + describeReason(error);
+    }
+
+    private static @Nullable String describeReason(JsonMappingException error) {
+        if (error instanceof InvalidFormatException invalid && INTEGER_TYPES.contains(invalid.getTargetType())) {
+            return "expected an integer, got " + invalid.getValue();
+        }
+        return error.getCause() instanceof ConfigException cause ? cause.getMessage() : error.getOriginalMessage();
+    }
+}
