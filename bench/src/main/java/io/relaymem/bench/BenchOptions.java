@@ -11,7 +11,7 @@ import io.relaymem.bench.spi.BackgroundResult;
 import io.relaymem.bench.spi.TargetFactory;
 import io.relaymem.bench.workload.Workload;
 import io.relaymem.bench.workload.Workloads;
-import io.relaymem.cluster.OptionChecks;
+import io.relaymem.cluster.option.OptionChecks;
 import java.io.PrintWriter;
 import java.util.Iterator;
 import java.util.LinkedHashMap;

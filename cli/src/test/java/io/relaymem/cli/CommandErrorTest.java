@@ -2,6 +2,7 @@ package io.relaymem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.cli.option.ByteSizeConverter;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.ProgramResult;
 import io.relaymem.cluster.FreePorts;

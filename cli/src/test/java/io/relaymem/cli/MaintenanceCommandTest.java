@@ -11,7 +11,7 @@ import io.relaymem.cli.support.ProgramResult;
 import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.Polling;
+import io.relaymem.cluster.support.Polling;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.view.Phase;
 import io.relaymem.server.config.NodeAddress;

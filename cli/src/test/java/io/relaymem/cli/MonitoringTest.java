@@ -7,7 +7,7 @@ import io.relaymem.cli.support.ProgramResult;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.Polling;
+import io.relaymem.cluster.support.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

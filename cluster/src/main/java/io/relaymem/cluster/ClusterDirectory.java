@@ -2,6 +2,8 @@ package io.relaymem.cluster;
 
 import io.relaymem.api.Credentials;
 import io.relaymem.cluster.security.SecurityDirectory;
+import io.relaymem.cluster.support.FileLocks;
+import io.relaymem.cluster.support.JsonFiles;
 import io.relaymem.server.config.NodeConfigFile;
 import io.relaymem.storage.StorageConfig;
 import java.io.IOException;

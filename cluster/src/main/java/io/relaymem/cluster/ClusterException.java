@@ -20,7 +20,7 @@ public class ClusterException extends RuntimeException {
     }
 
     /** Restores the thread's interrupt flag and describes the interruption. */
-    static ClusterException fromInterrupt(InterruptedException cause) {
+    public static ClusterException fromInterrupt(InterruptedException cause) {
         Thread.currentThread().interrupt();
         return new ClusterException("the thread was interrupted", cause);
     }

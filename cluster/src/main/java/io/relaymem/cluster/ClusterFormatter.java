@@ -1,6 +1,7 @@
 package io.relaymem.cluster;
 
 import io.relaymem.cluster.security.SecurityDirectory;
+import io.relaymem.cluster.support.JsonFiles;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.DialOverride;
 import io.relaymem.server.config.FleetMembership;

@@ -2,6 +2,7 @@ package io.relaymem.cluster;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.relaymem.cluster.support.JsonFiles;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 
@@ -30,7 +31,7 @@ public record ClusterNode(int id, long pid, String host, int respPort, int httpP
     }
 
     public ObjectNode toJson() {
-        return JsonFiles.MAPPER.valueToTree(this);
+        return JsonFiles.toTree(this);
     }
 
     ClusterNode withDataDir(Path newDataDir) {

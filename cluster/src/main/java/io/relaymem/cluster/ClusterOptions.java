@@ -1,6 +1,7 @@
 package io.relaymem.cluster;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.relaymem.cluster.fault.PeerNetwork;
 import io.relaymem.consensus.view.Owner;
 import io.relaymem.consensus.view.Phase;
 import io.relaymem.server.config.NodeSettings;
@@ -88,7 +89,7 @@ public record ClusterOptions(
     }
 
     /** Returns the port that {@code sourceId} dials to reach {@code targetId} if {@code proxyPeers} is set. */
-    int getProxyPort(int sourceId, int targetId) {
+    public int getProxyPort(int sourceId, int targetId) {
         return basePort + PROXY_PORT_OFFSET + (sourceId - 1) * nodeCount + targetId;
     }
 

@@ -3,6 +3,8 @@ package io.relaymem.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.relaymem.cluster.admin.NodeStatus;
+import io.relaymem.cluster.support.JsonFiles;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;

@@ -1,5 +1,6 @@
 package io.relaymem.cluster;
 
+import io.relaymem.cluster.support.JsonFiles;
 import io.relaymem.server.config.FleetCluster;
 import io.relaymem.server.config.FleetMap;
 import io.relaymem.server.config.FleetNode;

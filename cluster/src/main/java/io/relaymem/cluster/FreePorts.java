@@ -63,7 +63,7 @@ public final class FreePorts {
         }
     }
 
-    static ServerSocket bindPort(InetAddress address, int port) throws IOException {
+    public static ServerSocket bindPort(InetAddress address, int port) throws IOException {
         return new ServerSocket(port, 0, address);
     }
 

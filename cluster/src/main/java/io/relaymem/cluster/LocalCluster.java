@@ -2,7 +2,15 @@ package io.relaymem.cluster;
 
 import io.relaymem.api.Credentials;
 import io.relaymem.cluster.ClusterStatus.ProcessState;
+import io.relaymem.cluster.admin.AdminClient;
+import io.relaymem.cluster.admin.AdminException;
+import io.relaymem.cluster.admin.DigestReport;
+import io.relaymem.cluster.admin.MigrationTarget;
+import io.relaymem.cluster.admin.NodeStatus;
+import io.relaymem.cluster.fault.NodeDisk;
+import io.relaymem.cluster.fault.PeerNetwork;
 import io.relaymem.cluster.security.SecurityDirectory;
+import io.relaymem.cluster.support.Polling;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.view.Phase;
 import java.nio.file.Files;

@@ -2,6 +2,7 @@ package io.relaymem.cluster;
 
 import io.relaymem.api.Credentials;
 import io.relaymem.cluster.fleet.ClusterAdmin;
+import io.relaymem.cluster.support.ParallelTasks;
 import io.relaymem.server.config.FleetMap;
 import java.nio.file.Path;
 import java.util.ArrayList;

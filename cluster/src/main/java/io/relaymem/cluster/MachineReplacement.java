@@ -2,6 +2,8 @@ package io.relaymem.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.relaymem.cluster.admin.AdminClient;
+import io.relaymem.cluster.support.JsonFiles;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;

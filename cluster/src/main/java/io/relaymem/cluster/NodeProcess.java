@@ -1,5 +1,6 @@
 package io.relaymem.cluster;
 
+import io.relaymem.cluster.support.Polling;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

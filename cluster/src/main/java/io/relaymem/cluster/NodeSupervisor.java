@@ -1,6 +1,8 @@
 package io.relaymem.cluster;
 
 import io.relaymem.api.Credentials;
+import io.relaymem.cluster.admin.AdminClient;
+import io.relaymem.cluster.support.Polling;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -2,6 +2,7 @@ package io.relaymem.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.cluster.support.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -7,7 +7,7 @@ import io.modelcontextprotocol.spec.McpSchema.ServerCapabilities;
 import io.relaymem.client.ClientOptions;
 import io.relaymem.client.Query;
 import io.relaymem.client.RelaymemClient;
-import io.relaymem.cluster.ConnectionOptions;
+import io.relaymem.cluster.option.ConnectionOptions;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.Callable;

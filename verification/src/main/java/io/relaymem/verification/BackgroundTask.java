@@ -1,7 +1,7 @@
 package io.relaymem.verification;
 
 import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.Polling;
+import io.relaymem.cluster.support.Polling;
 import io.relaymem.consensus.request.MigrationStep;
 import java.util.List;
 import java.util.concurrent.Future;

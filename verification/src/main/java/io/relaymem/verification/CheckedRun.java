@@ -1,9 +1,9 @@
 package io.relaymem.verification;
 
-import io.relaymem.cluster.DigestReport;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.NodeStatus;
-import io.relaymem.cluster.Polling;
+import io.relaymem.cluster.admin.DigestReport;
+import io.relaymem.cluster.admin.NodeStatus;
+import io.relaymem.cluster.support.Polling;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.verification.history.ActionResult;
 import io.relaymem.verification.history.DigestSample;

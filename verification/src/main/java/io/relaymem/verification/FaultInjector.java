@@ -1,7 +1,7 @@
 package io.relaymem.verification;
 
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.Polling;
+import io.relaymem.cluster.support.Polling;
 import io.relaymem.verification.history.ActionResult;
 import io.relaymem.verification.history.EventKind;
 import io.relaymem.verification.history.HistoryClock;

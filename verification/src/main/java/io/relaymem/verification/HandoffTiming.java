@@ -1,8 +1,8 @@
 package io.relaymem.verification;
 
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.NodeStatus;
-import io.relaymem.cluster.Polling;
+import io.relaymem.cluster.admin.NodeStatus;
+import io.relaymem.cluster.support.Polling;
 import io.relaymem.consensus.view.Phase;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;

@@ -1,8 +1,8 @@
 package io.relaymem.verification;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.relaymem.cluster.JsonFiles;
-import io.relaymem.cluster.OptionChecks;
+import io.relaymem.cluster.option.OptionChecks;
+import io.relaymem.cluster.support.JsonFiles;
 import io.relaymem.verification.check.CheckReport;
 import java.io.PrintWriter;
 import java.util.Map;

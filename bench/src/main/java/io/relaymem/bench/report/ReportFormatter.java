@@ -8,7 +8,7 @@ import io.relaymem.bench.measure.LatencySummary;
 import io.relaymem.bench.report.RunReport.EventReport;
 import io.relaymem.bench.report.RunReport.ResourceReport;
 import io.relaymem.bench.spi.ReplicaComparison;
-import io.relaymem.cluster.JsonFiles;
+import io.relaymem.cluster.support.JsonFiles;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

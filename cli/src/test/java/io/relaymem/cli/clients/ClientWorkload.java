@@ -8,7 +8,7 @@ import io.relaymem.cli.clients.CommandClient.CommandException;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.client.Memory;
 import io.relaymem.client.RelaymemClient;
-import io.relaymem.cluster.Polling;
+import io.relaymem.cluster.support.Polling;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

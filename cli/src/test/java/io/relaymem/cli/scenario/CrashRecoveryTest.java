@@ -3,7 +3,7 @@ package io.relaymem.cli.scenario;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.NodeDisk;
+import io.relaymem.cluster.fault.NodeDisk;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.verification.check.Promise;
 import java.util.Arrays;

@@ -6,7 +6,7 @@ import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.FsyncBreakpoint;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.Polling;
+import io.relaymem.cluster.support.Polling;
 import io.relaymem.consensus.view.Phase;
 import io.relaymem.verification.check.Promise;
 import org.junit.jupiter.api.extension.RegisterExtension;

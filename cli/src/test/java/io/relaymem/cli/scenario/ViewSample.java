@@ -6,12 +6,12 @@ import io.relaymem.api.RequestIds;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.MemoryRequests;
 import io.relaymem.cli.support.ProgramResult;
-import io.relaymem.cluster.AdminClient;
-import io.relaymem.cluster.AdminResponse;
 import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.NodeStatus;
-import io.relaymem.cluster.Polling;
+import io.relaymem.cluster.admin.AdminClient;
+import io.relaymem.cluster.admin.AdminResponse;
+import io.relaymem.cluster.admin.NodeStatus;
+import io.relaymem.cluster.support.Polling;
 import java.util.List;
 import java.util.Optional;
 

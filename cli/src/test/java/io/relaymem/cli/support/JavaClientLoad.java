@@ -8,7 +8,7 @@ import io.relaymem.client.Memory;
 import io.relaymem.client.RelaymemClient;
 import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.Polling;
+import io.relaymem.cluster.support.Polling;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;

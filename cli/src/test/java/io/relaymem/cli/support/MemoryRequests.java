@@ -6,9 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.api.RequestIds;
-import io.relaymem.cluster.AdminResponse;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.Polling;
+import io.relaymem.cluster.admin.AdminResponse;
+import io.relaymem.cluster.support.Polling;
 import java.util.List;
 import java.util.Optional;
 

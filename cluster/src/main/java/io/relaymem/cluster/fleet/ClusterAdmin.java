@@ -1,15 +1,15 @@
 package io.relaymem.cluster.fleet;
 
 import io.relaymem.api.Credentials;
-import io.relaymem.cluster.AdminClient;
-import io.relaymem.cluster.AdminException;
 import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.DigestReport;
-import io.relaymem.cluster.MigrationTarget;
-import io.relaymem.cluster.NodeStatus;
-import io.relaymem.cluster.ParallelTasks;
-import io.relaymem.cluster.Polling;
-import io.relaymem.cluster.StorageClient;
+import io.relaymem.cluster.admin.AdminClient;
+import io.relaymem.cluster.admin.AdminException;
+import io.relaymem.cluster.admin.DigestReport;
+import io.relaymem.cluster.admin.MigrationTarget;
+import io.relaymem.cluster.admin.NodeStatus;
+import io.relaymem.cluster.admin.StorageClient;
+import io.relaymem.cluster.support.ParallelTasks;
+import io.relaymem.cluster.support.Polling;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.server.config.FleetCluster;
 import io.relaymem.server.config.FleetMap;

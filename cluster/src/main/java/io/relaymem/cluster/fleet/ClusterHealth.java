@@ -3,7 +3,7 @@ package io.relaymem.cluster.fleet;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.relaymem.cluster.NodeStatus;
+import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.consensus.view.Phase;
 import io.relaymem.server.config.FleetCluster;
 import java.util.ArrayList;

@@ -3,11 +3,11 @@ package io.relaymem.cluster.fleet;
 import static io.relaymem.cluster.fleet.MigrationPolicy.formatName;
 
 import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.DigestReport;
-import io.relaymem.cluster.MigrationTarget;
-import io.relaymem.cluster.NodeStatus;
-import io.relaymem.cluster.ParallelTasks;
-import io.relaymem.cluster.Polling;
+import io.relaymem.cluster.admin.DigestReport;
+import io.relaymem.cluster.admin.MigrationTarget;
+import io.relaymem.cluster.admin.NodeStatus;
+import io.relaymem.cluster.support.ParallelTasks;
+import io.relaymem.cluster.support.Polling;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.view.Phase;
 import java.time.Duration;

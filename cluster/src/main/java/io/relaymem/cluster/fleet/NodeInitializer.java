@@ -1,10 +1,10 @@
 package io.relaymem.cluster.fleet;
 
 import io.relaymem.api.Credentials;
-import io.relaymem.cluster.AdminClient;
-import io.relaymem.cluster.AdminException;
 import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.ParallelTasks;
+import io.relaymem.cluster.admin.AdminClient;
+import io.relaymem.cluster.admin.AdminException;
+import io.relaymem.cluster.support.ParallelTasks;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.TlsConfig;

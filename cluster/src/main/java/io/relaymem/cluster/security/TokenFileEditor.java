@@ -1,7 +1,7 @@
 package io.relaymem.cluster.security;
 
 import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.FileLocks;
+import io.relaymem.cluster.support.FileLocks;
 import io.relaymem.server.security.TokenEntry;
 import io.relaymem.server.security.TokenFile;
 import java.io.IOException;

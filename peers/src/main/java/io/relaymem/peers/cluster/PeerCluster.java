@@ -8,7 +8,7 @@ import io.relaymem.bench.spi.Driver;
 import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Action;
 import io.relaymem.bench.workload.Workload;
-import io.relaymem.cluster.Polling;
+import io.relaymem.cluster.support.Polling;
 import io.relaymem.peers.driver.BatchConnection;
 import io.relaymem.peers.driver.BatchingDriver;
 import java.io.IOException;

@@ -5,7 +5,7 @@ import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.ClusterRestorer;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.StorageClient;
+import io.relaymem.cluster.admin.StorageClient;
 import io.relaymem.storage.snapshot.BackupFile;
 import io.relaymem.verification.CheckedRun;
 import io.relaymem.verification.history.ActionResult;

@@ -2,7 +2,7 @@ package io.relaymem.verification.demo;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.Polling;
+import io.relaymem.cluster.support.Polling;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.verification.CheckedRun;
 import io.relaymem.verification.FaultInjector;

@@ -1,7 +1,7 @@
 package io.relaymem.verification.powerloss;
 
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.Polling;
+import io.relaymem.cluster.support.Polling;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.view.Phase;
 import io.relaymem.verification.BackgroundTask;

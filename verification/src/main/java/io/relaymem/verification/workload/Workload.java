@@ -2,7 +2,7 @@ package io.relaymem.verification.workload;
 
 import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.ClusterNode;
-import io.relaymem.cluster.Polling;
+import io.relaymem.cluster.support.Polling;
 import io.relaymem.verification.history.Call;
 import io.relaymem.verification.history.HistoryWriter;
 import io.relaymem.verification.history.Protocol;

@@ -1,0 +1,72 @@
+package io.relaymem.cli.cluster;
+
+import io.relaymem.cli.option.DirectoryOption;
+import io.relaymem.cli.output.ReportOutput;
+import io.relaymem.cli.output.TextReports;
+import io.relaymem.cluster.ClusterException;
+import io.relaymem.cluster.ClusterNode;
+import io.relaymem.cluster.ClusterStatus;
+import io.relaymem.cluster.LocalCluster;
+import io.relaymem.cluster.RollingRestart;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code relaymem cluster}. */
+@Command(
+        name = "cluster",
+        description = "Manages a cluster of processes on this machine.",
+        subcommands = ClusterUpCommand.class)
+public final class ClusterCommand {
+    @Command(name = "status", description = "Shows every node's process and view. Fails if no node answers.")
+    void printStatus(@Mixin DirectoryOption directory, @Mixin ReportOutput output) {
+        ClusterStatus status = directory.openCluster().getClusterStatus();
+        output.printReport(status.toJson(), TextReports.formatCluster(status));
+        if (status.getStatuses().isEmpty()) {
+            throw new ClusterException("no node answers; `relaymem cluster up` starts the stopped nodes");
+        }
+    }
+
+    @Command(name = "down", description = "Stops all nodes and keeps their data.")
+    void stopCluster(@Mixin DirectoryOption directory, @Mixin ReportOutput output) {
+        LocalCluster cluster = directory.openCluster();
+        cluster.stop();
+        output.printReport(
+                cluster.getClusterStatus().toJson(),
+                "All nodes are stopped. Their data is in " + cluster.getDirectory());
+    }
+
+    @Command(name = "restart", description = "Restarts the nodes one at a time, while the cluster serves.")
+    void restartCluster(@Mixin DirectoryOption directory, @Mixin ReportOutput output) {
+        LocalCluster cluster = directory.openCluster();
+        RollingRestart.restartAllNodes(cluster, output::printProgress);
+        ClusterStatus status = cluster.getClusterStatus();
+        output.printReport(status.toJson(), TextReports.formatCluster(status));
+    }
+
+    @Command(name = "stop-node", description = "Stops one node, which first passes on its leadership and drains.")
+    void stopNode(
+            @Mixin DirectoryOption directory,
+            @Option(names = "--node", paramLabel = "ID", required = true, description = "The node's id, from 1.")
+                    int nodeId,
+            @Mixin ReportOutput output) {
+        LocalCluster cluster = directory.openCluster();
+        cluster.stopNode(nodeId);
+        output.printReport(cluster.getNode(nodeId).toJson(), "Node " + nodeId + " is stopped.");
+    }
+
+    @Command(
+            name = "start-node",
+            description = "Starts one stopped node, whatever its disk holds, without waiting for it to catch up.")
+    void startNode(
+            @Mixin DirectoryOption directory,
+            @Option(names = "--node", paramLabel = "ID", required = true, description = "The node's id, from 1.")
+                    int nodeId,
+            @Mixin ReportOutput output) {
+        LocalCluster cluster = directory.openCluster();
+        String action = cluster.isRunning(nodeId) ? "was already running" : "started";
+        cluster.startNode(nodeId);
+        ClusterNode node = cluster.getNode(nodeId);
+        output.printReport(node.toJson(), "Node %d %s as process %d.".formatted(nodeId, action, node.pid()));
+    }
+}

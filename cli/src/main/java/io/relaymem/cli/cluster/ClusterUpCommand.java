@@ -1,0 +1,72 @@
+package io.relaymem.cli.cluster;
+
+import io.relaymem.cli.option.ClusterCreationOptions;
+import io.relaymem.cli.option.DirectoryOption;
+import io.relaymem.cli.output.ReportOutput;
+import io.relaymem.cli.output.TextReports;
+import io.relaymem.cluster.ClusterOptions;
+import io.relaymem.cluster.ClusterRestorer;
+import io.relaymem.cluster.ClusterStatus;
+import io.relaymem.cluster.LocalCluster;
+import io.relaymem.cluster.security.SecurityDirectory;
+import io.relaymem.storage.snapshot.BackupFile;
+import io.relaymem.storage.snapshot.BackupHeader;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code relaymem cluster up}. */
+@Command(
+        name = "up",
+        description =
+                "Creates a cluster, or starts an existing one with its original options. Returns when every node serves.",
+        sortOptions = false)
+final class ClusterUpCommand implements Runnable {
+    @Mixin
+    private DirectoryOption directory = new DirectoryOption();
+
+    @Mixin
+    private ClusterCreationOptions creation = new ClusterCreationOptions();
+
+    @Option(
+            names = "--restore",
+            paramLabel = "FILE",
+            description = "Creates the cluster from this backup, by default with its dimension and memory limit.")
+    private @Nullable Path backupFile;
+
+    @Mixin
+    private ReportOutput output = new ReportOutput();
+
+    @Override
+    public void run() {
+        if (backupFile != null) {
+            restoreCluster(new BackupFile(backupFile));
+        } else if (LocalCluster.isClusterDirectory(directory.getPath())) {
+            creation.requireRequestedSecurity(directory.openCluster().getOptions());
+        }
+        try (LocalCluster cluster =
+                LocalCluster.start(directory.getPath(), creation.createBuilder().build())) {
+            creation.warnAboutIgnoredOptions(cluster.getOptions(), output);
+            ClusterStatus status = cluster.getClusterStatus();
+            output.printReport(status.toJson(), TextReports.formatCluster(status) + describeCredentials(cluster));
+        }
+    }
+
+    private void restoreCluster(BackupFile backup) {
+        BackupHeader header = backup.readHeader();
+        ClusterOptions.Builder defaults =
+                ClusterOptions.builder().dimension(header.dimension()).maxMemoryBytes(header.maxMemoryBytes());
+        ClusterRestorer.restoreCluster(
+                directory.getPath(), creation.applyTo(defaults).build(), backup);
+    }
+
+    private static String describeCredentials(LocalCluster cluster) {
+        SecurityDirectory files = cluster.getSecurityDirectory();
+        return (cluster.getOptions().tokens()
+                        ? "\nClients need a token. The operator's is in " + files.getOperatorTokenFile()
+                        : "")
+                + (cluster.getOptions().tls() ? "\nClients need TLS, and must trust " + files.getCaFile() : "");
+    }
+}

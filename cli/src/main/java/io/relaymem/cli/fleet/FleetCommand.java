@@ -1,0 +1,136 @@
+package io.relaymem.cli.fleet;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.relaymem.cli.maintenance.CompactCommand;
+import io.relaymem.cli.option.ClusterCreationOptions;
+import io.relaymem.cli.option.DirectoryOption;
+import io.relaymem.cli.output.ReportOutput;
+import io.relaymem.cluster.ClusterException;
+import io.relaymem.cluster.LocalFleet;
+import io.relaymem.cluster.fleet.ClusterAdmin;
+import io.relaymem.cluster.fleet.ClusterHealth;
+import io.relaymem.cluster.fleet.NodeInitializer;
+import io.relaymem.cluster.security.CredentialOptions;
+import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.storage.snapshot.BackupFile;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code relaymem fleet}. */
+@Command(
+        name = "fleet",
+        description = "Manages many clusters that divide the namespaces among them.",
+        subcommands = {FleetMigrateCommand.class, FleetConfigureCommand.class, FleetBackupCommand.class})
+public final class FleetCommand {
+    @Command(
+            name = "up",
+            description = "Creates a fleet on this machine, or starts an existing one. Returns when every node serves.",
+            footer = "Each cluster takes the next 100 ports.",
+            sortOptions = false)
+    void startFleet(
+            @Mixin DirectoryOption directory,
+            @Option(names = "--clusters", paramLabel = "COUNT", description = "Required for a new fleet.") @Nullable
+                    Integer clusterCount,
+            @Mixin ClusterCreationOptions creation,
+            @Mixin ReportOutput output) {
+        if (LocalFleet.isFleetDirectory(directory.getPath())) {
+            creation.requireRequestedSecurity(LocalFleet.open(directory.getPath())
+                    .getClusters()
+                    .getFirst()
+                    .getOptions());
+        } else if (clusterCount == null) {
+            throw new ClusterException("--clusters is required, because " + directory.getPath() + " has no fleet yet");
+        }
+        LocalFleet fleet = LocalFleet.start(
+                directory.getPath(),
+                Objects.requireNonNullElse(clusterCount, 0),
+                creation.createBuilder(),
+                output::printProgress);
+        if (clusterCount != null && clusterCount != fleet.getClusters().size()) {
+            output.printWarning("--clusters was ignored: an existing fleet keeps its clusters");
+        }
+        creation.warnAboutIgnoredOptions(fleet.getClusters().getFirst().getOptions(), output);
+        printHealth(fleet.listAdmins(), output);
+    }
+
+    @Command(
+            name = "status",
+            description = "Shows each cluster's view, lag and tolerated failures. Fails if no node answers.")
+    void printStatus(
+            @ArgGroup(multiplicity = "1") FleetLocation location,
+            @Mixin CredentialOptions credentials,
+            @Mixin ReportOutput output) {
+        List<ClusterHealth> clusters = printHealth(location.listAdmins(credentials), output);
+        if (clusters.stream().allMatch(cluster -> cluster.statuses().isEmpty())) {
+            throw new ClusterException("no node of the fleet reported its status; the first "
+                    + clusters.getFirst().errorsByNodeId().get(1));
+        }
+    }
+
+    @Command(
+            name = "compact",
+            description = "Erases forgotten, replaced and expired memories from the files of all nodes.")
+    void compactFleet(
+            @ArgGroup(multiplicity = "1") FleetLocation location,
+            @Mixin CredentialOptions credentials,
+            @Mixin ReportOutput output) {
+        CompactCommand.compactClusters(
+                location.listAdmins(credentials).stream()
+                        .map(ClusterAdmin::openAllNodes)
+                        .toList(),
+                output);
+    }
+
+    @Command(name = "down", description = "Stops all nodes of a fleet on this machine and keeps their data.")
+    void stopFleet(@ArgGroup(multiplicity = "1") FleetLocation location, @Mixin ReportOutput output) {
+        LocalFleet fleet = location.openLocalFleet();
+        fleet.stop();
+        output.printReport(
+                JsonNodeFactory.instance
+                        .objectNode()
+                        .put("stopped_cluster_count", fleet.getClusters().size()),
+                "All nodes of " + fleet.getClusters().size() + " clusters are stopped. Their data is kept.");
+    }
+
+    @Command(
+            name = "init-node",
+            description = "Formats this machine's disk, once, before any node of its new cluster is started.",
+            footer = "A node that has lost its disk is started without this step, and recovers from its peers.")
+    void initializeNode(
+            @Option(
+                            names = "--config",
+                            paramLabel = "FILE",
+                            required = true,
+                            description = "The node's configuration file.")
+                    Path configFile,
+            @Option(
+                            names = "--restore",
+                            paramLabel = "FILE",
+                            description = "Starts from this backup. Every node of the cluster needs the same one.")
+                    @Nullable
+                    Path backupFile,
+            @Mixin ReportOutput output) {
+        NodeConfig config = NodeConfigFile.readConfig(configFile);
+        NodeInitializer.formatNode(config, backupFile == null ? null : new BackupFile(backupFile));
+        output.printReport(
+                JsonNodeFactory.instance
+                        .objectNode()
+                        .put("data_dir", config.dataDir().toString()),
+                "Formatted %s for node %d of cluster %s."
+                        .formatted(config.dataDir(), config.nodeId(), config.clusterName()));
+    }
+
+    private static List<ClusterHealth> printHealth(List<ClusterAdmin> admins, ReportOutput output) {
+        List<ClusterHealth> clusters = ClusterAdmin.queryFleetHealth(admins);
+        FleetReport report = new FleetReport(clusters);
+        output.printReport(report.toJson(), report.formatText());
+        return clusters;
+    }
+}

@@ -1,0 +1,39 @@
+package io.relaymem.cli.fleet;
+
+import io.relaymem.cluster.ClusterException;
+import io.relaymem.cluster.LocalFleet;
+import io.relaymem.cluster.fleet.ClusterAdmin;
+import io.relaymem.cluster.security.CredentialOptions;
+import io.relaymem.server.config.FleetMap;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Exactly one of {@code --dir} and {@code --fleet}. */
+final class FleetLocation {
+    @Option(names = "--dir", paramLabel = "DIRECTORY", description = "A fleet on this machine.")
+    private @Nullable Path directory;
+
+    @Option(names = "--fleet", paramLabel = "FILE", description = "A fleet file, which lists the nodes' addresses.")
+    private @Nullable Path file;
+
+    List<ClusterAdmin> listAdmins(CredentialOptions credentials) {
+        return file == null
+                ? LocalFleet.open(Objects.requireNonNull(directory), credentials.readOptions())
+                        .listAdmins()
+                : ClusterAdmin.listAdmins(FleetMap.readFile(file), credentials.readCredentials());
+    }
+
+    LocalFleet openLocalFleet() {
+        if (file == null) {
+            return LocalFleet.open(Objects.requireNonNull(directory));
+        }
+        return LocalFleet.findFleet(FleetMap.readFile(file))
+                .orElseThrow(
+                        () -> new ClusterException(
+                                file
+                                        + " does not describe a fleet that `fleet up` started on this machine; run `systemctl stop relaymem` on each host"));
+    }
+}

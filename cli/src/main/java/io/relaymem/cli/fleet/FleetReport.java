@@ -1,0 +1,63 @@
+package io.relaymem.cli.fleet;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.relaymem.cli.output.TextReports;
+import io.relaymem.cluster.fleet.ClusterHealth;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** The status of a fleet, as JSON or as a table with one row for each cluster. */
+record FleetReport(List<ClusterHealth> clusters) {
+    private static final List<String> HEADER =
+            List.of("CLUSTER", "PHASE", "OWNER", "EPOCH", "LEADER", "LAG", "SERVING", "TOLERATES", "PROBLEMS");
+
+    ObjectNode toJson() {
+        ObjectNode json = JsonNodeFactory.instance.objectNode();
+        json.putArray("clusters")
+                .addAll(clusters.stream().map(ClusterHealth::toJson).toList());
+        return json;
+    }
+
+    String formatText() {
+        return TextReports.formatTable(HEADER, clusters.stream().map(FleetReport::formatCells)) + "\n"
+                + formatSummary();
+    }
+
+    String formatSummary() {
+        Map<String, Long> countsByPhase = clusters.stream()
+                .collect(Collectors.groupingBy(
+                        cluster -> cluster.toJson().path("phase").asText("unknown"),
+                        TreeMap::new,
+                        Collectors.counting()));
+        return "Clusters: %s; %d of %d accept writes; %d with problems"
+                .formatted(
+                        countsByPhase.entrySet().stream()
+                                .map(entry -> entry.getValue() + " " + entry.getKey())
+                                .collect(Collectors.joining(", ")),
+                        clusters.stream()
+                                .filter(cluster -> cluster.findLeader().isPresent())
+                                .count(),
+                        clusters.size(),
+                        clusters.stream()
+                                .filter(cluster -> !cluster.listProblems().isEmpty())
+                                .count());
+    }
+
+    private static List<String> formatCells(ClusterHealth cluster) {
+        JsonNode json = cluster.toJson();
+        return List.of(
+                json.path("name").asText(),
+                json.path("phase").asText("unknown"),
+                json.path("owner").asText("-"),
+                json.path("epoch").asText("-"),
+                json.path("leader").asText("none"),
+                json.path("lag").asText("-"),
+                json.path("serving_node_count") + "/" + json.path("node_count"),
+                json.path("tolerated_failures").asText("-"),
+                String.join("; ", cluster.listProblems()));
+    }
+}

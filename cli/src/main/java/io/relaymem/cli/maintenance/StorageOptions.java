@@ -1,0 +1,51 @@
+package io.relaymem.cli.maintenance;
+
+import io.relaymem.cli.option.TargetOptions;
+import io.relaymem.cluster.LocalCluster;
+import io.relaymem.cluster.admin.AdminClient;
+import io.relaymem.cluster.admin.MigrationTarget;
+import io.relaymem.cluster.admin.StorageClient;
+import io.relaymem.cluster.security.CredentialOptions;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options with which {@code compact} and {@code backup create} choose their nodes. */
+final class StorageOptions {
+    @ArgGroup(multiplicity = "1")
+    private TargetOptions target = new TargetOptions();
+
+    @Mixin
+    private CredentialOptions credentials = new CredentialOptions();
+
+    @Option(names = "--local", description = "Needs no quorum: each node uses the state that it has, which may be old.")
+    private boolean local;
+
+    /** Returns every node of a directory, or the node of an endpoint, by its name in reports. */
+    Map<String, StorageClient> openAllNodes() {
+        MigrationTarget opened = target.openTarget(credentials);
+        Map<String, StorageClient> clients = new LinkedHashMap<>();
+        if (opened instanceof LocalCluster cluster) {
+            cluster.getNodeIds()
+                    .forEach(id -> clients.put("node " + id, new StorageClient(cluster.getAdmin(id), local)));
+        } else {
+            clients.put("the node", new StorageClient((AdminClient) opened, local));
+        }
+        return clients;
+    }
+
+    /** Returns the node of an endpoint, or the best source of a backup in a directory. */
+    StorageClient openOneNode() {
+        MigrationTarget opened = target.openTarget(credentials);
+        return new StorageClient(
+                opened instanceof LocalCluster cluster ? selectNode(cluster) : (AdminClient) opened, local);
+    }
+
+    private static AdminClient selectNode(LocalCluster cluster) {
+        return StorageClient.findBackupSource(cluster.getStatuses())
+                .map(status -> cluster.getAdmin(status.node()))
+                .orElseGet(cluster::selectAdmin);
+    }
+}

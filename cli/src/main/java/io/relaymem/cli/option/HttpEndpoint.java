@@ -1,0 +1,22 @@
+package io.relaymem.cli.option;
+
+import io.relaymem.api.Credentials;
+import io.relaymem.cluster.ClusterException;
+import io.relaymem.cluster.admin.AdminClient;
+import io.relaymem.cluster.security.CredentialOptions;
+
+/**
+ * The HTTP address of a node, as {@code --endpoint} gives it.
+ *
+ * @param https whether the address was written with the scheme {@code https}
+ */
+public record HttpEndpoint(String host, int port, boolean https) {
+    public AdminClient createAdmin(CredentialOptions options) {
+        Credentials credentials = options.readCredentials();
+        // Otherwise the token would be sent unencrypted to an address that promises TLS.
+        if (https && credentials.tlsContext() == null) {
+            throw new ClusterException("an https endpoint needs --ca-file or RELAYMEM_CA_FILE");
+        }
+        return new AdminClient(host, port, credentials);
+    }
+}

@@ -1,0 +1,36 @@
+package io.relaymem.cli.option;
+
+import io.relaymem.cluster.LocalCluster;
+import io.relaymem.cluster.admin.AdminClient;
+import io.relaymem.cluster.admin.MigrationTarget;
+import io.relaymem.cluster.security.CredentialOptions;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Exactly one of {@code --dir} and {@code --endpoint}. */
+public final class TargetOptions {
+    @Option(names = "--dir", paramLabel = "DIRECTORY", description = "A cluster on this machine.")
+    private @Nullable Path directory;
+
+    @Option(
+            names = "--endpoint",
+            paramLabel = "HOST:PORT",
+            converter = EndpointConverter.class,
+            description = "The HTTP address of any node.")
+    private @Nullable HttpEndpoint endpoint;
+
+    public AdminClient openAnyNode(CredentialOptions credentials) {
+        return endpoint != null
+                ? endpoint.createAdmin(credentials)
+                : LocalCluster.open(Objects.requireNonNull(directory), credentials.readOptions())
+                        .selectAdmin();
+    }
+
+    public MigrationTarget openTarget(CredentialOptions credentials) {
+        return endpoint != null
+                ? endpoint.createAdmin(credentials)
+                : LocalCluster.open(Objects.requireNonNull(directory), credentials.readOptions());
+    }
+}

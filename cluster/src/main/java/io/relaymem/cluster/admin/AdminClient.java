@@ -1,0 +1,143 @@
+package io.relaymem.cluster.admin;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import io.relaymem.api.Credentials;
+import io.relaymem.api.ErrorCode;
+import io.relaymem.cluster.ClusterException;
+import io.relaymem.consensus.request.MigrationStep;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Optional;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** A blocking client for the HTTP port of one node. It never retries a POST request. */
+public final class AdminClient implements MigrationTarget {
+    private static final Duration GET_TIMEOUT = Duration.ofSeconds(3);
+
+    /** Longer than the time that a node gives a migration step. */
+    private static final Duration POST_TIMEOUT = Duration.ofSeconds(20);
+
+    /** Each HTTP client has its own threads and connections, so instances with the same TLS settings share one. */
+    private static final LoadingCache<Optional<SSLContext>, HttpClient> HTTP_CLIENTS = CacheBuilder.newBuilder()
+            .expireAfterAccess(Duration.ofMinutes(1))
+            .build(CacheLoader.from(AdminClient::createHttpClient));
+
+    private final URI baseUri;
+    private final Credentials credentials;
+
+    public AdminClient(String host, int httpPort, Credentials credentials) {
+        this.credentials = credentials;
+        try {
+            baseUri =
+                    new URI(credentials.tlsContext() == null ? "http" : "https", null, host, httpPort, "/", null, null);
+        } catch (URISyntaxException e) {
+            throw new ClusterException("host is invalid: '" + host + "'", e);
+        }
+    }
+
+    public NodeStatus getStatus() {
+        return NodeStatus.fromJson(get("/v1/status").requireSuccess());
+    }
+
+    /** Returns the status, or nothing if the node does not answer. A refused token is an {@link AdminException}. */
+    public Optional<NodeStatus> findStatus() {
+        try {
+            return Optional.of(getStatus());
+        } catch (AdminException e) {
+            if (e.getCode().equals(ErrorCode.UNAUTHENTICATED.name())) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    @Override
+    public NodeStatus migrate(MigrationStep step) {
+        return NodeStatus.fromJson(post("/v1/migration/" + step.name().toLowerCase(Locale.ROOT), "{}")
+                .requireSuccess());
+    }
+
+    @Override
+    public DigestReport checkDigests() {
+        return new DigestReport(post("/v1/migration/check", "{}").requireSuccess());
+    }
+
+    /** Makes the node count in quorums with the data that it has, which can lose acknowledged writes. */
+    public NodeStatus declareCurrent() {
+        return NodeStatus.fromJson(post("/v1/recovery/declare-current", "{\"accept_data_loss\":true}")
+                .requireSuccess());
+    }
+
+    /** Moves the write authority to {@code targetId}, or to any other node if that is null. */
+    public NodeStatus transferLeadership(@Nullable Integer targetId) {
+        return NodeStatus.fromJson(post("/v1/leader/transfer", targetId == null ? "{}" : "{\"to\":" + targetId + "}")
+                .requireSuccess());
+    }
+
+    public AdminResponse get(String path) {
+        return sendRequest(HttpRequest.newBuilder(baseUri.resolve(path)).timeout(GET_TIMEOUT));
+    }
+
+    public AdminResponse post(String path, String json) {
+        return sendRequest(createPost(path, json, POST_TIMEOUT));
+    }
+
+    /** Returns the body of a successful response, and throws the error of any other. */
+    byte[] postForBytes(String path, String json, Duration timeout) {
+        HttpResponse<byte[]> response = sendForBytes(createPost(path, json, timeout));
+        if (response.statusCode() != 200) {
+            decodeResponse(response).requireSuccess();
+        }
+        return response.body();
+    }
+
+    private HttpRequest.Builder createPost(String path, String json, Duration timeout) {
+        return HttpRequest.newBuilder(baseUri.resolve(path))
+                .timeout(timeout)
+                .header("Content-Type", "application/json")
+                .POST(HttpRequest.BodyPublishers.ofString(json));
+    }
+
+    private static AdminResponse decodeResponse(HttpResponse<byte[]> response) {
+        return new AdminResponse(response.statusCode(), new String(response.body(), StandardCharsets.UTF_8));
+    }
+
+    private static HttpClient createHttpClient(Optional<SSLContext> tlsContext) {
+        HttpClient.Builder builder =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
+        tlsContext.ifPresent(builder::sslContext);
+        return builder.build();
+    }
+
+    private AdminResponse sendRequest(HttpRequest.Builder builder) {
+        return decodeResponse(sendForBytes(builder));
+    }
+
+    private HttpResponse<byte[]> sendForBytes(HttpRequest.Builder builder) {
+        if (credentials.token() != null) {
+            builder.header("Authorization", "Bearer " + credentials.token());
+        }
+        HttpRequest request = builder.build();
+        HttpClient client = HTTP_CLIENTS.getUnchecked(Optional.ofNullable(credentials.tlsContext()));
+        try {
+            return client.send(request, HttpResponse.BodyHandlers.ofByteArray());
+        } catch (IOException e) {
+            String reason = e instanceof ConnectException ? "connection failed" : e.getMessage();
+            throw new AdminException(
+                    AdminException.UNREACHABLE, "no HTTP response from " + request.uri() + " (" + reason + ")", true);
+        } catch (InterruptedException e) {
+            throw ClusterException.fromInterrupt(e);
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package io.relaymem.cluster.admin;
+
+import io.relaymem.cluster.ClusterException;
+
+/** An error reply to an operator's request, or the absence of a reply. */
+public final class AdminException extends ClusterException {
+    /** The code of a request that got no reply. */
+    public static final String UNREACHABLE = "UNREACHABLE";
+
+    private static final long serialVersionUID = 1;
+
+    private final String code;
+    private final boolean retryable;
+
+    public AdminException(String code, String message, boolean retryable) {
+        super(code + ": " + message);
+        this.code = code;
+        this.retryable = retryable;
+    }
+
+    public String getCode() {
+        return code;
+    }
+
+    public boolean isRetryable() {
+        return retryable;
+    }
+}

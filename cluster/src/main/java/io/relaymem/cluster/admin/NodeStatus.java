@@ -1,0 +1,83 @@
+package io.relaymem.cluster.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.relaymem.cluster.ClusterException;
+import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.consensus.view.Owner;
+import io.relaymem.consensus.view.Phase;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's reply to {@code GET /v1/status}.
+ *
+ * @param json the whole reply, including the fields that have no component here
+ */
+public record NodeStatus(
+        int node,
+        long viewVersion,
+        Phase phase,
+        Owner owner,
+        long epoch,
+        @Nullable Integer leader,
+        boolean acceptsWrites,
+        boolean servesRecalls,
+        long commitIndex,
+        long appliedIndex,
+        JsonNode json) {
+    public static NodeStatus fromJson(JsonNode json) {
+        if (!json.has("view_version")) {
+            throw new ClusterException("the status has no view_version; expected a relaymem node");
+        }
+        return new NodeStatus(
+                json.path("node").asInt(),
+                json.path("view_version").asLong(),
+                json.path("phase_known").asBoolean(true)
+                        ? Phase.valueOf(json.path("phase").asText().toUpperCase(Locale.ROOT))
+                        : Phase.UNKNOWN,
+                Owner.valueOf(json.path("owner").asText().toUpperCase(Locale.ROOT)),
+                json.path("epoch").asLong(),
+                json.hasNonNull("leader") ? json.path("leader").asInt() : null,
+                json.path("accepts_writes").asBoolean(),
+                json.path("serves_recalls").asBoolean(),
+                json.path("commit_index").asLong(),
+                json.path("applied_index").asLong(),
+                json);
+    }
+
+    /** Returns the node that accepts writes. A replaced leader may still claim that, but under a lower epoch. */
+    public static Optional<NodeStatus> findLeader(List<NodeStatus> statuses) {
+        return statuses.stream().filter(NodeStatus::acceptsWrites).max(Comparator.comparingLong(NodeStatus::epoch));
+    }
+
+    /** Prefers a node that serves recalls, because it is in contact with a quorum. */
+    public static Optional<NodeStatus> findMostAdvanced(List<NodeStatus> statuses) {
+        return statuses.stream()
+                .max(Comparator.comparing(NodeStatus::servesRecalls).thenComparingLong(NodeStatus::appliedIndex));
+    }
+
+    public String formatPhase() {
+        return phase.name().toLowerCase(Locale.ROOT);
+    }
+
+    /** Returns why too few nodes qualify for a quorum, if they do. */
+    public Optional<String> findQuorumProblem() {
+        return Optional.ofNullable(json.at("/recovery/quorum_problem").textValue());
+    }
+
+    public boolean isDiskCurrent() {
+        return getDiskStatus().equals("current");
+    }
+
+    /** Returns the lower status of the two layers: {@code stale}, {@code unverified} or {@code current}. */
+    public String getDiskStatus() {
+        return json.at("/recovery/disk")
+                .valueStream()
+                .map(JsonNode::asText)
+                .min(Comparator.comparing(name -> DiskStatus.valueOf(name.toUpperCase(Locale.ROOT))))
+                .orElseThrow();
+    }
+}

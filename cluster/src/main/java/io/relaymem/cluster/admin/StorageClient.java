@@ -1,0 +1,77 @@
+package io.relaymem.cluster.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.relaymem.consensus.port.SnapshotDescriptor;
+import io.relaymem.consensus.port.SnapshotMetadata;
+import io.relaymem.storage.snapshot.BackupFile;
+import io.relaymem.storage.snapshot.BackupHeader;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compacts one node's files, or takes a backup from it.
+ *
+ * @param local whether the node uses the state that it has, without first catching up through a quorum
+ */
+public record StorageClient(AdminClient admin, boolean local) {
+    /** Covers a compaction in progress and the requested one, on a large node with a slow disk. */
+    private static final Duration COMPACTION_TIMEOUT = Duration.ofHours(1);
+
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
+
+    /** A written backup, and the comparison of the nodes' states just before it; null if it was local. */
+    public record Backup(BackupHeader header, @Nullable DigestReport digests) {}
+
+    /** Prefers a serving follower, which spares the leader's disk. */
+    public static Optional<NodeStatus> findBackupSource(List<NodeStatus> statuses) {
+        return NodeStatus.findMostAdvanced(statuses.stream()
+                        .filter(status -> status.servesRecalls() && !status.acceptsWrites())
+                        .toList())
+                .or(() -> NodeStatus.findMostAdvanced(statuses));
+    }
+
+    /** Returns the snapshot that has replaced the node's earlier files. */
+    public SnapshotDescriptor compactFiles() {
+        return parseSnapshot(runCommand("/v1/compact"));
+    }
+
+    public Backup createBackup(BackupFile file) {
+        file.requireWritable();
+        JsonNode result = runCommand("/v1/backup/begin");
+        BackupHeader header = new BackupHeader(
+                UUID.fromString(result.path("cluster_id").asText()),
+                result.path("dimension").asInt(),
+                result.path("max_memory_bytes").asLong(),
+                parseSnapshot(result));
+        file.writeBackup(header, offset -> readChunk(header.snapshot().id(), offset));
+        return new Backup(header, result.has("digests") ? new DigestReport(result.get("digests")) : null);
+    }
+
+    private JsonNode runCommand(String path) {
+        // Fails within seconds if the node is paused or unreachable.
+        admin.getStatus();
+        byte[] body = admin.postForBytes(path, "{\"local\":" + local + "}", COMPACTION_TIMEOUT);
+        return new AdminResponse(200, new String(body, StandardCharsets.UTF_8)).parseJson();
+    }
+
+    private byte[] readChunk(long snapshotId, long offset) {
+        String request = "{\"snapshot_id\":\"" + snapshotId + "\",\"offset\":" + offset + "}";
+        return admin.postForBytes("/v1/backup/read", request, READ_TIMEOUT);
+    }
+
+    private static SnapshotDescriptor parseSnapshot(JsonNode result) {
+        byte[] metadata =
+                Base64.getDecoder().decode(result.path("snapshot_metadata").asText());
+        return new SnapshotDescriptor(
+                result.path("snapshot_id").asLong(),
+                result.path("snapshot_bytes").asLong(),
+                SnapshotMetadata.decode(ByteBuffer.wrap(metadata).order(ByteOrder.LITTLE_ENDIAN)));
+    }
+}

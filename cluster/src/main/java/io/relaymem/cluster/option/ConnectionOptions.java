@@ -1,0 +1,67 @@
+package io.relaymem.cluster.option;
+
+import io.relaymem.api.Credentials;
+import io.relaymem.cluster.ClusterException;
+import io.relaymem.cluster.ClusterNode;
+import io.relaymem.cluster.LocalCluster;
+import io.relaymem.cluster.LocalFleet;
+import io.relaymem.cluster.security.CredentialOptions;
+import io.relaymem.server.config.FleetMap;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options of the commands that read or write memories: where the cluster or fleet is, and its credentials. */
+public final class ConnectionOptions {
+    @Option(names = "--dir", paramLabel = "DIRECTORY", description = "A cluster or fleet on this machine.")
+    private @Nullable Path directory;
+
+    @Option(names = "--address", paramLabel = "HOST:PORT", split = ",", description = "The RESP address of any node.")
+    private String @Nullable [] addresses;
+
+    @Option(names = "--fleet", paramLabel = "FILE", description = "A fleet file, which lists the nodes' addresses.")
+    private @Nullable Path fleetFile;
+
+    @Mixin
+    private final CredentialOptions credentials = new CredentialOptions();
+
+    /** Returns RESP addresses from which a client can discover all nodes. */
+    public String[] listAddresses() {
+        if (Stream.<Object>of(directory, addresses, fleetFile)
+                        .filter(Objects::nonNull)
+                        .count()
+                != 1) {
+            throw new ClusterException("exactly one of --dir, --address and --fleet is required");
+        }
+        if (directory != null) {
+            return openClusters(directory).stream()
+                    .flatMap(cluster -> cluster.getNodes().stream())
+                    .map(ClusterNode::formatRespAddress)
+                    .toArray(String[]::new);
+        }
+        if (fleetFile != null) {
+            return FleetMap.readFile(fleetFile).clusters().stream()
+                    .flatMap(cluster -> cluster.nodes().stream())
+                    .map(node -> node.host() + ":" + node.respPort())
+                    .toArray(String[]::new);
+        }
+        return Objects.requireNonNull(addresses);
+    }
+
+    public Credentials readCredentials() {
+        return directory == null
+                ? credentials.readCredentials()
+                : openClusters(directory).getFirst().getCredentials();
+    }
+
+    private List<LocalCluster> openClusters(Path path) {
+        Credentials overrides = credentials.readOptionsAndTokenVariables();
+        return LocalFleet.isFleetDirectory(path)
+                ? LocalFleet.open(path, overrides).getClusters()
+                : List.of(LocalCluster.open(path, overrides));
+    }
+}
