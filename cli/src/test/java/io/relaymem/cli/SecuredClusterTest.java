@@ -21,6 +21,7 @@ import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.server.security.TokenEntry;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -89,6 +91,24 @@ class SecuredClusterTest {
             }
         } finally {
             cluster.destroy();
+        }
+    }
+
+    @Test
+    void answersAHandshakeWhoseInputHasAlreadyEnded() throws Exception {
+        SSLEngine engine = SSLContext.getDefault().createSSLEngine();
+        engine.setUseClientMode(true);
+        ByteBuffer clientHello = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
+        engine.wrap(ByteBuffer.allocate(0), clientHello);
+        int handshakeRecordType = clientHello.get(0);
+
+        for (int count = 0; count < 20; count++) {
+            try (Socket socket =
+                    new Socket(cluster.getNode(1).host(), cluster.getNode(1).respPort())) {
+                socket.getOutputStream().write(clientHello.array(), 0, clientHello.position());
+                socket.shutdownOutput();
+                assertThat(socket.getInputStream().read()).isEqualTo(handshakeRecordType);
+            }
         }
     }
 
