@@ -29,6 +29,8 @@ launch_command() {
     cluster | fleet | migrate | leader | recover | compact | token | remember | recall | forget | namespaces)
       jvm_options=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC)
       ;;
+    # The default buffers of 16 KiB slow the copy.
+    backup) jvm_options=(-Djdk.httpclient.bufsize=262144) ;;
     mcp) jvm_options=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xms32m) ;;
     *) jvm_options=() ;;
   esac

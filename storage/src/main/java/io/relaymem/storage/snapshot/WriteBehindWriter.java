@@ -5,13 +5,9 @@ import io.relaymem.storage.file.Disk;
 import io.relaymem.storage.file.DiskFile;
 import io.relaymem.storage.file.LocalDisk;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 
 /** Appends to a file in a direct mode. Its own thread writes one buffer while the caller fills the other. */
 final class WriteBehindWriter implements AutoCloseable {
@@ -21,7 +17,7 @@ final class WriteBehindWriter implements AutoCloseable {
     private final DiskFile file;
     private ByteBuffer buffer;
     private ByteBuffer spareBuffer;
-    private Future<?> pendingWrite = CompletableFuture.completedFuture(null);
+    private BackgroundIo pendingWrite = new BackgroundIo(() -> {});
     private long submittedBytes;
 
     WriteBehindWriter(Disk disk, DiskFile file) {
@@ -44,7 +40,7 @@ final class WriteBehindWriter implements AutoCloseable {
         long fileSize = submittedBytes + buffer.position();
         Buffers.padTo(buffer, Math.ceilDiv(buffer.position(), LocalDisk.PAGE_BYTES) * LocalDisk.PAGE_BYTES);
         submitBuffer();
-        waitForWrite();
+        pendingWrite.finishTask();
         file.truncate(fileSize);
         file.sync();
     }
@@ -55,26 +51,13 @@ final class WriteBehindWriter implements AutoCloseable {
     }
 
     private void submitBuffer() throws IOException {
-        waitForWrite();
+        pendingWrite.finishTask();
         ByteBuffer content = buffer.flip();
         long offset = submittedBytes;
         submittedBytes += content.remaining();
         buffer = spareBuffer.clear();
         spareBuffer = content;
-        pendingWrite = executor.submit(() -> {
-            file.write(content, offset);
-            return null;
-        });
-    }
-
-    private void waitForWrite() throws IOException {
-        try {
-            pendingWrite.get();
-        } catch (ExecutionException e) {
-            throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("interrupted while waiting for a write");
-        }
+        pendingWrite = new BackgroundIo(() -> file.write(content, offset));
+        executor.execute(pendingWrite::runUnlessStarted);
     }
 }
