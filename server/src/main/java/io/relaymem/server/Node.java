@@ -126,11 +126,13 @@ public final class Node implements AutoCloseable {
                 "RESP",
                 respAddress,
                 getClientLoops(),
+                security.getAcceptBatchSize(),
                 channel -> RespConnection.initializeChannel(channel, getProcessor(channel), host, fleet, security)));
         gracefulStop.addClientListener(Sockets.bindListener(
                 "HTTP",
                 new InetSocketAddress(respAddress.getAddress(), address.httpPort()),
                 getClientLoops(),
+                security.getAcceptBatchSize(),
                 channel -> HttpConnection.initializeChannel(
                         channel, getProcessor(channel), config, operatorEndpoints, fleet, security)));
         host.onClientPortsOpened();

@@ -10,11 +10,9 @@ import io.netty.util.UncheckedBooleanSupplier;
  */
 final class AcceptBatchHandle extends RecvByteBufAllocator.DelegatingHandle
         implements RecvByteBufAllocator.ExtendedHandle {
-    private static final int MAX_ACCEPTS_PER_ITERATION = 32;
-
-    AcceptBatchHandle() {
+    AcceptBatchHandle(int batchSize) {
         super(new ServerChannelRecvByteBufAllocator()
-                .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION)
+                .maxMessagesPerRead(batchSize)
                 .newHandle());
     }
 

@@ -31,6 +31,8 @@ import java.util.function.Consumer;
 
 /** Creates listening and outgoing sockets on {@link IoLoop}s: with epoll where it is available, otherwise with NIO. */
 public final class Sockets {
+    public static final int DEFAULT_ACCEPT_BATCH_SIZE = 32;
+
     private static final boolean USE_EPOLL = Epoll.isAvailable();
 
     /** Serving or closing thousands of ready sockets in one iteration would outlast the election timeout. */
@@ -62,11 +64,21 @@ public final class Sockets {
     /** Listens on {@code address} and distributes the connections among {@code loops} in turn. */
     public static Channel bindListener(
             String protocol, InetSocketAddress address, List<IoLoop> loops, Consumer<SocketChannel> initializer) {
+        return bindListener(protocol, address, loops, DEFAULT_ACCEPT_BATCH_SIZE, initializer);
+    }
+
+    /** The same, accepting at most {@code acceptBatchSize} connections in each iteration. */
+    public static Channel bindListener(
+            String protocol,
+            InetSocketAddress address,
+            List<IoLoop> loops,
+            int acceptBatchSize,
+            Consumer<SocketChannel> initializer) {
         ChannelFuture binding = new ServerBootstrap()
                 .group(loops.getFirst().getEventLoop(), createGroup(loops))
                 .channel(USE_EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .option(ChannelOption.RECVBUF_ALLOCATOR, AcceptBatchHandle::new)
+                .option(ChannelOption.RECVBUF_ALLOCATOR, () -> new AcceptBatchHandle(acceptBatchSize))
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {

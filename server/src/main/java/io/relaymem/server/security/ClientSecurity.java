@@ -22,6 +22,7 @@ public final class ClientSecurity implements AutoCloseable {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ClientSecurity.class);
     private static final long AUTHENTICATION_TIMEOUT_SECONDS = 10;
+    private static final int TLS_ACCEPT_BATCH_SIZE = 8;
 
     private final @Nullable NodeTls tls;
     private final @Nullable TokenStore tokens;
@@ -55,6 +56,11 @@ public final class ClientSecurity implements AutoCloseable {
             scheduleAuthenticationTimeout(channel, identity);
         }
         return identity;
+    }
+
+    /** Returns how many connections a listener may accept in one iteration. Each needs its own TLS engine. */
+    public int getAcceptBatchSize() {
+        return tls == null ? Sockets.DEFAULT_ACCEPT_BATCH_SIZE : TLS_ACCEPT_BATCH_SIZE;
     }
 
     @Override
