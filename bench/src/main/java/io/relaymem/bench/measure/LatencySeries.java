@@ -86,6 +86,7 @@ public final class LatencySeries {
         return new LatencySummary(
                 total.getTotalCount(),
                 total.getCountAtValue(FAILURE_MICROS),
+                sumRange(windowLateCounts, fromSecond * WINDOWS_PER_SECOND, toSecond * WINDOWS_PER_SECOND),
                 getPercentileMs(total, 50),
                 getPercentileMs(total, 99),
                 getPercentileMs(total, 99.9),
