@@ -186,6 +186,23 @@ class RelaymemClientTest {
     }
 
     @Test
+    void recallsWaitForAFullNodeInsteadOfGoingToARecoveringOne() {
+        first.setReply("-CLUSTERDOWN RECOVERING loading\r\n");
+        second.replies = () -> {
+            LockSupport.parkNanos(Duration.ofMillis(2).toNanos());
+            return NO_MEMORIES;
+        };
+        reconnectClient(OPTIONS.withConnections(1, 1));
+
+        Stream.generate(() -> client.recallAsync("u1", Query.list()))
+                .limit(300)
+                .toList()
+                .forEach(CompletableFuture::join);
+
+        assertThat(first.dataCommands).hasSizeLessThan(100);
+    }
+
+    @Test
     void waitsAtLeastRetryAfter() {
         AtomicInteger attemptCount = new AtomicInteger();
         first.replies = () -> attemptCount.getAndIncrement() == 0

@@ -22,6 +22,7 @@ final class ClusterRouter {
 
     private final ClientCore core;
     private final List<Node> nodes = new ArrayList<>();
+    private final List<RecallThroughput> throughputs = new ArrayList<>();
     private final ClusterQuota quota = new ClusterQuota();
     private final HedgePolicy hedgePolicy = new HedgePolicy();
     private final ArrayDeque<Call> leaderQueue = new ArrayDeque<>();
@@ -41,6 +42,7 @@ final class ClusterRouter {
             leader = node;
         }
         nodes.add(node);
+        throughputs.add(node.getThroughput());
         return node;
     }
 
@@ -96,24 +98,43 @@ final class ClusterRouter {
     private @Nullable Node selectNode(Call call, long nowNanos) {
         Node best = null;
         int lowestCost = Integer.MAX_VALUE;
+        boolean isBestHealthy = false;
+        boolean isAnyHealthy = false;
         int nodeCount = nodes.size();
-        int preferredIndex = Math.floorMod(NamespaceHash.computeHash(call.request.namespace()), nodeCount);
+        int preferredIndex = choosePreferredIndex(call);
         for (int i = preferredIndex; i < preferredIndex + nodeCount; i++) {
             Node node = nodes.get(i < nodeCount ? i : i - nodeCount);
-            int load = node.getInFlightRecallCount();
+            int load = node.getRecallLoad();
+            int failurePenalty =
+                    node.getHealth().drawFailurePenalty(nowNanos) + (node.isResponsive() ? 0 : SILENCE_PENALTY);
             int cost = (i == preferredIndex ? load : load + load / 2 + AFFINITY_BONUS)
-                    + node.getHealth().drawPenalty(nowNanos)
-                    + (node.equals(call.lastNode) ? PREVIOUS_NODE_PENALTY : 0)
-                    + (node.isSilent() ? SILENCE_PENALTY : 0);
+                    + node.getHealth().getRecentRefusalCount()
+                    + failurePenalty
+                    + (node.equals(call.lastNode) ? PREVIOUS_NODE_PENALTY : 0);
+            isAnyHealthy |= failurePenalty == 0;
             if (cost < lowestCost && node.hasCapacity(call)) {
                 best = node;
                 lowestCost = cost;
+                isBestHealthy = failurePenalty == 0;
             }
         }
-        return best;
+        // A recall waits for a healthy node's capacity, because a recovering node's refusals would use up the retry
+        // budget.
+        return call.write || isBestHealthy || !isAnyHealthy ? best : null;
+    }
+
+    /** The namespaces of a failed node are divided among the others, so that each is still cached only once. */
+    private int choosePreferredIndex(Call call) {
+        long hash = NamespaceHash.computeHash(call.request.namespace());
+        int index = Math.floorMod(hash, nodes.size());
+        if (nodes.get(index).isResponsive() || nodes.size() == 1) {
+            return index;
+        }
+        return (index + 1 + Math.floorMod(hash >> Integer.SIZE, nodes.size() - 1)) % nodes.size();
     }
 
     void runTimers(long nowNanos) {
+        RecallThroughput.updateWeights(throughputs);
         for (Node node : nodes) {
             node.runTimers(nowNanos, hedgePolicy.getDelayNanos());
         }

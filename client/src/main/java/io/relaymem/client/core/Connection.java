@@ -125,6 +125,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     @Override
     public void onRecalled(long sequence, RecallReply reply) {
         Attempt attempt = endAttempt(sequence);
+        node.getThroughput().recordRecall();
         if (core.finishCall(attempt.call())) {
             node.getRouter().getHedgePolicy().recordLatency(core.getNowNanos() - attempt.sentNanos());
             attempt.call().callback.onRecalled(reply);

@@ -24,6 +24,7 @@ final class Node {
     private final NodeHealth health;
     private final ConcurrencyLimit recallLimit;
     private final ConcurrencyLimit writeLimit;
+    private final RecallThroughput throughput = new RecallThroughput();
     private final List<Connection> connections = new ArrayList<>();
 
     /** The ready connections that are not full. The content of {@link #output} belongs to the first. */
@@ -60,8 +61,13 @@ final class Node {
         return health;
     }
 
-    int getInFlightRecallCount() {
-        return recallLimit.getInFlightCount();
+    RecallThroughput getThroughput() {
+        return throughput;
+    }
+
+    /** Returns the weighted count of unanswered recalls. */
+    int getRecallLoad() {
+        return throughput.weightCount(recallLimit.getInFlightCount());
     }
 
     ConcurrencyLimit getLimit(Call call) {

@@ -73,12 +73,12 @@ final class NodeHealth {
         exclusionEndNanos = nowNanos + EXCLUSION_NANOS;
     }
 
-    /** Returns the cost to add to the node's count of unanswered recalls for one routing decision. */
-    int drawPenalty(long nowNanos) {
-        return recentRefusalCount + drawFailurePenalty(nowNanos);
+    int getRecentRefusalCount() {
+        return recentRefusalCount;
     }
 
-    private int drawFailurePenalty(long nowNanos) {
+    /** Returns the cost to add to the node's count of unanswered recalls for one routing decision. */
+    int drawFailurePenalty(long nowNanos) {
         if (exclusionEndNanos - nowNanos > 0) {
             return EXCLUSION_PENALTY;
         }
