@@ -32,6 +32,10 @@ final class ManagedThread {
         return role == ThreadRole.BACKGROUND && policy.hasBacklog();
     }
 
+    boolean isBusy() {
+        return policy.isBusy();
+    }
+
     void addClaimedCpu(BitSet cpus) {
         if (claimedCpu != NO_CPU) {
             cpus.set(claimedCpu);

@@ -13,6 +13,7 @@ final class PinningPolicy {
     private static final long BACKLOG_NANOS = 2_000_000_000;
 
     private boolean pinned;
+    private boolean busy;
     private long unsuitableNanos;
     private long runnableNanos;
 
@@ -26,11 +27,15 @@ final class PinningPolicy {
         return runnableNanos >= BACKLOG_NANOS;
     }
 
+    boolean isBusy() {
+        return pinned || busy;
+    }
+
     /** While {@code processHasBacklog}, the thread shares its CPU on purpose. */
     void recordLoad(KernelThread.Load load, boolean oversubscribed, boolean processHasBacklog) {
         boolean contended = load.waitFraction() > CONTENDED_WAIT && !processHasBacklog;
-        unsuitableNanos =
-                pinned && (contended || load.demand() < RELEASE_DEMAND) ? unsuitableNanos + load.intervalNanos() : 0;
+        busy = load.demand() >= RELEASE_DEMAND;
+        unsuitableNanos = pinned && (contended || !busy) ? unsuitableNanos + load.intervalNanos() : 0;
         runnableNanos = load.demand() > BACKLOG_DEMAND ? runnableNanos + load.intervalNanos() : 0;
         pinned = !oversubscribed && (pinned ? unsuitableNanos < RELEASE_NANOS : load.demand() > PIN_DEMAND);
     }

@@ -24,15 +24,20 @@ public final class ThreadPinner {
     private static final long BUSY_INTERVAL_NANOS = 100_000_000;
     private static final long IDLE_INTERVAL_NANOS = 2_000_000_000;
     private static final int MAX_RUNNABLE_PER_CPU = 3;
+    private static final int MIN_CPU_COUNT = 4;
     private static final AtomicBoolean STARTED = new AtomicBoolean();
 
     private final Map<Integer, ManagedThread> threadsById = new HashMap<>();
     private final CpuClaims claims;
+    private final int machineCpuCount;
     private double runnableCount;
     private long sampleNanos = System.nanoTime() - IDLE_INTERVAL_NANOS;
 
     ThreadPinner(Path claimsFile) throws IOException {
         claims = new CpuClaims(claimsFile);
+        machineCpuCount = (int) Files.readAllLines(Path.of("/proc/stat")).stream()
+                .filter(line -> line.matches("cpu\\d.*"))
+                .count();
     }
 
     /** Manages the threads of this process from now on, unless the property {@code relaymem.noCpuPinning} is true. */
@@ -54,7 +59,7 @@ public final class ThreadPinner {
         }
     }
 
-    /** Returns whether any process has claimed a CPU. */
+    /** Returns whether any process has claimed a CPU, and this one has a busy thread. */
     boolean updateAffinities() throws IOException {
         listThreads();
         // The first thread is never pinned, so it keeps the CPUs that the operator gave the process.
@@ -64,11 +69,18 @@ public final class ThreadPinner {
                 allowedCpus,
                 claims.findFreeCpus(allowedCpus, System.nanoTime()),
                 new BitSet(),
-                sampleRunnableCount() > MAX_RUNNABLE_PER_CPU * (allowedCpus.cardinality() - 1),
+                isOversubscribed(allowedCpus.cardinality()),
                 threadsById.values().stream().anyMatch(ManagedThread::hasBacklog));
         threadsById.values().forEach(thread -> thread.addClaimedCpu(cpus.own()));
         threadsById.values().removeIf(thread -> !tryUpdateAffinity(thread, cpus));
-        return !cpus.free().equals(allowedCpus);
+        return !cpus.free().equals(allowedCpus) && threadsById.values().stream().anyMatch(ManagedThread::isBusy);
+    }
+
+    /** The count of runnable threads also covers the CPUs that this process may not use. */
+    private boolean isOversubscribed(int allowedCpuCount) throws IOException {
+        int otherCpuCount = machineCpuCount - allowedCpuCount;
+        return allowedCpuCount < MIN_CPU_COUNT
+                || sampleRunnableCount() - otherCpuCount > MAX_RUNNABLE_PER_CPU * (allowedCpuCount - 1);
     }
 
     /** Returns a moving average of the machine's runnable threads. */
