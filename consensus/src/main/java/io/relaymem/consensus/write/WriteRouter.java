@@ -34,7 +34,7 @@ public final class WriteRouter {
     private static final long PIPELINE_DELAY_NANOS = 2_000_000;
 
     /** The time between batches under heavy mixed load. Each batch takes CPU time from the recalls on every node. */
-    private static final long BUSY_BATCH_INTERVAL_NANOS = 3_000_000;
+    private static final long BUSY_BATCH_INTERVAL_NANOS = 5_000_000;
 
     /** The mean time between writes below which the load is heavy: 10,000 writes per second. */
     private static final long BUSY_WRITE_INTERVAL_NANOS = 100_000;
