@@ -214,6 +214,11 @@ public final class Replica {
         state.setAcceptsClients(acceptsClients);
     }
 
+    /** Tries to make the lease holder Raft's leader, so that a handoff redirects no client. Returns false if that is not needed. */
+    public boolean prepareHandoff() {
+        return transfers.moveRaftToLeaseHolder(views.getView());
+    }
+
     /** Resigns both layers for the rest of this process. {@code callback} runs once another node leads or none can. */
     public void prepareStop(Runnable callback) {
         transfers.prepareStop(views.getView(), callback);

@@ -44,6 +44,9 @@ import org.slf4j.LoggerFactory;
 final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaHost.class);
 
+    /** The time for Raft's leader to change before a handoff, which is correct under any leader. */
+    private static final long HANDOFF_PREPARATION_MS = 100;
+
     /** The replica's versions start above this one. */
     private static final ClusterView LOADING_VIEW = new ClusterView(
             0,
@@ -188,7 +191,12 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
 
     @Override
     public void requestMigration(MigrationStep step, Consumer<MigrationOutcome> callback) {
-        getReplica().requestMigration(step, callback);
+        Runnable request = () -> getReplica().requestMigration(step, callback);
+        if (step == MigrationStep.HANDOFF && getReplica().prepareHandoff()) {
+            loop.scheduleOnce(request, HANDOFF_PREPARATION_MS);
+        } else {
+            request.run();
+        }
     }
 
     @Override

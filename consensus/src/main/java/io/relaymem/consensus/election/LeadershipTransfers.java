@@ -10,6 +10,7 @@ import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.Owner;
+import io.relaymem.consensus.view.Phase;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -98,7 +99,22 @@ public final class LeadershipTransfers {
         if (pending.isEmpty() || leaderId != view.leader() || pending.getFirst().isDone(view)) {
             return;
         }
-        int targetId = pending.getFirst().targetId;
+        requestTransfer(layer, pending.getFirst().targetId);
+    }
+
+    /** In the phase shadow, makes one attempt to move Raft's leadership to the lease holder. Returns whether it did. */
+    public boolean moveRaftToLeaseHolder(ClusterView view) {
+        boolean isNeeded = view.phase() == Phase.SHADOW
+                && view.leader() != ClusterView.NO_NODE
+                && view.leader() != view.layers().raftLeader();
+        if (isNeeded) {
+            requestTransfer(Layer.RAFT, view.leader());
+        }
+        return isNeeded;
+    }
+
+    private void requestTransfer(Layer layer, int targetId) {
+        int leaderId = state.getLayer(layer).getLeaderId();
         if (leaderId == context.getNodeId()) {
             attemptTransfer(layer, targetId);
         } else if (leaderId != ClusterView.NO_NODE) {

@@ -117,6 +117,18 @@ class LeadershipTest extends Scenario {
     }
 
     @Test
+    void preparedHandoffKeepsTheWritesOnTheLeaseHolder() {
+        script.enterShadowPhase(A, B);
+
+        getNode(C).callReplica(replica -> assertThat(replica.prepareHandoff()).isTrue());
+        script.runFor(100 * MILLISECOND);
+
+        assertThat(getNode(A).isLeader(RAFT)).isTrue();
+        assertThat(getNode(A).getView().acceptsWrites()).isTrue();
+        getNode(C).callReplica(replica -> assertThat(replica.prepareHandoff()).isFalse());
+    }
+
+    @Test
     void leadersWrongClockExpiresNothing() {
         script.enterRaftPhase(A);
         WriteRequest request =
