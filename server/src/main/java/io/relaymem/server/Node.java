@@ -20,6 +20,8 @@ import io.relaymem.server.resp.RespConnection;
 import io.relaymem.server.security.ClientSecurity;
 import io.relaymem.server.status.EventCounters;
 import io.relaymem.server.status.NodeMetrics;
+import io.relaymem.server.warmup.BusyClusterWarmup;
+import io.relaymem.server.warmup.NodeWarmup;
 import io.relaymem.server.warmup.RequestWarmup;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -38,7 +40,7 @@ public final class Node implements AutoCloseable {
     /** The time slice while the replica has more to do, which gives applying priority over recalls. */
     private static final long REDUCED_TIME_SLICE_NANOS = 50_000;
 
-    private static final long MAX_LISTEN_DELAY_MS = 3_000;
+    private static final long MAX_LISTEN_DELAY_MS = 10_000;
 
     private final NodeConfig config;
     private final Consumer<Throwable> onFatalError;
@@ -50,6 +52,7 @@ public final class Node implements AutoCloseable {
     private final List<RequestProcessor> processors;
     private final OperatorEndpoints operatorEndpoints;
     private final GracefulStop gracefulStop;
+    private final RequestWarmup requestWarmup;
 
     private volatile @Nullable FleetRouter fleet;
 
@@ -73,26 +76,43 @@ public final class Node implements AutoCloseable {
                 processors.stream().map(RequestProcessor::getCounters).toList();
         gracefulStop = new GracefulStop(host, processors, budget);
         operatorEndpoints = new OperatorEndpoints(host, host, new NodeMetrics(counters, budget, events));
+        requestWarmup = new RequestWarmup(host, operatorEndpoints, onFatalError);
     }
 
     /** Starts the node without a warm-up. */
     public void start() {
-        start(() -> {});
+        start(() -> {}, () -> {});
+    }
+
+    /** Starts the node, whose code is compiled before it accepts clients. {@code jvmWarmup} runs a {@link NodeWarmup}. */
+    void startWithWarmup(CompletableFuture<?> jvmWarmup) {
+        BusyClusterWarmup busyWarmup = new BusyClusterWarmup(host, requestWarmup);
+        start(
+                () -> {
+                    jvmWarmup.join();
+                    warmUpRequests();
+                },
+                busyWarmup::runWhileBusy);
+        loops.getFirst()
+                .scheduleRepeatedly(
+                        () -> busyWarmup.recordAppliedIndex(host.getEngine().getAppliedIndex()),
+                        BusyClusterWarmup.CHECK_INTERVAL_MS);
     }
 
     /**
-     * Starts the node, and returns when its data is loaded. Clients are accepted once it is, or after a short delay, so
-     * that a node with much data can report its progress. In both cases, {@code warmup} runs first.
+     * Returns when the node's data is loaded. Clients are accepted once it is, or after a short delay, so that a node with
+     * much data can report its progress.
      */
-    public void start(Runnable warmup) {
+    private void start(Runnable whileLoading, Runnable beforeListening) {
         connectPeers();
         CompletableFuture<?> loading = CompletableFuture.runAsync(
                 this::loadData, Thread.ofPlatform().name("load").daemon()::start);
 
         CompletableFuture<?> listenDelay =
                 loading.copy().completeOnTimeout(null, MAX_LISTEN_DELAY_MS, TimeUnit.MILLISECONDS);
-        warmup.run();
+        whileLoading.run();
         Futures.waitForResult(listenDelay);
+        beforeListening.run();
         listenForClients();
         Futures.waitForResult(loading);
     }
@@ -102,17 +122,13 @@ public final class Node implements AutoCloseable {
         loops.getFirst().start(this::runReplicaIteration);
         processors.stream().skip(1).forEach(processor -> processor.getLoop().start(processor::runClientIteration));
 
-        loops.getFirst()
-                .scheduleRepeatedly(
-                        new LeaderWarmup(host, config.settings().dimension())::checkLoad,
-                        LeaderWarmup.CHECK_INTERVAL_MS);
         host.connectPeers();
     }
 
     /** Runs a {@link RequestWarmup}, and returns its counters. */
     public RequestCounters warmUpRequests() {
         Stopwatch stopwatch = Stopwatch.createStarted();
-        RequestCounters counters = new RequestWarmup(host, operatorEndpoints, onFatalError).runRequests();
+        RequestCounters counters = requestWarmup.runRequests();
         LOGGER.info("Warmed up the request path in {}", stopwatch);
         return counters;
     }

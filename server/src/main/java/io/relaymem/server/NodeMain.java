@@ -1,11 +1,13 @@
 package io.relaymem.server;
 
 import io.netty.util.ResourceLeakDetector;
+import io.relaymem.api.Futures;
 import io.relaymem.consensus.recovery.SupersededException;
 import io.relaymem.server.affinity.ThreadPinner;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.server.warmup.NodeWarmup;
 import io.relaymem.storage.StorageException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -44,10 +46,9 @@ public final class NodeMain {
                     () -> NodeWarmup.warmUp(config.settings().dimension()),
                     Thread.ofPlatform().name("warm-up").daemon()::start);
             node = new Node(config, NodeMain::haltProcess);
-            node.start(() -> {
-                warmup.join();
-                node.warmUpRequests();
-            });
+            // The thread's name keeps it off the CPUs of other nodes' event loops.
+            Futures.waitForResult(CompletableFuture.runAsync(
+                    () -> node.startWithWarmup(warmup), Thread.ofPlatform().name("warm-up-client")::start));
         } catch (ConfigException | StorageException e) {
             System.err.println("relaymem: " + e.getMessage());
             return EXIT_FAILURE;

@@ -1,6 +1,6 @@
 package io.relaymem.server.warmup;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.channel.socket.SocketChannel;
 import io.relaymem.server.loop.IoLoop;
@@ -45,7 +45,7 @@ final class PrivateListener {
             ownClientAddress = socket.getLocalSocketAddress();
             try {
                 socket.connect(address, TIMEOUT_MS);
-                socket.getOutputStream().write(requests.getBytes(US_ASCII));
+                socket.getOutputStream().write(requests.getBytes(ISO_8859_1));
                 socket.getInputStream().transferTo(OutputStream.nullOutputStream());
             } finally {
                 // Before the socket closes, after which another process could bind its port.

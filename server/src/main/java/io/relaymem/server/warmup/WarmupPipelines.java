@@ -1,6 +1,11 @@
 package io.relaymem.server.warmup;
 
+import static io.relaymem.server.warmup.WarmupData.formatMemoryId;
+import static io.relaymem.server.warmup.WarmupData.formatTag;
+import static io.relaymem.server.warmup.WarmupData.formatText;
+
 import io.relaymem.api.Limits;
+import io.relaymem.api.RequestIds;
 import java.util.Collections;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
@@ -10,20 +15,21 @@ import java.util.stream.IntStream;
 /** Formats pipelines of the common requests. The last request of each makes the server close the connection. */
 final class WarmupPipelines {
     static final int ROUNDS_PER_PIPELINE = 10;
-    private static final int MEMORY_COUNT = 4;
 
-    private final String respVector;
+    private final WarmupData data;
     private final String jsonVector;
     private int roundCount;
 
     WarmupPipelines(int dimension) {
-        // Each four of these ASCII characters are a float32 of about 0.76.
-        respVector = "AAA?".repeat(dimension);
+        data = new WarmupData(dimension);
         jsonVector = Collections.nCopies(dimension, "0.12345678").toString();
     }
 
     String formatRespPipeline() {
-        return formatRounds(this::formatRespRound) + formatCommand("QUIT");
+        String order = roundCount / ROUNDS_PER_PIPELINE % 3 == 0 ? "OFF" : "ON";
+        return formatCommand("CLIENT", "UNORDERED", order)
+                + formatRounds(this::formatRespRound)
+                + formatCommand("QUIT");
     }
 
     String formatHttpPipeline() {
@@ -54,12 +60,24 @@ final class WarmupPipelines {
 
     private String formatRespRound(int round) {
         String id = formatMemoryId(round);
-        return formatCommand("MEM.REMEMBER n " + id + " REQID r" + round + " TEXT text TAG t META {\"k\":1} VECTOR "
-                        + respVector)
-                + formatCommand("MEM.GET n " + id + " FULL")
-                + formatCommand("MEM.LIST n TAG t LIMIT 10")
-                + formatCommand("MEM.SEARCH n VECTOR " + respVector + " K 10")
-                + formatCommand("MEM.FORGET n " + formatMemoryId(round + 1) + " REQID f" + round);
+        return formatCommand(
+                        "MEM.REMEMBER",
+                        "n",
+                        id,
+                        "REQID",
+                        RequestIds.generateId(),
+                        "TEXT",
+                        formatText(round),
+                        "TAG",
+                        formatTag(round),
+                        "TAG",
+                        formatTag(round / 2),
+                        "VECTOR",
+                        data.getBinaryVector(round))
+                + formatCommand("MEM.FORGET", "n", formatMemoryId(3 * round + 1), "REQID", "f" + round)
+                + formatCommand("MEM.GET", "n", id)
+                + formatCommand("MEM.LIST", "n", "TAG", formatTag(round), "LIMIT", "10")
+                + formatCommand("MEM.SEARCH", "n", "VECTOR", data.getBinaryVector(2 * round), "K", "10");
     }
 
     private String formatHttpRound(int round) {
@@ -72,12 +90,7 @@ final class WarmupPipelines {
                 + formatPost("search", "'k':1,'vector':" + jsonVector);
     }
 
-    private static String formatMemoryId(int round) {
-        return "m" + round % MEMORY_COUNT;
-    }
-
-    private static String formatCommand(String spaceSeparatedArguments) {
-        String[] arguments = spaceSeparatedArguments.split(" ", -1);
+    private static String formatCommand(String... arguments) {
         StringBuilder command = new StringBuilder("*" + arguments.length + "\r\n");
         for (String argument : arguments) {
             command.append('$')

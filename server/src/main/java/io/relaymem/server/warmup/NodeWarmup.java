@@ -1,4 +1,4 @@
-package io.relaymem.server;
+package io.relaymem.server.warmup;
 
 import com.google.common.reflect.ClassPath;
 import com.google.common.reflect.Reflection;
@@ -8,13 +8,13 @@ import java.io.UncheckedIOException;
 import java.util.List;
 
 /** Does the JVM's one-time work in the background, before a handoff, an election or a client waits for it. */
-final class NodeWarmup {
+public final class NodeWarmup {
     private static final List<String> PRELOADED_PACKAGES =
             List.of("io.relaymem.api.", "io.relaymem.consensus.", "io.relaymem.engine.", "io.relaymem.server.");
 
     private NodeWarmup() {}
 
-    static void warmUp(int dimension) {
+    public static void warmUp(int dimension) {
         initializeClasses();
         EngineWarmup.run(dimension);
     }
