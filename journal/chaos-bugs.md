@@ -40,7 +40,7 @@ figures, and widens every race. None showed a lost write, a stale recall or a wr
 
 - **How it showed.** 2,323 comparisons had neither an equal nor a different node, so the digest check reported
   `NO EVIDENCE`. A check that looked only for differences would have passed.
-- **Cause.** The cluster tool read the field `comparison`, and the server sends `result`.
+- **Cause.** The `cluster` module read the field `comparison`, and the server sends `result`.
 - **Fix.** The tool reads `result`. Every checked run requires five equal digests through that code.
 
 ## 5. A new cluster on an oversubscribed machine answers late in its first seconds

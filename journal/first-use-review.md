@@ -26,6 +26,16 @@ order on a clean clone, with such mistakes, and each clause of the product's fea
 In the manual, migration was described on two pages and recovery on four; each now has one. The runbook's commands could not be
 copied, because they omitted a required option. The Java example lacked its imports and a way to get the artifact.
 
+## What worked
+
+| Check | Result |
+|---|---|
+| `demo` from a clone, on 8 idle cores, before the fixes | 20 of 20 promises, 56 s |
+| `demo` from the archive, with only bash, sh, coreutils and `setsid` on `PATH`, at load average 20, after the fixes | 21 of 21 promises, 69 s |
+| The runbook, on two clusters from `fleet configure` with TLS; its new text, on three from `fleet up` | Every step succeeded, with a shorter `--observe`. |
+| The Python client, installed into a new Python 3.12 environment | The README's output |
+| Node, fleet, hosts, token, secret, PEM and import files with a byte-order mark, CRLF and blank lines | Read like clean ones. A misspelt key was named in node, fleet and import files. |
+
 ## Options for the credentials (reasoned)
 
 | With `--dir` | Consequence |
