@@ -60,16 +60,57 @@ format to addresses (both reasoned). Request ids come first in the snapshot, so 
 
 Wrong guess: reading took 45% of the distributing thread's time, so read-ahead should have nearly doubled the rate. It gained
 20%, on a faster disk and with more threads, so its own gain is unknown. That load was not profiled. The candidates are the
-distributing thread, which copies each record twice, and first-touch page faults. Routing whole ranges of a block without
-copying is the next step. Presizing the request-id table was not measured by itself.
+distributing thread, which copies each record twice, and first-touch page faults. "The pipeline" below tests them.
+Presizing the request-id table was not measured by itself.
 
 ## Transfer
 
 A window of 4 MiB gave 0.75 GB/s, and 0.83 GB/s with read-ahead. The earlier design was not measured at this size. The load
-follows the transfer, which costs a third of the recovery. Overlapping them would destroy the node's state before the snapshot
-is verified, so a failed download would need a way back; that was not built.
+followed the transfer, which cost a third of the recovery.
 
 The 4.5 GB run with 10% steal time missed the latency limits (p99 of 8.4 and 15.6 ms), for recalls already in its warm-up.
+
+## The pipeline
+
+At 14.5 GB, a restart ran at 31% of the disk's read rate and a recovery at 18% of its write rate; the aim is half. Profiles of a
+snapshot of 1.2 GB on 8 busy vCPUs gave this roofline:
+
+| Stage | Seconds per GB |
+|---|---|
+| Direct read and write, with `dd` | 0.44 and 1.16 |
+| Building records and indexes, over all threads, cold code included | 4.5 of CPU |
+| In a download, the snapshot thread: checksums, copies and distribution | 1.0 of CPU, of which the two copies of each record take 0.1 |
+| In a download, the replica thread, including its start | 1.4 of CPU |
+| First touch of huge pages that a process has just freed | 0.03 |
+| The same at another time, probably of pages that the hypervisor had to supply | 3.2 |
+
+Wrong guess: the distributing thread's copies were 1% of its wall time. It spent 30% on reads, which were only one block
+ahead, 13% on waking other threads, and 31% on waiting for them. So the copies stay, and these changed:
+
+- **An empty node loads during the download.** The objection was that this destroys the state before the snapshot is verified.
+  The load now builds a second state beside the served one, and replaces it at the point where the load used to begin, so the
+  protocol is unchanged. A node that has state would hold two copies, and still loads afterwards.
+- Reads run three blocks ahead, and a caller that would wait issues a second one. A download writes one block behind.
+- Each partition has its own thread instead of a chain of pool tasks, each of which woke another worker. A record allocates two
+  objects instead of five.
+- Load threads make their chunks resident themselves, in native code. Collections used to wait for their page faults: 63 and
+  76 ms in a recovery, and now 18 and 20 ms. The effect on the total was below the noise.
+
+One run each on the otherwise idle machine, with three nodes, 4 load threads and no requests, before the last change. The second
+and third changes were not measured apart.
+
+| 1.2 GB | Before | After |
+|---|---|---|
+| Loading at a restart, s | 2.70 | 2.07 |
+| Restart until it serves, s | 5.4 | 4.3 |
+| Download and load, s | 4.66 | 2.75 |
+| Wiped node until it serves, s | 6.9 | 4.6 |
+
+Cold code costs over a second of every load, whatever its size. A third of the load threads' samples were in C1's profiling code,
+whose counters the threads share. The one C2 thread first spent 0.3 s on the JDK's class generator and 0.2 s on the vector scan,
+and reached the load's last method 2.6 s after the load began. On the busy machine, one thread loaded the 1.2 GB in 4.4 s and
+four in 4.3 and 4.9 s. More threads would therefore not help a load of 200 MB, which keeps one; only its request ids, from 16 MiB
+on, are indexed by a second. That gain was not measured.
 
 ## Backpressure (reasoned, and tested in `LogBudgetTest`)
 
