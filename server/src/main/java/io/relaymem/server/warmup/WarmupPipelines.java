@@ -38,7 +38,7 @@ final class WarmupPipelines {
     }
 
     static String formatBadRespPipeline() {
-        return formatBadBatches(operations -> formatCommand("MEM.BATCH n REQID r " + operations))
+        return formatBadBatches(operations -> formatCommand("MEM.BATCH", "n", "REQID", "r", operations))
                 + formatCommand("QUIT");
     }
 

@@ -39,6 +39,12 @@ final class RequestWarmupTest {
         }
     }
 
+    /** An unknown command has the same error code, but would not reach the batch parser. */
+    @Test
+    void badRespRequestsAreBatchCommands() {
+        assertThat(WarmupPipelines.formatBadRespPipeline()).startsWith("*5\r\n$9\r\nMEM.BATCH\r\n");
+    }
+
     @Test
     void listenerAcceptsOnlyItsOwnConnections() throws Exception {
         List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
