@@ -4,10 +4,13 @@ A model that had written none of the code read the production code of every Java
 scripts, and the tests of `server`, `cluster` and `cli`. Most other tests were only scanned by tools for duplicates, unused
 members and long methods.
 
-## Bug
+## Bugs
 
 A benchmark cluster that failed to start left its directory and witnesses behind: the cleanup caught `RequestException`,
 but a failed start throws `ClusterException`. It now runs after any failure (`ClusterTargetTest`).
+
+The warm-up sent each bad `MEM.BATCH` as a single argument. The node refused it as an unknown command, under the same error
+code, so the RESP batch parser was not warmed (`RequestWarmupTest#badRespRequestsAreBatchCommands`).
 
 ## Findings
 
@@ -17,10 +20,11 @@ but a failed start throws `ClusterException`. It now runs after any failure (`Cl
 | | Passing operator commands to the replica, mapping their refusals, parsing their bodies | `HttpExchange.runCommand`, `Refusals`, `CommandParameters` |
 | | The kernel patterns of `node-jvm.options`, and the node's defaults | Read from their one source |
 | | Two hard-state record types in the WAL | One type; earlier data directories are incompatible |
+| | The layer of an owner, and the lower of two disk statuses | `Layer.ofOwner`, `HardState.getLowestStatus` |
 | | Cluster starts in tests | `ClusterFixture.startCluster`, `SingleNodeTestBase` |
 | Unused in production | `Envelope.withMessage`, `Completion.isReplacement`, the class path prefix option, tiny storage limits, assertions in `CheckReport` | Removed, or moved to their users |
 | Strings for an enum | Migration steps in `verification` | `MigrationStep` |
-| Several jobs in a file | `NodeConfigFile`, `MigrateCommand` | `RecordFiles`, `TargetOptions` |
+| Several jobs in a file | `NodeConfigFile`, `MigrateCommand`, `ClientConnection` | `RecordFiles`, `TargetOptions`, `StallDetector` |
 | Flat packages | About 30 classes each in `cluster` and `cli` | Packages by job |
 | Everyday words | "aimed", "judged" | "triggered", "applied", "checked" |
 | Test gaps | `BarrierCommitTest` was not perturbed, and no mutation covered compaction's wait for apply | Both added |
@@ -44,5 +48,4 @@ minutes are reasoned from the earlier times of each class, not measured.
 - `Replica.getState`, `startElection`, `EngineOptions.with*`, `MemoryEngine.getReservedBytes` and `EngineSnapshot.getIndex`
   serve only the simulator and tests, which have no other access to that state.
 - `SimulateCommand` checks its own options, because the simulator does not depend on `cluster`.
-- Open, in code that was being tuned: `ClientConnection` has over 400 lines, `WriteRouter` and `LeadershipTransfers` both map
-  an owner to a layer, and the warm-up formats RESP commands in two places.
+- `ClientConnection` still has over 450 lines. Its input, backpressure and closing share one state machine on the hot path.

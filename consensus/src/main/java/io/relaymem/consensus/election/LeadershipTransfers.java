@@ -9,7 +9,6 @@ import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.ClusterView;
-import io.relaymem.consensus.view.Owner;
 import io.relaymem.consensus.view.Phase;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,7 +93,7 @@ public final class LeadershipTransfers {
             attemptTransfer(Layer.LEGACY, ClusterView.NO_NODE);
             attemptTransfer(Layer.RAFT, ClusterView.NO_NODE);
         }
-        Layer layer = view.owner() == Owner.RAFT ? Layer.RAFT : Layer.LEGACY;
+        Layer layer = Layer.ofOwner(view.owner());
         int leaderId = state.getLayer(layer).getLeaderId();
         if (pending.isEmpty() || leaderId != view.leader() || pending.getFirst().isDone(view)) {
             return;

@@ -14,7 +14,6 @@ import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.ClusterView;
-import io.relaymem.consensus.view.Owner;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -114,7 +113,7 @@ public final class WriteRouter {
         if (held.isEmpty() || view.leader() == ClusterView.NO_NODE) {
             return Long.MAX_VALUE;
         }
-        Layer layer = getOwningLayer(view);
+        Layer layer = Layer.ofOwner(view.owner());
         if (!view.acceptsWrites()) {
             passToLeader(view, layer);
             return Long.MAX_VALUE;
@@ -136,7 +135,7 @@ public final class WriteRouter {
         }
         long nextExpiryMs = context.ports().stateMachine().getNextExpiryMs();
         if (nextExpiryMs != Long.MAX_VALUE && nextExpiryMs <= peers.estimateClusterTimeMs()) {
-            Layer layer = getOwningLayer(view);
+            Layer layer = Layer.ofOwner(view.owner());
             leaders.apply(layer).appendControlEntry(EntryType.EXPIRE, 0);
             lastExpiry = state.getLog(layer).getEnd();
         }
@@ -154,10 +153,6 @@ public final class WriteRouter {
             return BUSY_BATCH_INTERVAL_NANOS;
         }
         return appended.isEmpty() ? 0 : PIPELINE_DELAY_NANOS;
-    }
-
-    private static Layer getOwningLayer(ClusterView view) {
-        return view.owner() == Owner.RAFT ? Layer.RAFT : Layer.LEGACY;
     }
 
     private void hold(WriteSubmission submission, long requiredEpoch) {

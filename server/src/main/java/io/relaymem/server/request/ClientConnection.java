@@ -23,7 +23,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
@@ -49,8 +48,6 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     /** High, because many Redis clients send a whole pipeline before they read its first reply. */
     private static final long MAX_REPLY_BYTES = 32 << 20;
 
-    private static final int STALL_TIMEOUT_SECONDS = 10;
-    private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(STALL_TIMEOUT_SECONDS);
     private static final long LINGER_MS = 1_000;
     private static final int REQUESTS_PER_CLOCK_CHECK = 32;
     private static final int MAX_IMMEDIATE_REPLIES_PER_FLUSH = 16;
@@ -70,6 +67,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
 
     private final SocketChannel channel;
     private final ChannelOutput output;
+    private final StallDetector stalls;
     private final List<PendingRecall> suspendedRecalls = new ArrayList<>();
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
     private State state = State.OPEN;
@@ -81,9 +79,6 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     private int immediateReplyCount;
     private @Nullable BackgroundParse backgroundParse;
     private long bufferedBytes;
-    private long inputProgressNanos;
-    private long outputProgressNanos;
-    private long lastSentBytes;
 
     private enum State {
         OPEN,
@@ -100,8 +95,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
         output = new ChannelOutput(channel);
         replies = new ReplyQueue(output);
         refuseUntilNanos = processor.refreshTime();
-        inputProgressNanos = refuseUntilNanos;
-        outputProgressNanos = refuseUntilNanos;
+        stalls = new StallDetector(refuseUntilNanos);
         // Few reads per iteration, so that a flooding client cannot delay the replica.
         channel.config()
                 .setAllowHalfClosure(true)
@@ -175,7 +169,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
 
     /** Restarts the timeout of the incomplete request. */
     protected final void recordInputProgress() {
-        inputProgressNanos = processor.getNowNanos();
+        stalls.recordInputProgress(processor.getNowNanos());
     }
 
     /** Reserves the position of a reply that {@link #completeReply} provides later. */
@@ -370,18 +364,14 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
 
     final void checkTimeouts(long nowNanos) {
         if (inputPaused || !hasIncompleteRequest()) {
-            inputProgressNanos = nowNanos;
+            stalls.recordInputProgress(nowNanos);
         }
-        long sentBytes = output.getSentBytes();
-        if (sentBytes != lastSentBytes || (output.getQueuedBytes() == 0 && state != State.LINGERING)) {
-            lastSentBytes = sentBytes;
-            outputProgressNanos = nowNanos;
-        }
-        if (nowNanos - outputProgressNanos > STALL_TIMEOUT_NANOS) {
+        stalls.recordOutput(output.getSentBytes(), output.getQueuedBytes() != 0 || state == State.LINGERING, nowNanos);
+        if (stalls.isOutputStalled(nowNanos)) {
             closeNow();
-        } else if (state == State.OPEN && nowNanos - inputProgressNanos > STALL_TIMEOUT_NANOS) {
-            failConnection(
-                    RequestErrors.createInvalid("the request is incomplete after " + STALL_TIMEOUT_SECONDS + " s"));
+        } else if (state == State.OPEN && stalls.isInputStalled(nowNanos)) {
+            failConnection(RequestErrors.createInvalid(
+                    "the request is incomplete after " + StallDetector.TIMEOUT_SECONDS + " s"));
         } else if (bufferedBytes > 0) {
             scheduleFlush();
         }

@@ -1,0 +1,39 @@
+package io.relaymem.server.request;
+
+import java.util.concurrent.TimeUnit;
+
+/** Detects a client that does not complete its request, or does not read its replies. */
+final class StallDetector {
+    static final int TIMEOUT_SECONDS = 10;
+
+    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
+
+    private long inputProgressNanos;
+    private long outputProgressNanos;
+    private long lastSentBytes;
+
+    StallDetector(long nowNanos) {
+        inputProgressNanos = nowNanos;
+        outputProgressNanos = nowNanos;
+    }
+
+    void recordInputProgress(long nowNanos) {
+        inputProgressNanos = nowNanos;
+    }
+
+    /** Restarts the output's timeout if {@code sentBytes} has changed or nothing waits to be sent. */
+    void recordOutput(long sentBytes, boolean hasPendingOutput, long nowNanos) {
+        if (sentBytes != lastSentBytes || !hasPendingOutput) {
+            lastSentBytes = sentBytes;
+            outputProgressNanos = nowNanos;
+        }
+    }
+
+    boolean isInputStalled(long nowNanos) {
+        return nowNanos - inputProgressNanos > TIMEOUT_NANOS;
+    }
+
+    boolean isOutputStalled(long nowNanos) {
+        return nowNanos - outputProgressNanos > TIMEOUT_NANOS;
+    }
+}
