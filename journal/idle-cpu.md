@@ -24,3 +24,18 @@ So the limit is met by compiled code, and missed in a node's first minutes, whil
 Heartbeats were already up to 90 ms apart, because they are sent on 30 ms ticks, so the margin to the election timeout shrinks by
 only 10 ms. Aligned followers would all campaign at one instant and split the vote (reasoned), so a node returns to exact timers
 after one missed heartbeat. The alignment is in the host, not in the replica, so the simulator does not cover it.
+
+## With CPU pinning and trimming
+
+Five nodes in `shadow`, on 8 vCPUs at a load average of 6 to 14. Percent of a core, from each thread's `schedstat` over 25 to 30 s:
+
+| | Nodes | Replica thread | C2 | Affinity thread |
+|---|---|---|---|---|
+| No request yet, from 60 s after the start | 1.2 to 3.0 | 0.83 | 0.80 | 0.05 |
+| The same from 120 s | 1.4 to 2.3 | 0.62 | 0.86 | 0.27 |
+| 10 s after half a minute at 3,500 requests/s | 1.3 to 1.4 | 0.35 | 0.45 | 0.45 |
+| The next 25 s | 0.6 to 0.8 | 0.38 | 0.04 | 0.19 |
+| **Both of those intervals, when only a busy node updates affinities every 100 ms** | 0.4 to 0.6 | 0.39 | 0.05 | 0.03 |
+
+The affinity thread used its short interval whenever any process on the machine held a CPU. The lower C2 figure of the last row
+is not an effect of that change. Trimming the native heap costs 0.01%. A node that has never served a request still misses the limit.

@@ -108,7 +108,7 @@ and third changes were not measured apart.
 
 Cold code costs over a second of every load, whatever its size. A third of the load threads' samples were in C1's profiling code,
 whose counters the threads share. The one C2 thread first spent 0.3 s on the JDK's class generator and 0.2 s on the vector scan,
-and reached the load's last method 2.6 s after the load began. On the busy machine, one thread loaded the 1.2 GB in 4.4 s and
+and reached the load's last method about 2 s after the load began. On the busy machine, one thread loaded the 1.2 GB in 4.4 s and
 four in 4.3 and 4.9 s. More threads would therefore not help a load of 200 MB, which keeps one; only its request ids, from 16 MiB
 on, are indexed by a second. That gain was not measured.
 
