@@ -38,6 +38,35 @@ processes with pipelines of 32 requests, each with seven headers. The table has 
 
 The constant head gained nothing beyond the noise. It is in commit 24a4409, and was removed again.
 
+## Texts that need escapes
+
+`bench-operations` later showed 5.7 ms for a list of 50 large memories. A profile put 76% of such a reply in strings: one
+quotation mark or line feed sent a whole text through a `String` and Jackson's `quoteAsUTF8`. Real texts have those, so small
+replies suffered too. Now the text is copied into the reply and searched there, and the rest after the first match is escaped
+eight bytes at a time, from a table that Jackson fills.
+
+Old and new clusters of three nodes ran alternately on the idle machine. A client in C kept one request in flight on each
+connection to the leader, with seven headers. One word in ten was followed by a quotation mark or line feed. The table has the
+CPU time per request of the leader's loop, workers and collector in µs, as the median and range of three slices.
+
+| Request | Connections | HTTP before | HTTP after | RESP after |
+|---|---|---|---|---|
+| get | 1,000 | 23 (18 to 24) | 19 (17 to 24) | 18 (16 to 19) |
+| list of 10 | 1,000 | 42 (38 to 49) | 30 (29 to 34) | 22 (19 to 22) |
+| search for 10 | 1,000 | 69 (60 to 73) | 48 (44 to 49) | 31 (30 to 34) |
+| list of 50 with vectors, 546 kB | 8 | 4,670 (3,350 to 5,210) | 945 (884 to 981) | 192 (191 to 242) |
+| repeated remember | 1,000 | 43 (38 to 50) | 39 (38 to 44) | 24 (21 to 25) |
+| the same with 9 kB of text | 64 | 197 (173 to 206) | 199 (173 to 227) | 67 (60 to 71) |
+
+What remains, from profiles:
+
+- A get spends 47% in `send`, `recv` and `epoll`, 9% in Netty's header decoder and 3% in the JSON parser.
+- A search parses its vector for about 7 µs.
+- The large list spends 29% in Jackson's float printer, 33% in strings and 22% in the kernel. RESP's was not slow: 63% is the
+  kernel's.
+- A loop over a `char[]` for the parser's check for lone surrogates gained nothing beyond the noise (207 to 200 µs for the
+  9 kB remember), needed another copy of the text, and was not committed.
+
 ## Not changed
 
 - Floats already used Jackson's fast parser and writer. Reading a vector without Jackson's tokenizer would save one

@@ -53,5 +53,34 @@ p99 was worse, so on a machine where other processes took 59 to 71% of the CPU, 
 
 In all four runs, the second in which the 800 connections close had a write p99 of 95 to 258 ms, against 7 to 15 ms in
 the third run's seconds without bad input. A CPU profile of the leader's event loop (1,044 samples) does not explain it: closing took 0.9%,
-the unread `COMMAND` replies 5.9%, HTTP 4.4%, JSON 2.2% and accepting 1.7%. The cause is open, and needs a wall-clock
-profile on an idle machine.
+the unread `COMMAND` replies 5.9%, HTTP 4.4%, JSON 2.2% and accepting 1.7%. That reading was wrong: shares of a whole run hide bursts.
+
+## The write stalls
+
+On an idle machine, the write p99 of each second was 3, 20, 33, 3, 3, 27, 26, 14, 3, 59, 3 and 4 ms, so there was more than
+one cause. We recorded the leader's loop with timestamps (async-profiler, JFR, every 0.5 ms) and listed the runs of
+consecutive samples. Recalls hid the stalls, because the client hedges them on other nodes.
+
+| Burst on the leader's loop | Cause | Fix |
+|---|---|---|
+| 105 ms when 800 connections close | 130 µs each in code that had hardly run. Part is Netty's table of descriptors, whose removal scans all consecutive ones. The peers' acknowledgements wait behind those events. | Deferred tasks: 0.2 ms in each iteration |
+| Up to 69 ms for a pipeline that is never read | `COMMAND`, `GET /` and errors bypass admission, and took both 2 ms parsing phases of every iteration. A write needs several iterations. | After 16 such replies, the connection continues as a deferred task. |
+| 40 ms for 3 MiB of text | Parsing | Above 128 KiB, another thread parses, while the connection is paused. |
+| 25 ms when the client that never read closes | Each unsent buffer reported a failure, and each closed the channel again, with a new exception. | Close once. |
+| 4 to 11 ms at the first refusal of a kind | Class loading and linking | Five bad requests in the warm-up |
+| 0.5 ms for each TLS handshake | Key exchange and signature | Each step is a deferred task, and 8 connections are accepted in an iteration instead of 32. |
+
+A fixed slice could fall behind clients that open a connection for each request, so a backlog gets half as much time as the
+rest of the iteration. The first version thus answered one 30 ms stall with a 20 ms slice; now the shorter of two iterations
+counts. A separate loop for handshakes was rejected without a trial: it must move live channels between loops, and helps
+neither closing nor pipelines.
+
+| Write p99 in ms, whole run / worst second; one run each | Bad input | Two bursts of 1,000 handshakes |
+|---|---|---|
+| Before | 21.4 / 59 | 37.9 / 60 |
+| Deferred tasks and background parsing | 11.6 / 38 | |
+| Also closing once, the warm-up and the corrected slice | 6.3 / 21 | 18.7 / 44 |
+| Also 8 TLS connections in an iteration, and unrelated changes | 5.2 / 10 and 6.7 / 18 | 8.5 / 19 |
+
+The fixes within a row were not timed separately. The leader's young collections take 6 to 18 ms during bad input, against 3
+to 5 ms otherwise, which probably explains the remaining worst seconds. The parser holds several copies of a large string.

@@ -27,8 +27,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Prints the latency of filters, counts and namespace listings over both protocols, as the table in docs/queries.md. The
- * only argument is the directory of a running cluster without tokens or TLS, which it fills.
+ * Prints the latency of filters, counts and namespace listings over both protocols, for docs/operation-speed.md. The only
+ * argument is the directory of a running cluster without tokens or TLS, which it fills.
  */
 final class QueryBenchmark {
     private static final int[] MEMORY_COUNTS = {100, 100_000};
