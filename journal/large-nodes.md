@@ -112,6 +112,11 @@ and reached the load's last method about 2 s after the load began. On the busy m
 four in 4.3 and 4.9 s. More threads would therefore not help a load of 200 MB, which keeps one; only its request ids, from 16 MiB
 on, are indexed by a second. That gain was not measured.
 
+On 32 vCPUs at 4 GB and 35,000 requests/s, the load then ran at 1.10 GB/s, 55% of that disk's read rate, and the download with
+its load at 0.59 GB/s, 53% of its write rate. The state was installed 0.1 s after the download's commit. That disk was slower and
+the snapshot smaller than at 14.5 GB, where loads had run at 1.25 GB/s, so these shares do not measure the gain. Counted until
+the node serves, both still miss half: 18% and 37%. The start of the JVM and the warm-up take the rest.
+
 ## Backpressure (reasoned, and tested in `LogBudgetTest`)
 
 - Refusing on the leader alone leaves a slow follower unbounded.
@@ -125,4 +130,6 @@ Only committed entries count, because a node can always free those by itself.
 
 - Write gaps of 33 to 36 ms occurred in both intervals with a full snapshot at 14.5 GB, and during the recovery. Discards
   of deleted parts are the suspect, although they now come in steps of 16 MiB.
+- At 4 GB, the longest write gap was 17 ms during the compaction, and 40 ms while the benchmark deleted a node's files, which
+  supports that suspicion. The recall p99 was 7.2 ms during the recovery; its cause was not measured.
 - A backup copies at about 140 MB/s: one HTTP request and one throttled fsync for each MiB.
