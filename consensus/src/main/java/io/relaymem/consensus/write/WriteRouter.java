@@ -35,6 +35,9 @@ public final class WriteRouter {
     /** The time between batches under heavy mixed load. Each batch takes CPU time from the recalls on every node. */
     private static final long BUSY_BATCH_INTERVAL_NANOS = 5_000_000;
 
+    /** Ends that time early. A larger batch saves little more, and read barriers wait while it is applied. */
+    private static final int BUSY_BATCH_COUNT = 160;
+
     /** The mean time between writes below which the load is heavy: 10,000 writes per second. */
     private static final long BUSY_WRITE_INTERVAL_NANOS = 100_000;
 
@@ -149,7 +152,9 @@ public final class WriteRouter {
     }
 
     private long chooseBatchInterval(long elapsedNanos) {
-        if (recallCountSinceBatch >= held.size() && held.size() > 1 + elapsedNanos / BUSY_WRITE_INTERVAL_NANOS) {
+        if (recallCountSinceBatch >= held.size()
+                && held.size() < BUSY_BATCH_COUNT
+                && held.size() > 1 + elapsedNanos / BUSY_WRITE_INTERVAL_NANOS) {
             return BUSY_BATCH_INTERVAL_NANOS;
         }
         return appended.isEmpty() ? 0 : PIPELINE_DELAY_NANOS;
