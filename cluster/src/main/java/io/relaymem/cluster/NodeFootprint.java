@@ -1,31 +1,40 @@
 package io.relaymem.cluster;
 
 import java.util.List;
+import java.util.stream.Stream;
 
-/** Sizes the JVM of a node in a local fleet by its share of the machine. See journal/fleet-scale.md. */
+/** Sizes the JVM of a local node by its share of the machine. See journal/fleet-scale.md and journal/threads.md. */
 final class NodeFootprint {
     private static final int MIN_YOUNG_GENERATION_MIB = 4;
-    private static final int MAX_YOUNG_GENERATION_MIB = 64;
+    private static final int DEFAULT_YOUNG_GENERATION_MIB = 64;
+    private static final int DEFAULT_OLD_GENERATION_MIB = 96;
+
+    /** The young generation grows with the event loops, which a collection stops all at once. */
+    private static final int MAX_YOUNG_GENERATION_FACTOR = 4;
+
     private static final int MAX_MEMORY_PER_YOUNG_BYTE = 32;
 
     /** Twice the objects that a node keeps for ever, so that it starts without a full collection. */
-    private static final int INITIAL_OLD_GENERATION_MIB = 32;
+    private static final int MIN_OLD_GENERATION_MIB = 32;
 
     private NodeFootprint() {}
 
-    /** Returns the options that replace the defaults, which suit a node with at least one core of its own. */
+    /** Returns the options that replace the defaults, which suit a node with one event loop on a core of its own. */
     static List<String> listJvmOptions(ClusterOptions options, int coreCount) {
         FleetShare fleet = options.fleet();
         if (fleet == null || fleet.clusterCount() * options.nodeCount() <= coreCount) {
-            return List.of();
+            return options.ioThreads() == 1
+                    ? List.of()
+                    : listHeapOptions(
+                            DEFAULT_YOUNG_GENERATION_MIB * Math.min(options.ioThreads(), MAX_YOUNG_GENERATION_FACTOR),
+                            DEFAULT_OLD_GENERATION_MIB);
         }
         int youngMib = Math.clamp(
                 (options.maxMemoryBytes() >> 20) / MAX_MEMORY_PER_YOUNG_BYTE,
                 MIN_YOUNG_GENERATION_MIB,
-                MAX_YOUNG_GENERATION_MIB);
-        return List.of(
-                "-Xmn" + youngMib + "m",
-                "-Xms" + (youngMib + INITIAL_OLD_GENERATION_MIB) + "m",
+                DEFAULT_YOUNG_GENERATION_MIB);
+        List<String> sharedCoreOptions = List.of(
+
                 // Thread pools and Netty's buffer arenas are sized by this count.
                 "-XX:ActiveProcessorCount=1",
                 "-XX:-UseTransparentHugePages",
@@ -37,5 +46,11 @@ final class NodeFootprint {
                 "-XX:PerBytecodeTrapLimit=4",
                 "-XX:FreqInlineSize=35",
                 "-XX:InlineSmallCode=500");
+        return Stream.concat(listHeapOptions(youngMib, MIN_OLD_GENERATION_MIB).stream(), sharedCoreOptions.stream())
+                .toList();
+    }
+
+    private static List<String> listHeapOptions(int youngMib, int initialOldMib) {
+        return List.of("-Xmn" + youngMib + "m", "-Xms" + (youngMib + initialOldMib) + "m");
     }
 }
