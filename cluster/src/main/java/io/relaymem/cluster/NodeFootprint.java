@@ -23,10 +23,11 @@ final class NodeFootprint {
     static List<String> listJvmOptions(ClusterOptions options, int coreCount) {
         FleetShare fleet = options.fleet();
         if (fleet == null || fleet.clusterCount() * options.nodeCount() <= coreCount) {
-            return options.ioThreads() == 1
+            return options.ioThreadCount() == 1
                     ? List.of()
                     : listHeapOptions(
-                            DEFAULT_YOUNG_GENERATION_MIB * Math.min(options.ioThreads(), MAX_YOUNG_GENERATION_FACTOR),
+                            DEFAULT_YOUNG_GENERATION_MIB
+                                    * Math.min(options.ioThreadCount(), MAX_YOUNG_GENERATION_FACTOR),
                             DEFAULT_OLD_GENERATION_MIB);
         }
         int youngMib = Math.clamp(
