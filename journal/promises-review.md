@@ -11,6 +11,7 @@ they depend on, and extended `chaos`. The list is [docs/guarantees.md](../docs/g
 | After a replacement at the same address, peers dropped their `dial_overrides` entry for it. | `chaos --seed 2001 --duration 50 --rate 1000 --background-rate 80000` reported 204 violations of P6: two isolated nodes reached the replaced one past the proxy. Three nodes are a quorum, so no answer was wrong. | An override stays while the address is the configured one. `DialOverrideTest` failed before the fix; the same chaos command passed after it. |
 | `ErrorBoundTest`'s tight case accepted any slack from 0, while 0.0027 of its slack of 0.0031 is allowances for other errors. A fine bound (0.016) that was too small by 19% would have passed. | Computed from the test's values. | The slack must be 0.0027 to 0.0035, which leaves 2.5%. |
 | The recorder discarded replies that had arrived when a later socket write failed. | Reading. It would have blamed a stopping node. | The reader thread ends the connection. |
+| A handoff now starts 100 ms after its request, on the lease holder, so faults that aimed at it came too early or hit the former Raft leader. | Reading that commit. | `HandoffTiming` adds the delay, and two of three such faults aim at the lease holder. |
 
 ## The simulator's change for seed 286748
 
@@ -32,7 +33,7 @@ All of this is reasoned, not measured.
 | Lease transfer | A late or repeated resignation; a successor that lacks entries | It only ends support within one epoch. The successor needs the same grants, confirmation and fetch as any candidate. |
 | Generations | A reply counted before the replacement is known; two replacements with one number | Rounds, acknowledgements and both barrier rounds discard it. The address breaks the tie. |
 | Log budget | Dropping entries that a peer or a fetch needs | Only entries under a durable snapshot are dropped, and the snapshot is offered instead. |
-| Parallel snapshot loading | Reuse of a batch that is still queued; a deletion that overtakes a record | 33 batches rotate with at most 32 pending, each partition is one ordered sequence, and the digest is recomputed. |
+| Parallel snapshot loading | Reuse of a batch that is still queued; a deletion that overtakes a record | One more batch rotates than may be pending, each partition is one ordered sequence, and the digest is recomputed. |
 | First pass of the search | Overflow of the packed sums; underflow of the scale | A row's sum is at most 42.5 × 762 = 32,385, below 2^15, and the product of the scales is at least 2^-77. |
 | Java client | A final error while a resent write is open on a slow node | Any open or lost attempt turns an error into `OUTCOME_UNKNOWN`, unless the error is a stored result. |
 

@@ -13,9 +13,12 @@ import java.util.random.RandomGenerator;
 public final class HandoffTiming {
     private static final long SEAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** A node first moves Raft's leadership to the lease holder, and starts the handoff after this time. */
+    private static final long PREPARATION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private HandoffTiming() {}
 
-    /** Returns a node that regards itself as the Raft layer's leader, which coordinates a handoff. */
+    /** Returns a node that regards itself as the Raft layer's leader. */
     public static int waitForRaftLeader(LocalCluster cluster) {
         return Polling.waitForValue("a Raft leader", CheckedRun.RECOVERY_TIMEOUT, () -> findRaftLeader(cluster));
     }
@@ -28,12 +31,12 @@ public final class HandoffTiming {
     }
 
     /**
-     * Called right after a handoff was requested. Returns up to 20 ms after the request, or up to 3 ms after the Raft
+     * Called right after a handoff was requested. Returns up to 20 ms after it starts, or up to 3 ms after the Raft
      * leader has left the phase shadow, depending on {@code random}. The result is the phase that it last reported.
      */
     public static Phase waitForRandomStep(LocalCluster cluster, int raftLeaderId, RandomGenerator random) {
         if (random.nextInt(3) == 0) {
-            LockSupport.parkNanos(random.nextLong(20_000_000));
+            LockSupport.parkNanos(PREPARATION_NANOS + random.nextLong(20_000_000));
             return Phase.SHADOW;
         }
         long deadlineNanos = System.nanoTime() + SEAL_TIMEOUT_NANOS;

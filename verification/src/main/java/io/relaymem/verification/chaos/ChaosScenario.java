@@ -75,8 +75,9 @@ final class ChaosScenario {
         boolean targetsHandoff =
                 episode.migratesFirst() && episode.migrationSteps().contains(MigrationStep.HANDOFF);
         int raftLeader = targetsHandoff ? HandoffTiming.waitForRaftLeader(cluster) : 0;
+        // The lease holder takes over from raftLeader and coordinates the handoff, so it is the usual target.
         Deque<Integer> targets = drawTargets(
-                targetsHandoff && random.nextInt(3) != 0
+                targetsHandoff && random.nextInt(3) == 0
                         ? raftLeader
                         : run.getWorkload().getLeaderId(),
                 random);
