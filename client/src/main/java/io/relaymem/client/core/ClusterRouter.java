@@ -98,8 +98,8 @@ final class ClusterRouter {
     private @Nullable Node selectNode(Call call, long nowNanos) {
         Node best = null;
         int lowestCost = Integer.MAX_VALUE;
-        boolean isBestHealthy = false;
-        boolean isAnyHealthy = false;
+        boolean hasHealthyNode = false;
+        boolean hasHealthyCapacity = false;
         int nodeCount = nodes.size();
         int preferredIndex = choosePreferredIndex(call);
         for (int i = preferredIndex; i < preferredIndex + nodeCount; i++) {
@@ -111,16 +111,16 @@ final class ClusterRouter {
                     + node.getHealth().getRecentRefusalCount()
                     + failurePenalty
                     + (node.equals(call.lastNode) ? PREVIOUS_NODE_PENALTY : 0);
-            isAnyHealthy |= failurePenalty == 0;
-            if (cost < lowestCost && node.hasCapacity(call)) {
+            boolean hasCapacity = node.hasCapacity(call);
+            hasHealthyNode |= failurePenalty == 0;
+            hasHealthyCapacity |= failurePenalty == 0 && hasCapacity;
+            if (cost < lowestCost && hasCapacity) {
                 best = node;
                 lowestCost = cost;
-                isBestHealthy = failurePenalty == 0;
             }
         }
-        // A recall waits for a healthy node's capacity, because a recovering node's refusals would use up the retry
-        // budget.
-        return call.write || isBestHealthy || !isAnyHealthy ? best : null;
+        // While the healthy nodes are full, a recall waits: a recovering node's refusals would use up the budget.
+        return call.write || hasHealthyCapacity || !hasHealthyNode ? best : null;
     }
 
     /** The namespaces of a failed node are divided among the others, so that each is still cached only once. */
