@@ -18,12 +18,7 @@ final class PartWriter implements Closeable {
     private final DataDirectory directory;
     private final StorageLimits limits;
     private final CRC32C partChecksum = new CRC32C();
-    private ByteBuffer buffer;
-
-    /** Holds the previous block until {@link #previousWrite} has ended. */
-    private ByteBuffer previousBuffer;
-
-    private BackgroundIo previousWrite = new BackgroundIo(() -> {});
+    private final WriteBehindBuffers buffers;
     private Executor writeExecutor = Runnable::run;
     private IntStream.Builder blockChecksums = IntStream.builder();
     private @Nullable DiskFile file;
@@ -35,8 +30,7 @@ final class PartWriter implements Closeable {
     PartWriter(DataDirectory directory, long lastFileNumber) {
         this.directory = directory;
         this.limits = directory.config().limits();
-        this.buffer = directory.disk().allocateBuffer(limits.partBlockBytes());
-        this.previousBuffer = directory.disk().allocateBuffer(limits.partBlockBytes());
+        this.buffers = new WriteBehindBuffers(directory.disk(), limits.partBlockBytes());
         this.fileNumber = lastFileNumber;
     }
 
@@ -48,30 +42,33 @@ final class PartWriter implements Closeable {
 
     /** Returns the buffer of the current block. */
     ByteBuffer getBuffer() {
-        return buffer;
+        return buffers.getBuffer();
     }
 
     /** Returns the size of the current part so far. */
     long getByteCount() {
-        return writtenBytes + buffer.position();
+        return writtenBytes + getBuffer().position();
     }
 
     void writeBlockIfFull() throws IOException {
-        if (!buffer.hasRemaining()) {
+        if (!getBuffer().hasRemaining()) {
             writeBlock();
         }
     }
 
     /** Makes the content of the current part durable. Further bytes belong to the next part. */
     PartFile finishPart(long id) throws IOException {
-        if (buffer.position() > 0) {
+        if (getBuffer().position() > 0) {
             writeBlock();
         }
-        previousWrite.finishTask();
+        buffers.finishWrites();
         getOrCreateFile().sync();
         PartSummary summary = new PartSummary(id, writtenBytes, (int) partChecksum.getValue());
         PartFile part = new PartFile(
-                summary, fileNumber, buffer.capacity(), blockChecksums.build().toArray());
+                summary,
+                fileNumber,
+                getBuffer().capacity(),
+                blockChecksums.build().toArray());
         close();
         return part;
     }
@@ -79,11 +76,10 @@ final class PartWriter implements Closeable {
     /** Abandons the current part, if any. The writer remains usable. */
     @Override
     public void close() throws IOException {
-        previousWrite.cancelTask();
-        previousWrite = new BackgroundIo(() -> {});
+        buffers.cancelWrites();
         DiskFile openFile = file;
         file = null;
-        buffer.clear();
+        getBuffer().clear();
         partChecksum.reset();
         blockChecksums = IntStream.builder();
         writtenBytes = 0;
@@ -93,22 +89,12 @@ final class PartWriter implements Closeable {
     }
 
     private void writeBlock() throws IOException {
-        int byteCount = buffer.position();
-        blockChecksums.add(Buffers.computeChecksum(buffer, byteCount));
-        partChecksum.update(buffer.slice(0, byteCount));
-        Buffers.padTo(buffer, limits.roundUpToPage(byteCount));
-        submitWrite(getOrCreateFile(), buffer.flip(), writtenBytes);
+        int byteCount = getBuffer().position();
+        blockChecksums.add(Buffers.computeChecksum(getBuffer(), byteCount));
+        partChecksum.update(getBuffer().slice(0, byteCount));
+        Buffers.padTo(getBuffer(), limits.roundUpToPage(byteCount));
+        buffers.submitWrite(getOrCreateFile(), writtenBytes, writeExecutor);
         writtenBytes += byteCount;
-    }
-
-    /** Submits before it waits for the preceding write, so that the device is never idle between them. */
-    private void submitWrite(DiskFile target, ByteBuffer block, long offset) throws IOException {
-        BackgroundIo precedingWrite = previousWrite;
-        previousWrite = new BackgroundIo(() -> target.write(block, offset));
-        writeExecutor.execute(previousWrite::runUnlessStarted);
-        precedingWrite.finishTask();
-        buffer = previousBuffer.clear();
-        previousBuffer = block;
     }
 
     private DiskFile getOrCreateFile() throws IOException {

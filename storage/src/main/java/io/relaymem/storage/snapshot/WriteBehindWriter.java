@@ -15,21 +15,18 @@ final class WriteBehindWriter implements AutoCloseable {
 
     private final ExecutorService executor = Executors.newSingleThreadExecutor();
     private final DiskFile file;
-    private ByteBuffer buffer;
-    private ByteBuffer spareBuffer;
-    private BackgroundIo pendingWrite = new BackgroundIo(() -> {});
+    private final WriteBehindBuffers buffers;
     private long submittedBytes;
 
     WriteBehindWriter(Disk disk, DiskFile file) {
         this.file = file;
-        buffer = disk.allocateBuffer(BUFFER_BYTES);
-        spareBuffer = disk.allocateBuffer(BUFFER_BYTES);
+        buffers = new WriteBehindBuffers(disk, BUFFER_BYTES);
     }
 
     void appendBytes(ByteBuffer source) throws IOException {
         while (source.hasRemaining()) {
-            Buffers.transferBytes(source, buffer, BUFFER_BYTES);
-            if (!buffer.hasRemaining()) {
+            Buffers.transferBytes(source, buffers.getBuffer(), BUFFER_BYTES);
+            if (!buffers.getBuffer().hasRemaining()) {
                 submitBuffer();
             }
         }
@@ -37,10 +34,11 @@ final class WriteBehindWriter implements AutoCloseable {
 
     /** Writes the last page, removes its padding, and makes the file durable. */
     void finishFile() throws IOException {
+        ByteBuffer buffer = buffers.getBuffer();
         long fileSize = submittedBytes + buffer.position();
         Buffers.padTo(buffer, Math.ceilDiv(buffer.position(), LocalDisk.PAGE_BYTES) * LocalDisk.PAGE_BYTES);
         submitBuffer();
-        pendingWrite.finishTask();
+        buffers.finishWrites();
         file.truncate(fileSize);
         file.sync();
     }
@@ -51,13 +49,10 @@ final class WriteBehindWriter implements AutoCloseable {
     }
 
     private void submitBuffer() throws IOException {
-        pendingWrite.finishTask();
-        ByteBuffer content = buffer.flip();
         long offset = submittedBytes;
-        submittedBytes += content.remaining();
-        buffer = spareBuffer.clear();
-        spareBuffer = content;
-        pendingWrite = new BackgroundIo(() -> file.write(content, offset));
-        executor.execute(pendingWrite::runUnlessStarted);
+        submittedBytes += buffers.getBuffer().position();
+        // A throttled file takes one write at a time.
+        buffers.finishWrites();
+        buffers.submitWrite(file, offset, executor);
     }
 }
