@@ -50,6 +50,9 @@ import java.util.function.IntPredicate;
  * may be called from others.
  */
 public final class Replica {
+    /** The time that a host allows for {@link #prepareHandoff}. The handoff is correct under any leader. */
+    public static final long HANDOFF_PREPARATION_MS = 100;
+
     private final ReplicaContext context;
     private final ReplicaState state;
     private final PeerTable peers;

@@ -44,9 +44,6 @@ import org.slf4j.LoggerFactory;
 final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaHost.class);
 
-    /** The time for Raft's leader to change before a handoff, which is correct under any leader. */
-    private static final long HANDOFF_PREPARATION_MS = 100;
-
     /** The replica's versions start above this one. */
     private static final ClusterView LOADING_VIEW = new ClusterView(
             0,
@@ -193,7 +190,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     public void requestMigration(MigrationStep step, Consumer<MigrationOutcome> callback) {
         Runnable request = () -> getReplica().requestMigration(step, callback);
         if (step == MigrationStep.HANDOFF && getReplica().prepareHandoff()) {
-            loop.scheduleOnce(request, HANDOFF_PREPARATION_MS);
+            loop.scheduleOnce(request, Replica.HANDOFF_PREPARATION_MS);
         } else {
             request.run();
         }

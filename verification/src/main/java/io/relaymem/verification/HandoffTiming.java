@@ -3,6 +3,7 @@ package io.relaymem.verification;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.support.Polling;
+import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.view.Phase;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -13,8 +14,7 @@ import java.util.random.RandomGenerator;
 public final class HandoffTiming {
     private static final long SEAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** A node first moves Raft's leadership to the lease holder, and starts the handoff after this time. */
-    private static final long PREPARATION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long PREPARATION_NANOS = TimeUnit.MILLISECONDS.toNanos(Replica.HANDOFF_PREPARATION_MS);
 
     private HandoffTiming() {}
 
