@@ -94,6 +94,10 @@ public final class LeadershipTransfers {
             attemptTransfer(Layer.RAFT, ClusterView.NO_NODE);
         }
         Layer layer = Layer.ofOwner(view.owner());
+        if (state.getLogPressure().isFull()) {
+            // A leader whose snapshots fail would otherwise refuse all writes, although the others can take them.
+            transferAttempt.accept(layer, nodeId -> !peers.getReport(nodeId).logFull() && !hasApplyBacklog(nodeId));
+        }
         int leaderId = state.getLayer(layer).getLeaderId();
         if (pending.isEmpty() || leaderId != view.leader() || pending.getFirst().isDone(view)) {
             return;
