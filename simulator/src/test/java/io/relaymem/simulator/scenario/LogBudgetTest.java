@@ -21,8 +21,23 @@ class LogBudgetTest extends Scenario {
             LONG_LEASE.withSnapshotLimits(new SnapshotLimits(500, MAX_LOG_BYTES / 2, 0, MAX_LOG_BYTES, 0));
 
     @Test
-    void leaderWithAHungSnapshotRefusesWritesUntilItEnds() {
-        assertThat(countAcknowledgedWritesWithHungSnapshots(A)).isBetween(WRITE_COUNT / 6, WRITE_COUNT / 2);
+    void leaderWithAHungSnapshotStopsAcceptingWritesAndIsReplaced() {
+        useSettings(SETTINGS);
+        script.enterRaftPhase(A);
+        getNode(A).setSnapshotsStalled(true);
+
+        assertThat(countAcknowledgedWrites()).isBetween(WRITE_COUNT / 6, WRITE_COUNT / 2);
+
+        int successorId = getNode(B).getView().leader();
+        assertThat(successorId).isIn(B, C, D, E);
+        commitWrites(successorId, WRITE_COUNT);
+        assertLogsAreBounded();
+        getNode(A).setSnapshotsStalled(false);
+    }
+
+    @Test
+    void leaderWithoutAHealthySuccessorRefusesWritesUntilItsSnapshotEnds() {
+        assertThat(countAcknowledgedWritesWithHungSnapshots(A, B, C, D, E)).isBetween(WRITE_COUNT / 6, WRITE_COUNT / 2);
     }
 
     @Test
@@ -53,18 +68,28 @@ class LogBudgetTest extends Scenario {
         useSettings(SETTINGS);
         script.enterRaftPhase(A);
         List.of(nodeIds).forEach(nodeId -> getNode(nodeId).setSnapshotsStalled(true));
+        int acknowledgedCount = countAcknowledgedWrites();
+
+        List.of(nodeIds).forEach(nodeId -> getNode(nodeId).setSnapshotsStalled(false));
+        script.runFor(SECOND);
+        script.commitWrite(A);
+        return acknowledgedCount;
+    }
+
+    /** Sends all writes to node A, and asserts the bound on every log. */
+    private int countAcknowledgedWrites() {
         int acknowledgedCount = 0;
         for (int count = 0; count < WRITE_COUNT; count++) {
             WriteAttempt write = script.waitForAnswer(script.submitWrite(A));
             acknowledgedCount += write.isAcknowledged() ? 1 : 0;
             exchangeMessages();
         }
-        assertThat(List.of(A, B, C, D, E)).allMatch(nodeId -> getLogBytes(nodeId) < MAX_LOG_BYTES * 3 / 2);
-
-        List.of(nodeIds).forEach(nodeId -> getNode(nodeId).setSnapshotsStalled(false));
-        script.runFor(SECOND);
-        script.commitWrite(A);
+        assertLogsAreBounded();
         return acknowledgedCount;
+    }
+
+    private void assertLogsAreBounded() {
+        assertThat(List.of(A, B, C, D, E)).allMatch(nodeId -> getLogBytes(nodeId) < MAX_LOG_BYTES * 3 / 2);
     }
 
     private long getLogBytes(int nodeId) {
