@@ -63,3 +63,13 @@ depend on the nodes' refusals.
 A fixed slow start of 15 s was too long for a node that is soon warm, and too short for one that is not. It is now 10 s,
 and prolonged by overdue recalls. A resumed node got its full share while it was still behind (p99 25 ms in that second),
 so it now has one of 2 s. Neither was measured separately.
+
+## Weighting by throughput
+
+Counters in the event loops showed that after a failure, recalls waited 1.6 ms on the new leader and 0.3 ms elsewhere. Equal counts
+of unanswered recalls give a slower node a higher latency. Counts are now weighted by each node's recent throughput. With a kill and
+a restart at 270,000 requests/s, recall p50 was 1.8 and 1.5 ms with the weights, and 2.4 and 2.2 ms without; the latter runs had
+0.3 to 0.7% more steal time.
+
+Overloaded runs also failed up to 50,000 requests with `RECOVERING`: when the healthy nodes were at their limits, only the loading
+node had capacity. Such recalls now wait. The first version waited whenever the best node was unhealthy, which could block the queue.

@@ -133,3 +133,24 @@ That change was run only on two cores of a machine with a load average of 25. On
 With the Java client's slow start disabled, `main-job` had no failed request, a recall p99 of 4.8, 6.7 and 4.4 ms, and at
 most 5, 9 and 6 ms in any second after the restart. A cold node therefore has no admission rule of its own. Higher rates
 were not measured.
+
+## Optimizing before the ports open
+
+At 120,000 requests/s and more, that conclusion was wrong. A temporary client that chose nodes at random, with no slow start and
+no hedging, had 5 to 42% of its recalls late for over ten seconds after a restarted node opened its ports. In a cluster with over
+3,000 writes/s, a node now first sends itself 50,000 requests, for at most 12 s. It replicates and votes meanwhile.
+
+That client at 150,000 requests/s, in a `main-job` of 34 s on 8 of 32 vCPUs, alternately:
+
+| | Recall p99, ms | Late recalls, % | Worst second from 6 s after the restart, % late |
+|---|---|---|---|
+| With the warm-up | 5.4, 5.5 | 1.2, 1.2 | 3, 1 |
+| Without it, also on followers | 16.3, 9.5 | 2.9, 2.1 | 12, 4 |
+
+The runs without it also had longer write gaps after the kill, which overstates the first two columns. The cost is that four nodes
+carry the load for 6 to 12 s longer, which the Java client does not need.
+
+- **Failed:** confining all other threads, the main thread included. A child process inherits the mask, so a restarted node got 4
+  of 8 CPUs. The warm-up runs on its own confined thread instead. This was not committed.
+- **No gain:** waiting for the first affinity update before starting other threads. At 270,000 requests/s the first two seconds
+  after a restart had 18 to 37% late recalls with it, and 7 to 25% without.

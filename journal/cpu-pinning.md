@@ -53,3 +53,13 @@ run each). A released loop is now pinned again at once, elsewhere, so its test l
 - Spacing write batches would slow a client that only writes, so it applies only above 10,000 writes/s while the leader
   gets at least as many recalls. Its first version assumed a positive monotonic clock, which the simulator caught.
 - Sleeping saves up to 0.8 of a core, but doubles the median. It was not kept.
+
+## Later changes
+
+- **Write batches every 5 ms.** At 260,000 requests/s with a kill and a restart, 6 ms gave a recall p99 of 7.1 and 6.9 ms, and 3 ms
+  gave 11.5 and 10.2. Write p50 rose from 4.4 to 6.3 ms, and write p99 stayed near 12.5. On 32 cores at 700,000 requests/s, 2 ms gave
+  a recall p50 of 1.9 ms and 5 ms gave 3.4, with more steal time, so a batch also ends at 160 writes.
+- **The count of runnable threads covers the whole machine**, so load on other CPUs unpinned a cluster under `taskset`. Those CPUs are
+  now subtracted.
+- **Two or three clusters on one 32-vCPU machine slow each other**, presumably through shared physical cores. About 35 runs made
+  that way were too noisy to compare any variants.

@@ -55,18 +55,32 @@ the second attempt changed nothing.
 The client now never sends a write to a node that holds an unanswered attempt of it. In the regression test, a slow leader receives
 5 commands for 5 writes instead of 9. With 15 nodes confined to one core, 25 s of loading stored 11,524 memories at 1.3 log
 entries each; the old client, run next on the same nodes, stored 7,579 at 11.8 each.
-**400 nodes have not been run with this fix**, so the full rate remains unproven.
 
 Reading the client for this also showed that its pending limit and retry budget were shared by all clusters, so a dead cluster
 could fail requests to healthy ones. Both are now per cluster.
 
+## Run 4: the full rate
+
+With both fixes (881ff2f), all 80 clusters migrated in 105 s under 280,000 requests/s, with no wrong answer. The worst write gap, 14 s,
+followed a paused lease holder: that cluster's log shows over 30 elections, each overtaken by the next, at a load average above 500.
+A candidate still grants pre-votes to its competitors, which is the suspected cause.
+
 ## Is a run on separate machines needed?
 
-Yes, and none has been made. One machine answered the questions about routing, orchestration and correctness. It cannot answer
+Yes. One machine answered the questions about routing, orchestration and correctness. It cannot answer
 this one: **does a cluster meet the latency limits through its migration when each node has its own cores and disk, and the read
 barrier crosses a real network?** Here, a request at 40,000 requests/s costs about 700 µs of CPU, so the full rate at low
 latency would need some 200 cores, and all nodes share one disk.
 
 Clusters share nothing, so 400 machines are not needed. Two clusters on ten 4-core machines, with one more for the generator at
-7,000 requests/s, give each node its production load. That run would also be the first of the systemd unit, and of redirects
-between real hosts.
+7,000 requests/s, give each node its production load.
+
+That run was made on b2ecd0d, with tokens and TLS, for 120 s. After `fleet migrate` (10 s), two nodes of one cluster lost power,
+and two partitions of 8 s each cut off two nodes of both. These faults removed a leader four times.
+
+- **Answered:** the generated configurations, redirects between hosts and recovery work. None of 2.7 million answers was wrong, no
+  request failed, all digests were equal, and the slowest write took 434 ms. Nodes had 271 to 301 MiB resident.
+- **Missed:** recall p50 was 7.6 ms and p99 18 ms; write p99 was 22 ms. A round trip on that tunnelled network took 2.1 to 4.4 ms, a
+  recall needs two, and the generator had 20% steal time. Most seconds of the migration were like the others; its worst had a p99 of 34 ms. Whether the limits hold on a
+  network with round trips under 1 ms is still not measured.
+- The machines had no systemd, so the unit was not used.

@@ -51,3 +51,14 @@ The first draft looked complete. The model and two reviews of it showed that it 
   it has the same flaw, and lets a node apply its `Rejoin` without having seen the epoch that committed it.
 - **A forwarded write names its epoch, and the leader takes each forward once.** Without both, a refusal for one
   delivery could be followed by the append of a duplicate, and "refused" would no longer mean "never commits".
+
+## The same leader before and after
+
+The protocol took 8 to 15 ms under load, but clients saw 20 to 46 ms: the layers have different leaders, so every held write was
+redirected, to a node whose write path was cold. A node that receives the handoff command now first asks Raft's leader to resign
+in favour of the lease holder, which no client notices in `shadow`, and submits the command 100 ms later whatever the result.
+
+In alternating runs at 280,000 requests/s on 8 cores, the write gap was 12.6, 12.5 and 13.4 ms, against 20.9, 19.1 and 29.2 ms on 881ff2f.
+
+Two alternatives were rejected (reasoned). One leader for both layers during all of `shadow` lets one failure remove both. Making
+the transfer a step of the protocol would let a paused lease holder delay the handoff.

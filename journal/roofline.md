@@ -59,15 +59,32 @@ The wrong guess was that the tail came from the protocol. It came from the machi
 | Log chunks zeroed in the background, and a ring of namespace fingerprints | Within the noise: p99 21 ms, between two runs without at 30 and 13. They address 8% of CPU in page faults, which take 6.8 ms per huge page here, and 4% in log scans. | |
 | A warm-up of the write path on busy followers | Not measured separately | |
 
-`bench-operations` ran once, beside a build, without a failed request. Its worst gap is large HTTP replies: a list of 50
-large memories took 5.7 ms of node CPU, against 1.2 ms over RESP. That is not yet profiled.
+## Third round
+
+`steady` at 280,000 requests/s, 19 µs a request with the profiler: searches 18%, other recall work 18%, sending 16%, reading and
+parsing 14%, applying 11%, the WAL thread 8%, snapshots 4%. No method exceeds 5%, and the largest are cache misses.
+
+Counters in the loops show why 280,000/s on 8 cores is marginal. With four nodes, each needs about 530 ms a second for recalls,
+170 for writes, 60 for peers and 80 for its WAL thread. A starting JVM makes the others' recalls 15 to 20% slower, presumably
+because vCPUs share physical cores, and that uses up the rest.
+
+| Change | Gain | Entry |
+|---|---|---|
+| The lease holder leads after the handoff | Write gap 21 to 13 ms | [handoff.md](handoff.md) |
+| Optimizing before the ports open | Halves the late recalls of a client without a slow start | [cold-start.md](cold-start.md) |
+| Routing by throughput | Recall p50 2.3 to 1.7 ms through a failure | [client-routing.md](client-routing.md) |
+| Longer write batches | Recall p99 11 to 7 ms through a failure | [cpu-pinning.md](cpu-pinning.md) |
+| A larger young generation with four loops | Late recalls 15 to 6% at 800,000/s | [threads.md](threads.md) |
+
+**Together they did not improve p99 at 280,000/s on 8 cores.** Alternating runs gave 7.2, 13.4 and 8.0 ms on 9a1e60b, and 5.9, 7.6
+and 7.4 ms on 881ff2f, with 0.5, 1.7 and 0.2% against 0.3, 0.3 and 0.1% steal time. At 230,000/s it was 3.4 against 4.8 ms (one run
+each). The suspect is the warm-up, which keeps the fifth node out for longer; that was not isolated.
 
 ## What remains, in order
 
-1. **The restart.** At 260,000/s and above, four nodes are nearly full while the fifth needs about 9 s of compiler time.
-   The last inlining limits came after the best run (5.5 ms at 260,000/s), and should be compared side by side.
-2. **Writes alone** stop near 130,000/s. The disk allows 1.3 GB/s, five times what they use. The leader's one thread is the
-   limit, and half of its time is applying.
+1. **The restart.** It causes 67 to 71% of the late recalls at 280,000/s. A node could serve clients that have a slow start
+   during its warm-up.
+2. **Writes alone** stop near 150,000/s, which caps the default mix near 900,000/s on 32 cores. The disk allows several times
+   that. The leader's one thread is the limit, and about half of its time is applying, which could run by shard on other threads.
 3. **Searches of a large namespace** run on workers that share the loops' CPUs.
-4. **The handoff** takes 8 ms in the protocol, but about 20 ms for clients, probably in cold redirect code. After
-   `kill -9`, about 100 of 115 ms pass before the peers see the sockets close.
+4. After `kill -9`, most of the write gap passes before the peers see the sockets close.

@@ -100,3 +100,10 @@ them passed once a node with a stalled fsync granted no pre-vote. The other two:
 - **286748, an error in the model.** All three machines were replaced in turn, but each got the original addresses, so the
   last could reach nobody. `recover replace-node` writes current addresses, and the manual requires at least one. The model
   now gives exactly one in that case, and is unchanged otherwise. [A review](promises-review.md) limited that to replacements.
+
+## A leader with a hung snapshot never resigned
+
+Seed 946535 was the only failure in a million on commit 9a1e60b. The leader's snapshot hung, its log reached the limit, and it
+refused every write although four of seven nodes were healthy. It appended nothing more, so the check for a hung WAL never fired.
+`LogBudgetTest` had required exactly this behaviour. A leader with a full log now transfers to a peer whose log is not full, and
+the test requires the successor to accept 600 more writes. The old assertions remain for the case without such a peer.

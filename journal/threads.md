@@ -67,3 +67,9 @@ Partitioning is removed. It gained 13% at saturation, but missed the recall limi
 one hot namespace, whose loop was full.
 
 Commit `f319bf7` adds the variants and the script, and commit `49fe2ef` removes them.
+
+## The young generation with four loops
+
+At 800,000 requests/s on 32 cores, the leader's replica thread spends 65 to 80% of its time in `Replica.poll` and sending to peers, 8 to 9 µs for
+each write. At 900,000 it falls behind. In a `main-job` of 34 s at 800,000, a young generation of 256 MiB instead of 64 cut the late
+recalls from 14.8 to 5.9% (one run each), so a local node now gets 64 MiB for each loop, up to 256. It costs that much resident memory.
