@@ -91,3 +91,16 @@ Machine A, 32 cores: `./relaymem simulate --seed 1 --seeds N --threads 32`.
 | `2700e6b` | 1 to 1,000,000, in 6 min 34 s | 103 failed. The 50 that are printed were all liveness timeouts. |
 | `aff3704` with the change of `440bd0a` | Those 50 | 286748 and 440316 failed. |
 | `440bd0a` | 1 to 650,000, in two parts | None failed. |
+
+## Final runs
+
+These `main-job` runs of e738091 are not in [docs/performance.md](../docs/performance.md). None had a wrong answer.
+
+| Machine | Requests/s | Recall p99, ms | Remark |
+|---|---|---|---|
+| A, 8 cores | 240,000 | 139, 133, 9.6 | At most 0.2% steal time, but the generator needed 7.3 µs a request, against 6.4 at 230,000 on the faster host |
+| A, 8 cores | 280,000 | 40, 496, 28 | 1,898 requests were not sent in the second run |
+| B, 32 cores | 700,000 | 4.8, 4.5, infinite | The third run had 19% steal time, and 62% of its requests failed. `baseline` failed in all three runs between them. |
+
+Saturation before the last round, in thousands of requests/s, relaymem against Redis: `steady` 542, 525, 548 against 30, 29, 24; `point` 1304,
+1235, 1093 against 1156, 1458, 1574; `write-only` 106, 137, 130 against 213, 283, 352; `many-clients` 125, 152, 130 against 17, 22, 24.

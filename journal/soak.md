@@ -33,7 +33,7 @@ end, and a sample taken while two snapshots existed; this was not confirmed. The
 ## Sixty minutes
 
 Commit 881ff2f, on 8 of 32 vCPUs, passed: 18 cycles and the handoff, about 30 million answers, none wrong, no failed request.
-The node that was never restarted had 661 MiB resident in cycle 3 and 676 in cycle 18, 41 or 42 descriptors, and 328 to 505 MiB on disk.
+The node that was never restarted had 661 MiB resident in cycle 3 and 676 in cycle 18, 41 or 42 descriptors, and 328 to 517 MiB on disk (585 during the handoff).
 
 The check of p99 proves little in this run. Other benchmarks used the machine, and steal time reached 20%, so recall p99 was 1.8 to
 2.1 ms in the first three cycles, up to 24 ms later, and 1.3 ms in the last two.
