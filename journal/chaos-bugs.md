@@ -120,3 +120,22 @@ than 25 writes/s for its first 10 s of load, and needed over 20 s to restart a n
 
 `DiskLossTest` once found 30 correct answers from a node whose view said `serves_recalls: false`. The view counted peers by
 their periodic reports, but on a new connection a barrier reply can come first. The view now counts both.
+
+## Runs before the maintenance steps
+
+`taskset -c CPUS ./relaymem chaos --seed N --duration S --rate R`, four runs at a time, each on 8 of 32 virtual AMD EPYC
+cores. Seeds 1009 to 1016 and 1103 ran on commit 51148a6, the others on af9b5c4, which differs only in when classes load.
+
+| `--rate` | `--duration` | Seeds | Passed | Violations |
+|---|---|---|---|---|
+| 3000 | 160 | 1009, 1010, 1012, 1013, 1015, 1016, 1018, 1019, 1021, 1022, 1024 | 11 of 11 | None |
+| 10000 | 160 | 1011, 1014, 1017, 1020, 1023 | 2 of 5 | 13 replies after 2.0 to 2.5 s, in seeds 1014, 1017 and 1020 |
+| 0 | 30 | 1103, 1104 | 2 of 2 | None |
+
+These 18 runs took 69 minutes in total, each completed its handoff, and they recorded 16.2 million requests. All promises
+except the 2 s bound held in every run. The late replies came from nodes that had opened their ports less than 8 s earlier,
+while the cores were saturated. The check exempts a restarted node until its start has completed, and some requests in that
+interval are late too.
+
+`./relaymem demo` passed on 8 of those cores. On 2 cores it passed the one run on an idle machine, and three of four
+beside other work. The other missed only the 2 s bound, by 0.1 s.

@@ -107,3 +107,6 @@ Seed 946535 was the only failure in a million on commit 9a1e60b. The leader's sn
 refused every write although four of seven nodes were healthy. It appended nothing more, so the check for a hung WAL never fired.
 `LogBudgetTest` had required exactly this behaviour. A leader with a full log now transfers to a peer whose log is not full, and
 the test requires the successor to accept 600 more writes. The old assertions remain for the case without such a peer.
+
+A second model found the new tests as strict, and safety unaffected. It noted, by reading, that a full node can still win an election, and
+that slow, staggered snapshots could move the leadership in every cycle. Neither is tested or bounded yet.
