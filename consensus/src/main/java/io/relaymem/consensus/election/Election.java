@@ -200,11 +200,9 @@ public final class Election {
 
     private boolean isEligible() {
         return !state.isLeader(layer)
-                && !state.isStopping()
-                && state.acceptsClients()
+                && state.mayLead()
                 && rules.canCampaign()
-                && state.getStatus(layer) != DiskStatus.STALE
-                && !state.hasDiskFault();
+                && state.getStatus(layer) != DiskStatus.STALE;
     }
 
     private boolean supportsOther(int candidateId) {

@@ -94,9 +94,9 @@ public final class LeadershipTransfers {
             attemptTransfer(Layer.RAFT, ClusterView.NO_NODE);
         }
         Layer layer = Layer.ofOwner(view.owner());
-        if (state.getLogPressure().isFull()) {
+        if (state.getLogPressure().yieldsLeadership()) {
             // A leader whose snapshots fail would otherwise refuse all writes, although the others can take them.
-            transferAttempt.accept(layer, nodeId -> !peers.getReport(nodeId).logFull() && !hasApplyBacklog(nodeId));
+            attemptTransfer(layer, ClusterView.NO_NODE);
         }
         int leaderId = state.getLayer(layer).getLeaderId();
         if (pending.isEmpty() || leaderId != view.leader() || pending.getFirst().isDone(view)) {

@@ -122,6 +122,11 @@ public sealed interface Message {
             Position applied,
             long appliedIndex,
             long wallClockMs,
-            boolean logFull)
-            implements Message {}
+            boolean logFull,
+            boolean mayLead)
+            implements Message {
+        public DiskStatus getStatus(Layer layer) {
+            return layer == Layer.LEGACY ? legacyStatus : raftStatus;
+        }
+    }
 }

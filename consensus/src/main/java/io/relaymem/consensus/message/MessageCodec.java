@@ -125,7 +125,8 @@ public final class MessageCodec {
                         .putPosition(report.applied())
                         .putLong(report.appliedIndex())
                         .putLong(report.wallClockMs())
-                        .putBoolean(report.logFull());
+                        .putBoolean(report.logFull())
+                        .putBoolean(report.mayLead());
             case Message.PreVote request ->
                 out.putEnum(Tag.PRE_VOTE)
                         .putEnum(request.layer())
@@ -268,7 +269,13 @@ public final class MessageCodec {
                 new Message.ForwardReply(in.getLong(), new WriteOutcome.Refused(in.getEnum(Refusal.values())));
             case PEER_REPORT ->
                 new Message.PeerReport(
-                        in.getStatus(), in.getStatus(), in.getPosition(), in.getLong(), in.getLong(), in.getBoolean());
+                        in.getStatus(),
+                        in.getStatus(),
+                        in.getPosition(),
+                        in.getLong(),
+                        in.getLong(),
+                        in.getBoolean(),
+                        in.getBoolean());
             case PRE_VOTE -> new Message.PreVote(in.getLayer(), in.getLong(), in.getPosition());
             case PRE_VOTE_REPLY ->
                 new Message.PreVoteReply(in.getLayer(), in.getLong(), in.getBoolean(), in.getLong(), in.getStatus());

@@ -144,13 +144,14 @@ public final class Leader {
         }
     }
 
-    /** Returns the most responsive current follower among {@code candidates} that was sent the whole log, if any. */
+    /** Returns the most responsive eligible follower among {@code candidates} that was sent the whole log, if any. */
     public int findSuccessor(IntPredicate candidates) {
         int successorId = ClusterView.NO_NODE;
         long latestNanos = context.getNowNanos() - context.getTimeouts().electionNanos();
         for (Map.Entry<Integer, FollowerStream> stream : streams.entrySet()) {
             Acknowledgements.Acknowledgement latest = acknowledgements.getLatest(stream.getKey());
             if (candidates.test(latest.nodeId())
+                    && peers.getReport(latest.nodeId()).mayLead()
                     && latest.status() == DiskStatus.CURRENT
                     && stream.getValue().hasSentAllEntries()
                     && latest.sentNanos() - latestNanos > 0) {

@@ -11,8 +11,10 @@ import io.relaymem.consensus.state.LogPressure;
 import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.view.DiskStatus;
 import java.util.Arrays;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the in-memory logs bounded: it drops covered entries, and applies backpressure if too many are uncovered. */
@@ -69,7 +71,10 @@ final class LogBudget {
                 getUncoveredBytes(state, latest, layer -> Math.max(layer.getCommitIndex(), layer.getAppliedIndex()));
         boolean isFull = uncoveredBytes >= limits.maxLogBytes();
         state.setLogPressure(new LogPressure(
-                isFull, isFull || isFullPeerNeeded(nowNanos), uncoveredBytes >= limits.maxLogBytes() * 5 / 4));
+                isFull,
+                isFull || isFullPeerNeeded(nowNanos),
+                uncoveredBytes >= limits.maxLogBytes() * 5 / 4,
+                isFull && hasWritablePeerMajority(nowNanos)));
         if (latest != null) {
             long retentionBytes = Math.clamp(limits.maxLogBytes() - uncoveredBytes, 0, limits.maxBytes());
             retentionBytes -= dropCoveredEntries(latest, Layer.RAFT, retentionBytes, nowNanos);
@@ -87,6 +92,17 @@ final class LogBudget {
             }
         }
         return fullCount > 0 && reachableCount - fullCount < context.config().getMajority();
+    }
+
+    private boolean hasWritablePeerMajority(long nowNanos) {
+        Layer layer = state.getHardState().sealed() ? Layer.RAFT : Layer.LEGACY;
+        long writableCount = IntStream.rangeClosed(1, context.getNodeCount())
+                .filter(nodeId -> nodeId != context.getNodeId() && peers.isReachable(nodeId, nowNanos))
+                .mapToObj(peers::getReport)
+                .filter(report ->
+                        !report.logFull() && report.mayLead() && report.getStatus(layer) == DiskStatus.CURRENT)
+                .count();
+        return writableCount >= context.config().getMajority();
     }
 
     /** Keeps at most {@code retentionBytes} for peers that have not applied them. Returns the size that remains. */

@@ -9,7 +9,7 @@ import java.util.Arrays;
 /** Exchanges periodic reports with the peers. Their content guides timing and diagnosis, never a safety decision. */
 public final class PeerTable {
     private static final Message.PeerReport NO_REPORT =
-            new Message.PeerReport(DiskStatus.STALE, DiskStatus.STALE, Position.ORIGIN, 0, 0, false);
+            new Message.PeerReport(DiskStatus.STALE, DiskStatus.STALE, Position.ORIGIN, 0, 0, false, false);
 
     private static final class Peer {
         Message.PeerReport report = NO_REPORT;
@@ -38,7 +38,8 @@ public final class PeerTable {
         if (nowNanos - nextReportNanos >= 0
                 || last.legacyStatus() != state.getStatus(Layer.LEGACY)
                 || last.raftStatus() != state.getStatus(Layer.RAFT)
-                || last.logFull() != state.getLogPressure().isFull()) {
+                || last.logFull() != state.getLogPressure().isFull()
+                || last.mayLead() != state.mayLead()) {
             AppliedState applied = state.getApplied();
             Message.PeerReport report = new Message.PeerReport(
                     state.getStatus(Layer.LEGACY),
@@ -46,7 +47,8 @@ public final class PeerTable {
                     applied.getPosition(),
                     applied.getClientIndex(),
                     context.ports().clock().getWallClockMs(),
-                    state.getLogPressure().isFull());
+                    state.getLogPressure().isFull(),
+                    state.mayLead());
             onReport(context.getNodeId(), context.incarnation(), report);
             context.broadcast(report);
             nextReportNanos = nowNanos + context.getTimeouts().getContactNanos() / 4;

@@ -100,8 +100,9 @@ public final class ReplicaState {
         this.acceptsClients = acceptsClients;
     }
 
-    public boolean acceptsClients() {
-        return acceptsClients;
+    /** Returns whether this node campaigns, and whether a leader may resign in its favour. */
+    public boolean mayLead() {
+        return !stopping && acceptsClients && !hasDiskFault() && !logPressure.yieldsLeadership();
     }
 
     /** Returns whether this process has heard from a lease holder that was committing with a current majority. */

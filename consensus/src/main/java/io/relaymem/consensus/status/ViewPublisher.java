@@ -2,7 +2,6 @@ package io.relaymem.consensus.status;
 
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
-import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.read.ReadBarrier;
 import io.relaymem.consensus.replication.Leader;
@@ -176,7 +175,6 @@ public final class ViewPublisher {
     }
 
     private DiskStatus getReportedStatus(int nodeId, Layer layer) {
-        Message.PeerReport report = peers.getReport(nodeId);
-        return layer == Layer.LEGACY ? report.legacyStatus() : report.raftStatus();
+        return peers.getReport(nodeId).getStatus(layer);
     }
 }

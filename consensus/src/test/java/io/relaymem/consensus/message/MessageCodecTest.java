@@ -119,6 +119,6 @@ class MessageCodecTest {
                 new Message.DigestReport(1, 2),
                 new Message.TransferRequest(Layer.LEGACY, 1, 2),
                 new Message.Resignation(Layer.RAFT, 1, 2),
-                new Message.PeerReport(DiskStatus.CURRENT, DiskStatus.STALE, raft, 1, 2, true));
+                new Message.PeerReport(DiskStatus.CURRENT, DiskStatus.STALE, raft, 1, 2, true, false));
     }
 }

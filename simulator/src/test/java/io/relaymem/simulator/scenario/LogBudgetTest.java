@@ -4,6 +4,7 @@ import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.consensus.config.SnapshotLimits;
+import io.relaymem.consensus.log.Layer;
 import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.WriteAttempt;
@@ -32,7 +33,38 @@ class LogBudgetTest extends Scenario {
         assertThat(successorId).isIn(B, C, D, E);
         commitWrites(successorId, WRITE_COUNT);
         assertLogsAreBounded();
+
         getNode(A).setSnapshotsStalled(false);
+        long lastIndex = getState(successorId).getApplied().getClientIndex();
+        script.runUntil("node A catches up", () -> getState(A).getApplied().getClientIndex() >= lastIndex);
+    }
+
+    @Test
+    void nodeWithAFullLogDoesNotCampaignWhileAMajorityHasSpace() {
+        useSettings(SETTINGS);
+        script.enterRaftPhase(A);
+        getNode(A).setSnapshotsStalled(true);
+        long epoch = getState(A).getEpoch(Layer.RAFT);
+        countAcknowledgedWrites();
+
+        getNode(A).callReplica(replica -> replica.startElection(Layer.RAFT));
+        script.runFor(5 * SECOND);
+
+        assertThat(getState(A).getEpoch(Layer.RAFT)).isEqualTo(epoch + 1);
+        getNode(A).setSnapshotsStalled(false);
+    }
+
+    @Test
+    void leaderKeepsLeadingIfAMajorityIsFull() {
+        useSettings(SETTINGS);
+        script.enterRaftPhase(A);
+        List.of(A, B, C).forEach(nodeId -> getNode(nodeId).setSnapshotsStalled(true));
+        long epoch = getState(A).getEpoch(Layer.RAFT);
+
+        assertThat(countAcknowledgedWrites()).isBetween(WRITE_COUNT / 6, WRITE_COUNT / 2);
+
+        assertThat(getState(A).getEpoch(Layer.RAFT)).isEqualTo(epoch);
+        List.of(A, B, C).forEach(nodeId -> getNode(nodeId).setSnapshotsStalled(false));
     }
 
     @Test

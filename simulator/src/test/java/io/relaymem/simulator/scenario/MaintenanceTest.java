@@ -70,6 +70,18 @@ class MaintenanceTest extends Scenario {
     }
 
     @Test
+    void leaderResignsOnlyToANodeThatAcceptsClients() {
+        script.enterRaftPhase(A);
+        List.of(B, C, E).forEach(nodeId -> getNode(nodeId).callReplica(replica -> replica.setAcceptsClients(false)));
+        exchangeMessages();
+
+        requestTransfer(A, ClusterView.NO_NODE);
+        script.runFor(20 * MILLISECOND);
+
+        assertThat(getNode(D).getView().acceptsWrites()).isTrue();
+    }
+
+    @Test
     void stoppingNodePassesOnBothLayersAndCampaignsNoMore() {
         useSettings(LONG_LEASE);
         script.enterShadowPhase(A, A);
