@@ -1,7 +1,6 @@
 package io.relaymem.cluster;
 
 import io.relaymem.cluster.security.SecurityDirectory;
-import io.relaymem.cluster.support.JsonFiles;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.DialOverride;
 import io.relaymem.server.config.FleetMembership;
@@ -119,9 +118,9 @@ final class ClusterFormatter {
                 createMembership(nodeDirectory),
                 provisionSecurity(node, nodeDirectory));
         NodeConfigFile.writeConfig(directory.getConfigFile(node.id()), config);
-        JsonFiles.syncPath(directory.getConfigFile(node.id()));
+
         diskFormatter.accept(directory.readStorageConfig(node.id()));
-        JsonFiles.syncPath(nodeDirectory);
+        new LocalDisk().syncDirectory(nodeDirectory);
     }
 
     private SecurityConfig provisionSecurity(ClusterNode node, Path nodeDirectory) {

@@ -1,7 +1,7 @@
 package io.relaymem.cli.fleet;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.relaymem.cli.option.ByteSizeConverter;
+import io.relaymem.cli.option.DataOptions;
 import io.relaymem.cli.output.ReportOutput;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.fleet.FleetConfigurator;
@@ -52,15 +52,8 @@ final class FleetConfigureCommand implements Runnable {
             description = "The data directory on each host (default: ${DEFAULT-VALUE}).")
     private Path dataDirectory = Path.of("/var/lib/relaymem/data");
 
-    @Option(
-            names = "--max-memory",
-            paramLabel = "SIZE",
-            converter = ByteSizeConverter.class,
-            description = "The limit on each node's stored memories (default: 200m).")
-    private @Nullable Long maxMemoryBytes;
-
-    @Option(names = "--dimension", paramLabel = "COUNT", description = "The length of every vector (default: 64).")
-    private @Nullable Integer dimension;
+    @Mixin
+    private DataOptions data = new DataOptions();
 
     @Option(names = "--io-threads", paramLabel = "COUNT", description = "Event loops of each node (default: 1).")
     private @Nullable Integer ioThreadCount;
@@ -76,8 +69,8 @@ final class FleetConfigureCommand implements Runnable {
     @Override
     public void run() {
         NodeSettings settings = NodeSettings.createWithDefaults(
-                dimension,
-                maxMemoryBytes,
+                data.getDimension(),
+                data.getMaxMemoryBytes(),
                 /* leaseMs= */ null,
                 ioThreadCount,
                 /* snapshotMinBytes= */ null,

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of a new local cluster. An absent option is null, so that the defaults exist only in {@link ClusterOptions}. */
@@ -36,18 +37,11 @@ public final class ClusterCreationOptions {
             description = "legacy, shadow, raft or finalized (default: legacy).")
     private @Nullable Phase phase;
 
-    @Option(
-            names = "--max-memory",
-            paramLabel = "SIZE",
-            converter = ByteSizeConverter.class,
-            description = "The limit on each node's stored memories (default: 200m).")
-    private @Nullable Long maxMemoryBytes;
+    @Mixin
+    private DataOptions data = new DataOptions();
 
     @Option(names = "--lease-ms", paramLabel = "MS", description = "The duration of a legacy lease (default: 1000).")
     private @Nullable Long leaseMs;
-
-    @Option(names = "--dimension", paramLabel = "COUNT", description = "The length of every vector (default: 64).")
-    private @Nullable Integer dimension;
 
     @Option(
             names = "--snapshot-trigger",
@@ -124,11 +118,15 @@ public final class ClusterCreationOptions {
                 new Setting<>("--phase", phase, ClusterOptions.Builder::phase, ClusterOptions::phase),
                 new Setting<>(
                         "--max-memory",
-                        maxMemoryBytes,
+                        data.getMaxMemoryBytes(),
                         ClusterOptions.Builder::maxMemoryBytes,
                         ClusterOptions::maxMemoryBytes),
                 new Setting<>("--lease-ms", leaseMs, ClusterOptions.Builder::leaseMs, ClusterOptions::leaseMs),
-                new Setting<>("--dimension", dimension, ClusterOptions.Builder::dimension, ClusterOptions::dimension),
+                new Setting<>(
+                        "--dimension",
+                        data.getDimension(),
+                        ClusterOptions.Builder::dimension,
+                        ClusterOptions::dimension),
                 new Setting<>(
                         "--snapshot-trigger",
                         snapshotTriggerBytes,

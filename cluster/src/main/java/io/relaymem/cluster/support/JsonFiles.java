@@ -7,8 +7,8 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import io.relaymem.cluster.ClusterException;
+import io.relaymem.storage.file.LocalDisk;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -51,16 +51,9 @@ public final class JsonFiles {
                     StandardOpenOption.TRUNCATE_EXISTING,
                     StandardOpenOption.SYNC);
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-            syncPath(Objects.requireNonNull(file.getParent()));
+            new LocalDisk().syncDirectory(Objects.requireNonNull(file.getParent()));
         } catch (IOException e) {
             throw ClusterException.fromIoFailure("write " + file, e);
-        }
-    }
-
-    /** Makes a file's contents, or a directory's entries, durable. */
-    public static void syncPath(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
         }
     }
 }

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.lang.reflect.RecordComponent;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -71,7 +72,12 @@ public final class RecordFiles {
 
     static void writeRecord(Path file, Record value) {
         try {
-            Files.writeString(file, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
+            Files.writeString(
+                    file,
+                    MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n",
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.TRUNCATE_EXISTING,
+                    StandardOpenOption.SYNC);
         } catch (IOException e) {
             throw new ConfigException("cannot write the configuration file %s: %s".formatted(file, e), e);
         }
