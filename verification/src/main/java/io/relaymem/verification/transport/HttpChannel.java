@@ -24,7 +24,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Sends each call as one HTTP request on its own virtual thread, and samples status and health. */
+/** Sends each call as one HTTP request on its own thread, and samples status and health. */
 public final class HttpChannel implements NodeChannel {
     private static final int WINDOW_SIZE = 32;
 
@@ -32,7 +32,9 @@ public final class HttpChannel implements NodeChannel {
 
     private final ClusterNode node;
     private final HistoryWriter history;
-    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+
+    /** A virtual thread that is next in line for a monitor, but has no carrier, would block the RESP readers too. */
+    private final ExecutorService executor = Executors.newCachedThreadPool();
 
     private final AtomicInteger inFlightCount = new AtomicInteger();
     private volatile long reconnectTime;
