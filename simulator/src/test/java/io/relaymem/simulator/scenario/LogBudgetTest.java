@@ -58,7 +58,9 @@ class LogBudgetTest extends Scenario {
     void leaderKeepsLeadingIfAMajorityIsFull() {
         useSettings(SETTINGS);
         script.enterRaftPhase(A);
-        List.of(A, B, C).forEach(nodeId -> getNode(nodeId).setSnapshotsStalled(true));
+        List.of(B, C).forEach(nodeId -> getNode(nodeId).setSnapshotsStalled(true));
+        assertThat(countAcknowledgedWrites()).isEqualTo(WRITE_COUNT);
+        getNode(A).setSnapshotsStalled(true);
         long epoch = getState(A).getEpoch(Layer.RAFT);
 
         assertThat(countAcknowledgedWrites()).isBetween(WRITE_COUNT / 6, WRITE_COUNT / 2);
