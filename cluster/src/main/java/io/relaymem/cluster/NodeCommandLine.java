@@ -1,5 +1,6 @@
 package io.relaymem.cluster;
 
+import io.relaymem.server.affinity.StartupAffinity;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -46,7 +47,10 @@ final class NodeCommandLine {
 
     static List<String> buildCommand(ClusterOptions options, Path configFile) {
         List<String> command = new ArrayList<>(options.proxyPeers() ? SHARED_SESSION_PREFIX : OWN_SESSION_PREFIX);
+        StartupAffinity affinity = StartupAffinity.create();
+        command.addAll(affinity.commandPrefix());
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(affinity.jvmOptions());
         List<String> defaultOptions = readDefaultJvmOptions();
         command.addAll(defaultOptions);
         command.add("-Dlogback.configurationFile=io/relaymem/cluster/node-logback.xml");

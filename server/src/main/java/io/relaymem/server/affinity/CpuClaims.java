@@ -21,6 +21,7 @@ import java.util.Set;
  * time at which its claim expires, so a killed or paused process gives up its CPUs.
  */
 final class CpuClaims {
+    static final Path DEFAULT_FILE = Path.of("/dev/shm", "relaymem-cpus-v1-" + System.getProperty("user.name"));
     static final long CLAIM_NANOS = 300_000_000;
 
     private static final Set<PosixFilePermission> PERMISSIONS = PosixFilePermissions.fromString("rw-------");

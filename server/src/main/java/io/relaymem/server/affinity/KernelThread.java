@@ -6,10 +6,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One thread of this process, as procfs shows it. A read throws {@link IOException} once the thread has ended. */
 final class KernelThread {
-    static final Path TASK_DIRECTORY = Path.of("/proc/self/task");
+    private static final Path TASK_DIRECTORY = Path.of("/proc/self/task");
 
     /** The index of the field {@code processor} among those of the stat file that follow the thread's name. */
     private static final int PROCESSOR_FIELD_INDEX = 36;
@@ -27,6 +30,13 @@ final class KernelThread {
 
     KernelThread(int threadId) {
         this.threadId = threadId;
+    }
+
+    static Set<Integer> listThreadIds() throws IOException {
+        try (Stream<Path> tasks = Files.list(TASK_DIRECTORY)) {
+            return tasks.map(task -> Integer.valueOf(task.getFileName().toString()))
+                    .collect(Collectors.toSet());
+        }
     }
 
     String readName() throws IOException {

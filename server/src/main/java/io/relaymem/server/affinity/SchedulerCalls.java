@@ -19,6 +19,9 @@ import java.util.Map;
 final class SchedulerCalls {
     static final int MAX_CPU_COUNT = 8_192;
 
+    /** This thread is never pinned, so it keeps the CPUs that the operator gave the process. */
+    static final int FIRST_THREAD_ID = (int) ProcessHandle.current().pid();
+
     private static final int MASK_WORD_COUNT = MAX_CPU_COUNT / Long.SIZE;
 
     /** The number of sched_setattr, which glibc wraps only from version 2.41. That of sched_getattr is one higher. */

@@ -11,8 +11,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -42,15 +40,19 @@ public final class ThreadPinner {
 
     /** Manages the threads of this process from now on, unless the property {@code relaymem.noCpuPinning} is true. */
     public static void start() {
-        if (!Boolean.getBoolean("relaymem.noCpuPinning") && !STARTED.getAndSet(true)) {
+        if (!STARTED.getAndSet(true)) {
             Thread.ofPlatform().name("affinity").daemon().start(ThreadPinner::runUpdates);
         }
     }
 
     private static void runUpdates() {
         try {
-            ThreadPinner pinner =
-                    new ThreadPinner(Path.of("/dev/shm", "relaymem-cpus-v1-" + System.getProperty("user.name")));
+            if (Boolean.getBoolean("relaymem.noCpuPinning")) {
+                KernelThread.listThreadIds().forEach(StartupAffinity::restoreCpus);
+                return;
+            }
+            StartupAffinity.restoreCpus(SchedulerCalls.FIRST_THREAD_ID);
+            ThreadPinner pinner = new ThreadPinner(CpuClaims.DEFAULT_FILE);
             while (true) {
                 LockSupport.parkNanos(pinner.updateAffinities() ? BUSY_INTERVAL_NANOS : IDLE_INTERVAL_NANOS);
             }
@@ -62,9 +64,7 @@ public final class ThreadPinner {
     /** Returns whether any process has claimed a CPU, and this one has a busy thread. */
     boolean updateAffinities() throws IOException {
         listThreads();
-        // The first thread is never pinned, so it keeps the CPUs that the operator gave the process.
-        BitSet allowedCpus =
-                SchedulerCalls.getCpus((int) ProcessHandle.current().pid());
+        BitSet allowedCpus = SchedulerCalls.getCpus(SchedulerCalls.FIRST_THREAD_ID);
         var cpus = new ManagedThread.Cpus(
                 allowedCpus,
                 claims.findFreeCpus(allowedCpus, System.nanoTime()),
@@ -95,14 +95,9 @@ public final class ThreadPinner {
     }
 
     private void listThreads() throws IOException {
-        try (Stream<Path> tasks = Files.list(KernelThread.TASK_DIRECTORY)) {
-            Set<Integer> threadIds = tasks.map(
-                            task -> Integer.valueOf(task.getFileName().toString()))
-                    .collect(Collectors.toSet());
-            threadsById.keySet().retainAll(threadIds);
-            threadIds.forEach(
-                    threadId -> threadsById.computeIfAbsent(threadId, _ -> new ManagedThread(threadId, claims)));
-        }
+        Set<Integer> threadIds = KernelThread.listThreadIds();
+        threadsById.keySet().retainAll(threadIds);
+        threadIds.forEach(threadId -> threadsById.computeIfAbsent(threadId, _ -> new ManagedThread(threadId, claims)));
     }
 
     /** Returns false if the thread has ended. */
