@@ -26,6 +26,7 @@ import io.relaymem.server.warmup.RequestWarmup;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -81,18 +82,17 @@ public final class Node implements AutoCloseable {
 
     /** Starts the node without a warm-up. */
     public void start() {
-        start(() -> {}, () -> {});
+        start(_ -> {});
     }
 
     /** Starts the node, whose code is compiled before it accepts clients. {@code jvmWarmup} runs a {@link NodeWarmup}. */
     void startWithWarmup(CompletableFuture<?> jvmWarmup) {
         BusyClusterWarmup busyWarmup = new BusyClusterWarmup(host, requestWarmup);
-        start(
-                () -> {
-                    jvmWarmup.join();
-                    warmUpRequests();
-                },
-                busyWarmup::runWhileBusy);
+        start(listenDelay -> {
+            jvmWarmup.join();
+            warmUpRequests();
+            busyWarmup.runWhileBusy(listenDelay);
+        });
         loops.getFirst()
                 .scheduleRepeatedly(
                         () -> busyWarmup.recordAppliedIndex(host.getEngine().getAppliedIndex()),
@@ -101,18 +101,17 @@ public final class Node implements AutoCloseable {
 
     /**
      * Returns when the node's data is loaded. Clients are accepted once it is, or after a short delay, so that a node with
-     * much data can report its progress.
+     * much data can report its progress. {@code warmup} runs during that delay, and receives it.
      */
-    private void start(Runnable whileLoading, Runnable beforeListening) {
+    private void start(Consumer<Future<?>> warmup) {
         connectPeers();
         CompletableFuture<?> loading = CompletableFuture.runAsync(
                 this::loadData, Thread.ofPlatform().name("load").daemon()::start);
 
         CompletableFuture<?> listenDelay =
                 loading.copy().completeOnTimeout(null, MAX_LISTEN_DELAY_MS, TimeUnit.MILLISECONDS);
-        whileLoading.run();
+        warmup.accept(listenDelay);
         Futures.waitForResult(listenDelay);
-        beforeListening.run();
         listenForClients();
         Futures.waitForResult(loading);
     }

@@ -5,6 +5,7 @@ import io.relaymem.server.status.NodeReport;
 import io.relaymem.server.status.StatusSource;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -37,14 +38,15 @@ public final class BusyClusterWarmup {
         this.requests = requests;
     }
 
-    /** Returns when the warm-up is complete or the cluster is not busy. */
-    public void runWhileBusy() {
+    /** Returns when the warm-up is complete, or when {@code listenDelay} has ended and the cluster is not busy. */
+    public void runWhileBusy(Future<?> listenDelay) {
         WriteRateSampler sampler = new WriteRateSampler(START_SAMPLE_INTERVAL);
-        BooleanSupplier isBusy = () -> sampler.isBusy(this::findHighestPeerIndex, System.nanoTime());
-        requests.runUntilOptimized(isBusy);
-        if (isBusy.getAsBoolean()) {
+        BooleanSupplier isNeeded =
+                () -> !listenDelay.isDone() || sampler.isBusy(this::findHighestPeerIndex, System.nanoTime());
+        requests.runUntilOptimized(isNeeded);
+        if (isNeeded.getAsBoolean()) {
             completed.set(true);
-            LOGGER.info("Optimized the request path before accepting clients, because the cluster is busy");
+            LOGGER.info("Optimized the request path before accepting clients");
         }
     }
 
