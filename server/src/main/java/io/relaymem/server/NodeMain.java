@@ -41,12 +41,15 @@ public final class NodeMain {
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         Node node;
         try {
-
             NodeConfig config = NodeConfigFile.readConfig(configFile);
+            CompletableFuture<?> warmup = CompletableFuture.runAsync(
+                    () -> NodeWarmup.warmUp(config.settings().dimension()),
+                    Thread.ofPlatform().name("warm-up").daemon()::start);
+            node = new Node(config, NodeMain::haltProcess);
             ThreadPinner.start();
             // The thread's name keeps it off the CPUs of other nodes' event loops.
-            node = Futures.waitForResult(CompletableFuture.supplyAsync(
-                    () -> startNode(config), Thread.ofPlatform().name("warm-up-client")::start));
+            Futures.waitForResult(CompletableFuture.runAsync(
+                    () -> node.startWithWarmup(warmup), Thread.ofPlatform().name("warm-up-client")::start));
         } catch (ConfigException | StorageException e) {
             System.err.println("relaymem: " + e.getMessage());
             return EXIT_FAILURE;
@@ -64,15 +67,6 @@ public final class NodeMain {
                         },
                         "shutdown"));
         return exitStatus.join();
-    }
-
-    private static Node startNode(NodeConfig config) {
-        CompletableFuture<?> warmup = CompletableFuture.runAsync(
-                () -> NodeWarmup.warmUp(config.settings().dimension()),
-                Thread.ofPlatform().name("warm-up").daemon()::start);
-        Node node = new Node(config, NodeMain::haltProcess);
-        node.startWithWarmup(warmup);
-        return node;
     }
 
     /** Skips the shutdown hook: the replica's state is not trustworthy, and a restart recovers as after a crash. */

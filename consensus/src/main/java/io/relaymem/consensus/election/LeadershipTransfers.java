@@ -96,7 +96,7 @@ public final class LeadershipTransfers {
         Layer layer = Layer.ofOwner(view.owner());
         if (state.getLogPressure().yieldsLeadership()) {
             // A leader whose snapshots fail would otherwise refuse all writes, although the others can take them.
-            attemptTransfer(layer, ClusterView.NO_NODE);
+            transferAttempt.accept(layer, nodeId -> !peers.getReport(nodeId).logFull() && !hasApplyBacklog(nodeId));
         }
         int leaderId = state.getLayer(layer).getLeaderId();
         if (pending.isEmpty() || leaderId != view.leader() || pending.getFirst().isDone(view)) {
@@ -161,9 +161,10 @@ public final class LeadershipTransfers {
         }
         boolean isTimedOut = nowNanos - command.deadlineNanos >= 0;
         if (isTimedOut) {
-            command.callback.accept(new MaintenanceOutcome.Unavailable(
-                    Refusal.REPLICA_BEHIND,
-                    "the transfer timed out; a successor must be current, caught up and connected to the leader"));
+            command.callback.accept(
+                    new MaintenanceOutcome.Unavailable(
+                            Refusal.REPLICA_BEHIND,
+                            "the transfer timed out; a successor must accept clients, and be current, caught up and connected to the leader"));
         }
         return isTimedOut;
     }

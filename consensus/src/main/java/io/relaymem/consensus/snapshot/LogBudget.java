@@ -5,6 +5,7 @@ import io.relaymem.consensus.log.EntryLog;
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.state.LayerState;
 import io.relaymem.consensus.state.LogPressure;
@@ -13,6 +14,7 @@ import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.DiskStatus;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -96,13 +98,13 @@ final class LogBudget {
 
     private boolean hasWritablePeerMajority(long nowNanos) {
         Layer layer = state.getHardState().sealed() ? Layer.RAFT : Layer.LEGACY;
-        long writableCount = IntStream.rangeClosed(1, context.getNodeCount())
+        List<Message.PeerReport> writablePeers = IntStream.rangeClosed(1, context.getNodeCount())
                 .filter(nodeId -> nodeId != context.getNodeId() && peers.isReachable(nodeId, nowNanos))
                 .mapToObj(peers::getReport)
-                .filter(report ->
-                        !report.logFull() && report.mayLead() && report.getStatus(layer) == DiskStatus.CURRENT)
-                .count();
-        return writableCount >= context.config().getMajority();
+                .filter(report -> !report.logFull() && report.getStatus(layer) == DiskStatus.CURRENT)
+                .toList();
+        return writablePeers.size() >= context.config().getMajority()
+                && writablePeers.stream().anyMatch(Message.PeerReport::mayLead);
     }
 
     /** Keeps at most {@code retentionBytes} for peers that have not applied them. Returns the size that remains. */

@@ -2,6 +2,7 @@ package io.relaymem.server.affinity;
 
 import com.google.common.base.Splitter;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -47,6 +48,14 @@ public record StartupAffinity(List<String> commandPrefix, List<String> jvmOption
             BitSet cpus = new BitSet();
             Splitter.on(',').splitToStream(cpuList).map(Integer::valueOf).forEach(cpus::set);
             SchedulerCalls.setCpus(threadId, cpus);
+        }
+    }
+
+    static void restoreCpusOfAllThreads() {
+        try {
+            KernelThread.listThreadIds().forEach(StartupAffinity::restoreCpus);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot list the threads of this process", e);
         }
     }
 

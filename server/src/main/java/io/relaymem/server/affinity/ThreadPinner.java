@@ -40,17 +40,16 @@ public final class ThreadPinner {
 
     /** Manages the threads of this process from now on, unless the property {@code relaymem.noCpuPinning} is true. */
     public static void start() {
-        if (!STARTED.getAndSet(true)) {
+        if (Boolean.getBoolean("relaymem.noCpuPinning")) {
+            StartupAffinity.restoreCpusOfAllThreads();
+        } else if (!STARTED.getAndSet(true)) {
             Thread.ofPlatform().name("affinity").daemon().start(ThreadPinner::runUpdates);
         }
     }
 
     private static void runUpdates() {
         try {
-            if (Boolean.getBoolean("relaymem.noCpuPinning")) {
-                KernelThread.listThreadIds().forEach(StartupAffinity::restoreCpus);
-                return;
-            }
+
             StartupAffinity.restoreCpus(SchedulerCalls.FIRST_THREAD_ID);
             ThreadPinner pinner = new ThreadPinner(CpuClaims.DEFAULT_FILE);
             while (true) {
@@ -58,6 +57,7 @@ public final class ThreadPinner {
             }
         } catch (IOException e) {
             LoggerFactory.getLogger(ThreadPinner.class).info("Threads are not pinned to CPUs: {}", e.toString());
+            StartupAffinity.restoreCpusOfAllThreads();
         }
     }
 

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Has the request path fully optimized, once, if the cluster is busy. A starting node does that before it accepts clients,
  * because most clients send it a full share at once. A follower does it because its write path is otherwise still
- * interpreted after an election. A quiet cluster does not need that speed, and saves the compilation.
+ * interpreted after an election. A quiet cluster does not need that speed, so its nodes do this only while their data loads.
  */
 public final class BusyClusterWarmup {
     public static final long CHECK_INTERVAL_MS = 1_000;
