@@ -154,3 +154,27 @@ carry the load for 6 to 12 s longer, which the Java client does not need.
   of 8 CPUs. The warm-up runs on its own confined thread instead. This was not committed.
 - **No gain:** waiting for the first affinity update before starting other threads. At 270,000 requests/s the first two seconds
   after a restart had 18 to 37% late recalls with it, and 7 to 25% without.
+
+## The late replies on two cores were the recorder's
+
+`PowerLossCommandTest` failed the 2 s bound on two cores in three of three runs. Two guesses were wrong: cold nodes, and a recorder
+that shared its scheduler group with other load. A late reply carried index 3 although later requests on its connection had
+index 138 and 377, so the node had executed it at once. Flight Recorder then showed the recorder's RESP readers blocked for 2.3 to 3.0 s
+on the monitor of `HistoryWriter`. The HTTP calls ran on virtual threads; presumably one was next in line for that monitor, and had no carrier.
+
+`power-loss load --rate 1000 --timeout 0` on two cores, alternately:
+
+| Threads for HTTP calls | Slowest reply of each run, s |
+|---|---|
+| Virtual | 2.1, 3.2, 5.4, 5.3, 3.8, 4.1 |
+| Platform (**kept**) | 1.2, 0.9, 1.0, 0.5, 1.3, 1.6 |
+
+The same change had been tried and dropped above, when the accept queue hid its effect. A second model confirmed that limits,
+timestamps, workload and seeds are unchanged.
+
+## Is the longer absence of the fifth node a loss?
+
+No. `main-job` at 280,000 requests/s on 8 of 32 vCPUs, alternately, had a recall p99 of 7.3, 15.6 and 11.8 ms with the optimization before the
+ports open, and 11.6, 12.8 and 13.3 ms without. The host slowed down after the first run, and a thread sampler ran beside the 15.6.
+
+A node now also does this work while its snapshot loads, instead of afterwards.

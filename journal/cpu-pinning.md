@@ -63,3 +63,25 @@ run each). A released loop is now pinned again at once, elsewhere, so its test l
   now subtracted.
 - **Two or three clusters on one 32-vCPU machine slow each other**, presumably through shared physical cores. About 35 runs made
   that way were too noisy to compare any variants.
+
+## The first two seconds of a starting JVM
+
+In the best run at 280,000 requests/s, the two seconds after the restart held 0.9 of the 2.0% of recalls that were late. Samples of each
+thread's `schedstat` showed why: the new JVM's main thread and compilers ran on the claimed CPUs until its own pinner had started, and
+the generator's threads waited for 10 to 22% of the time. The launcher now starts the JVM under `taskset` on the free CPUs. It also passes
+`ActiveProcessorCount`, because `availableProcessors` counts the calling thread's CPUs.
+
+Late recalls in each of those two seconds, in percent, on 8 of 32 vCPUs of a host whose speed varied:
+
+| Load | Before | After |
+|---|---|---|
+| 280,000/s, one group after the other | 33 and 23, 28 and 23, 38 and 62 | 12 and 23, 6 and 7 |
+| 240,000/s in a run of 34 s, alternately | 12 and 15, 61 and 67, 11 and 31 | 2 and 0, 39 and 69, 12 and 6 |
+| Recall p99 of those whole runs, ms | 8.8, 21.6, 11.2 | 4.3, 92.7, 13.6 |
+
+The gain in those seconds is clear unless the machine is saturated; the gain in p99 is within the noise. On this host the four remaining loops
+were 90 to 99% busy at 280,000/s before the restart, so no scheduling can hold that rate there.
+
+**A wrong guess:** that a long search in `large-namespace` blocks the replies behind it. A predictor that moved such requests to the end of a
+batch was written and dropped unmeasured, because the Java client already uses unordered replies. Samples show instead that the recall
+workers use 0.4 to 0.6 of a core, and that the loop beside them waits for its CPU for 12 to 20% of the time.

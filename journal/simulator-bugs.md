@@ -109,4 +109,10 @@ refused every write although four of seven nodes were healthy. It appended nothi
 the test requires the successor to accept 600 more writes. The old assertions remain for the case without such a peer.
 
 A second model found the new tests as strict, and safety unaffected. It noted, by reading, that a full node can still win an election, and
-that slow, staggered snapshots could move the leadership in every cycle. Neither is tested or bounded yet.
+that slow, staggered snapshots could move the leadership in every cycle.
+
+`ReplicaState.mayLead` now decides both who campaigns and who may succeed, and each node reports it. A full node yields only while a
+current majority has space and one of them may lead; otherwise its longer log could block every election. A minimum time as a full
+leader was rejected: it would refuse writes for seconds to save a transfer of 10 ms, and a leader must fill 1 GiB before each transfer.
+The first test stalled three snapshots at once and expected no transfer. The leader learns the commit index first, so it filled
+and resigned before the others reported; the test now fills the followers first.
