@@ -210,6 +210,19 @@ class RespProtocolTest extends SingleNodeTestBase {
         });
     }
 
+    @Test
+    void halfClosedConnectionDoesNotCountItsSentRepliesAsBuffered() throws Exception {
+        String text = "t".repeat(Limits.MAX_TEXT_BYTES);
+        for (int count = 0; count < 32; count++) {
+            assertThat(client.callCommand("PING", text)).isEqualTo(text);
+        }
+
+        assertThat(client.callInline("QUIT")).isEqualTo("+OK");
+        assertThat(client.isAtEndOfStream()).isTrue();
+
+        assertThat(getBufferedBytes()).isLessThan(1 << 20);
+    }
+
     private static double getBufferedBytes() throws IOException {
         try (SocketClient http = new SocketClient(cluster.getAddress(1).httpPort())) {
             String prefix = "relaymem_client_buffer_bytes ";

@@ -61,9 +61,9 @@ public final class ChannelOutput {
     }
 
     private long getBacklogBytes() {
-        return channel.isWritable() || !channel.isActive()
-                ? 0
-                : Math.min(channel.bytesBeforeWritable(), submittedBytes);
+        long backlogBytes = channel.isWritable() ? 0 : channel.bytesBeforeWritable();
+        // Netty returns the maximum once the output is shut down or closed.
+        return backlogBytes == Long.MAX_VALUE ? 0 : Math.min(backlogBytes, submittedBytes);
     }
 
     private void submitBuffer() {
