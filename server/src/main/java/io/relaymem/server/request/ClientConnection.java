@@ -60,7 +60,6 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     int inFlightCount;
     long inFlightBytes;
     long refuseUntilNanos;
-    RequestException backlogRefusal = Refusals.OVERLOADED;
 
     /** The part of its timeout that the request now being admitted has spent in a {@link BackgroundParse}. */
     long parseDelayNanos;

@@ -3,7 +3,6 @@ package io.relaymem.server.request;
 import io.relaymem.api.NamespaceHash;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.parse.RequestKind;
-import io.relaymem.consensus.request.Refusal;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +26,7 @@ final class RequestAdmission {
     @Nullable
     RequestException findRefusal(ClientConnection connection, RequestKind kind, byte[] namespace, long nowNanos) {
         if (nowNanos - connection.refuseUntilNanos < 0) {
-            return connection.backlogRefusal;
+            return Refusals.OVERLOADED;
         }
         // The last quarter of the memory is reserved for connections that have nothing in flight.
         if (inFlightBytes >= (connection.inFlightCount == 0 ? maxInFlightBytes : maxInFlightBytes / 4 * 3)) {
@@ -67,13 +66,12 @@ final class RequestAdmission {
 
     /**
      * Records that the replica refused {@code request}. If its connection is not being read, the requests in the socket
-     * have waited as long, so they are refused at once instead of getting a new deadline each.
+     * have waited as long, so they are refused at once instead of getting a new deadline each. They do not get
+     * this request's error, which the node's view may contradict by then.
      */
-    void recordReplicaRefusal(PendingRequest request, Refusal refusal, long nowNanos) {
+    void recordReplicaRefusal(PendingRequest request, long nowNanos) {
         if (request.connection.isInputPaused() && nowNanos - request.receivedNanos >= LONG_WAIT_NANOS) {
             request.connection.refuseUntilNanos = nowNanos + BACKLOG_REFUSAL_NANOS;
-            request.connection.backlogRefusal =
-                    refusal == Refusal.OUTCOME_UNKNOWN ? Refusals.PREDECESSOR_UNDECIDED : Refusals.getError(refusal);
         }
     }
 

@@ -276,7 +276,7 @@ public final class RequestProcessor {
     }
 
     private void handleRefusal(PendingRequest request, Refusal refusal) {
-        admission.recordReplicaRefusal(request, refusal, nowNanos);
+        admission.recordReplicaRefusal(request, nowNanos);
         failRequest(request, Refusals.getError(refusal));
     }
 }

@@ -20,6 +20,7 @@ import io.relaymem.server.testing.TestConfigs;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -33,6 +34,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Tests a RESP connection over a real socket while the test takes the replica's decisions, in any order. */
 class RequestOrderTest {
+    private static final int MAX_OPEN_REPLIES = 2_048;
+
     private final BlockingQueue<Object> submissions = new LinkedBlockingQueue<>();
     private final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
     private final IoLoop loop = new IoLoop("test", fatalErrors::add);
@@ -179,6 +182,25 @@ class RequestOrderTest {
         loop.execute(takeRead()::allow);
         loop.execute(first::allow);
         assertOverloadedReplies(2);
+    }
+
+    @Test
+    void refusesABacklogWithoutRepeatingAnEarlierCause() throws Exception {
+        client.sendLines(IntStream.rangeClosed(0, MAX_OPEN_REPLIES)
+                .mapToObj(index -> "MEM.GET n" + index + " m")
+                .toArray(String[]::new));
+        List<ReadSubmission> reads = new ArrayList<>();
+        while (reads.size() < MAX_OPEN_REPLIES) {
+            reads.add(takeRead());
+        }
+        TimeUnit.SECONDS.sleep(1);
+
+        for (ReadSubmission read : reads) {
+            loop.execute(() -> read.refuse(Refusal.RECOVERING));
+            assertThat(client.readValue()).asString().contains("RECOVERING");
+        }
+
+        assertOverloadedReplies(1);
     }
 
     private void assertOverloadedReplies(int replyCount) throws IOException {
