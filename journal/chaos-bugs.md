@@ -139,3 +139,12 @@ interval are late too.
 
 `./relaymem demo` passed on 8 of those cores. On 2 cores it passed the one run on an idle machine, and three of four
 beside other work. The other missed only the 2 s bound, by 0.1 s.
+
+## NO_LEADER from a node that accepted writes
+
+`chaos --seed 3401 --duration 245` on 247b823 had 38 violations of P8; seeds 3400, 3402 and 3403 passed. A node resumed from a pause with
+a backlog in a socket, refused its oldest requests with `NO_LEADER`, and then won the election. For 100 ms, admission control refused the
+rest of that connection's requests with a copy of that error, recalls included. Nothing was applied wrongly.
+
+The backlog now gets `OVERLOADED`, which says nothing about the view. `NO_QUORUM` would also have passed the check, but can be just as outdated.
+`RequestOrderTest.refusesABacklogWithoutRepeatingAnEarlierCause` failed before the fix.

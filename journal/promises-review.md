@@ -50,3 +50,15 @@ All of this is reasoned, not measured.
 - In `chaos`, the old machine has so far exited before any recorded request reached it. Old and new machines at the same
   time are covered by `ReplacementTest` in the simulator, and by `MaintenanceCommandTest`.
 - A peer's host name is resolved once for each process and replacement, so a name that moves without `replace-node` needs a restart.
+
+## A second check
+
+Another model that wrote none of the code listed the promises again on f10ae3f, and found six missing from the table. It ran
+`chaos --seed 84617 --duration 80 --rate 1000 --background-rate 50000`, which passed, and checked the 341,943 recorded requests with a
+script of its own: unique indexes, the fence, repeated request ids and fresh recalls had no violation.
+
+| Finding | Result |
+|---|---|
+| After `QUIT` or during a graceful stop, all bytes ever sent on a connection counted as buffered for one second. Another client's large reply was then refused. | Netty reports an unlimited backlog once the output is shut down. Fixed; `RespProtocolTest.halfClosedConnectionDoesNotCountItsSentRepliesAsBuffered` failed before. |
+| `cluster restart` across message formats waits for its timeout of five minutes, and only the nodes' logs name the cause. | Documented. No format has been released. |
+| A run that aborts before its read-back reports P1 as violated, beside the reason for the abort. | Left: a missing read-back must not look harmless. |
