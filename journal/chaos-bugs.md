@@ -147,4 +147,4 @@ a backlog in a socket, refused its oldest requests with `NO_LEADER`, and then wo
 rest of that connection's requests with a copy of that error, recalls included. Nothing was applied wrongly.
 
 The backlog now gets `OVERLOADED`, which says nothing about the view. `NO_QUORUM` would also have passed the check, but can be just as outdated.
-`RequestOrderTest.refusesABacklogWithoutRepeatingAnEarlierCause` failed before the fix.
+`RequestOrderTest.refusesABacklogWithoutRepeatingAnEarlierCause` failed before the fix, and seed 3401 passed after it.

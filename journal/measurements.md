@@ -104,3 +104,23 @@ These `main-job` runs of e738091 are not in [docs/performance.md](../docs/perfor
 
 Saturation before the last round, in thousands of requests/s, relaymem against Redis: `steady` 542, 525, 548 against 30, 29, 24; `point` 1304,
 1235, 1093 against 1156, 1458, 1574; `write-only` 106, 137, 130 against 213, 283, 352; `many-clients` 125, 152, 130 against 17, 22, 24.
+
+## Before and after the last fixes
+
+`main-job` on 8 or 32 cores. The code of the later commits differs little, and the hosts differ much.
+
+| Commit, cores | Requests/s | Recall p99, ms | Steal, % |
+|---|---|---|---|
+| 07b125a, 8 of 32 | 200,000 | 2.0, 1.9, 2.5 | under 0.1 |
+| 9a1e60b, 8 | 280,000 | 7.2, 13.4, 8.0; `baseline` failed over 1% in the runs between them | 0.5, 1.7, 0.2 |
+| 07b125a, 32 | 600,000 | 10.0, 4.6, 3.3 | 0.2, 0.1, 0.1 |
+| f10ae3f, 32 | 600,000 | 4.8, 4.2, 2.9; `baseline` failed 40, 23 and 7% | 1.1, 0.8, 0.0 |
+| 9a1e60b, 32 | 700,000 | 4.7, 8.4, 6.5 | 0.3, 0.8, 0.5 |
+
+**Steal time does not show a slow host, but the generator's CPU time does.** At 280,000 requests/s with no steal time, it needed 5.1 µs a
+request in the run with a p99 of 2.7 ms, 5.8 µs at 7.3 ms, 6.1 µs at 22 ms, and 6.6 µs at 249 and 295 ms. On a slow host, over half of the
+late recalls fall in the 20 s after the restart, even at 200,000/s.
+
+Saturation of 9a1e60b with `--saturate --duration 6`, in thousands of requests/s, against the best peer: `steady` 487, 543, 467 against 29, 29, 29;
+`point` 1146, 1215, 1134 against 1416, 1170, 1473; `write-only` 148, 136, 152 against 365, 334, 302; `many-clients` 108, 122, 147 against 57, 45, 49.
+The later ratios on `point` and `write-only` are lower. They come from a search's probe on another host; the two commits were not run side by side.

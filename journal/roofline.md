@@ -78,12 +78,12 @@ because vCPUs share physical cores, and that uses up the rest.
 
 **Together they did not improve p99 at 280,000/s on 8 cores.** Alternating runs gave 7.2, 13.4 and 8.0 ms on 9a1e60b, and 5.9, 7.6
 and 7.4 ms on 881ff2f, with 0.5, 1.7 and 0.2% against 0.3, 0.3 and 0.1% steal time. At 230,000/s it was 3.4 against 4.8 ms (one run
-each). The suspect is the warm-up, which keeps the fifth node out for longer; that was not isolated.
+each). The suspect was the warm-up, which keeps the fifth node out for longer, but [runs without it](cold-start.md) were no better.
 
 ## What remains, in order
 
-1. **The restart.** It causes 67 to 71% of the late recalls at 280,000/s. A node could serve clients that have a slow start
-   during its warm-up.
+1. **The restart.** It causes 67 to 71% of the late recalls at 280,000/s. The new JVM keeps the two free CPUs busy for over
+   10 s, so only less CPU time for its start or for each request can help. See [cpu-pinning.md](cpu-pinning.md).
 2. **Writes alone** stop near 150,000/s, which caps the default mix near 900,000/s on 32 cores. The disk allows several times
    that. The leader's one thread is the limit, and about half of its time is applying, which could run by shard on other threads.
 3. **Searches of a large namespace** run on workers that share the loops' CPUs.

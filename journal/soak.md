@@ -37,3 +37,6 @@ The node that was never restarted had 661 MiB resident in cycle 3 and 676 in cyc
 
 The check of p99 proves little in this run. Other benchmarks used the machine, and steal time reached 20%, so recall p99 was 1.8 to
 2.1 ms in the first three cycles, up to 24 ms later, and 1.3 ms in the last two.
+
+Commit 7e8274f passed on 4 of 8 vCPUs, with nothing else running in its second half. From cycle 4, that node had 588 to 671 MiB resident, 40 to 42 descriptors and
+339 to 534 MiB on disk. Recall p99 was 1.7 to 4.8 ms in the middle third and 1.6 to 3.0 ms in the last; write p99 was 3.7 to 9.1 and 3.4 to 5.8 ms.
