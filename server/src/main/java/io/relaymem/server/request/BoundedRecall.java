@@ -1,5 +1,6 @@
 package io.relaymem.server.request;
 
+import io.relaymem.api.RequestException;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.engine.MemoryView;
 import io.relaymem.engine.RecallSink;
@@ -32,7 +33,13 @@ final class BoundedRecall implements RecallSink {
     static boolean tryExecute(
             MemoryEngine engine, PendingRecall recall, ReplyBuffer buffer, @Nullable ReplyReservation reservation) {
         BoundedRecall sink = new BoundedRecall(recall, buffer, reservation);
-        engine.recall(recall.request, sink);
+        try {
+            engine.recall(recall.request, sink);
+        } catch (RequestException e) {
+            // The encoder has written the start of the reply, and this thread's next reply uses the same buffer.
+            buffer.clear();
+            throw e;
+        }
         if (sink.truncated) {
             buffer.clear();
             return false;

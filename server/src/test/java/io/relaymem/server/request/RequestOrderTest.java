@@ -42,6 +42,7 @@ class RequestOrderTest {
     private final MemoryEngine engine = new MemoryEngine(EngineOptions.of(TestConfigs.DIMENSION, 1 << 20));
     private final AtomicInteger iterationCount = new AtomicInteger();
     private volatile long timeSliceNanos = 1_000_000;
+    private volatile MemoryEngine servingEngine = engine;
     private SocketClient client;
 
     @BeforeEach
@@ -53,7 +54,7 @@ class RequestOrderTest {
                 (proxy, method, arguments) -> switch (method.getName()) {
                     case "getConfig" -> config;
                     case "getLoop" -> loop;
-                    case "getEngine" -> engine;
+                    case "getEngine" -> servingEngine;
                     case "isLoaded" -> true;
                     case "submitWrite", "submitRead" -> submissions.add(arguments[0]);
                     default -> throw new UnsupportedOperationException(method.getName());
@@ -201,6 +202,26 @@ class RequestOrderTest {
         }
 
         assertOverloadedReplies(1);
+    }
+
+    @Test
+    void recallThatFailsOnAWorkerLeavesNoBytesForTheNextReply() throws Exception {
+        assertThat(client.callInline("CLIENT UNORDERED ON")).isEqualTo("+OK");
+        servingEngine = new MemoryEngine(EngineOptions.of(TestConfigs.DIMENSION, 1 << 20));
+        servingEngine.close();
+        for (int count = 0; count < 16; count++) {
+            assertThat(listNamespaces()).asString().contains("RECOVERING");
+        }
+
+        servingEngine = engine;
+
+        assertThat(listNamespaces()).isEqualTo(List.of(16L, List.of(0L, "$-1", List.of())));
+    }
+
+    private Object listNamespaces() throws Exception {
+        client.sendLines("MEM.NAMESPACES");
+        loop.execute(takeRead()::allow);
+        return client.readValue();
     }
 
     private void assertOverloadedReplies(int replyCount) throws IOException {
