@@ -148,3 +148,12 @@ rest of that connection's requests with a copy of that error, recalls included. 
 
 The backlog now gets `OVERLOADED`, which says nothing about the view. `NO_QUORUM` would also have passed the check, but can be just as outdated.
 `RequestOrderTest.refusesABacklogWithoutRepeatingAnEarlierCause` failed before the fix, and seed 3401 passed after it.
+
+## A reply with another request's number
+
+`ChaosCommandTest` failed once on 7e8274f with "reply 811 matches no pending command". Request 811, a namespace listing on a cold node, had
+already been answered with `OVERLOADED`. The encoder writes an unordered reply's number before the engine runs. When the engine then threw,
+an event loop cleared its buffer, but a recall worker did not. Its next reply, **to any client**, was nested inside the old number.
+
+`BoundedRecall` now clears the buffer for both. `RequestOrderTest.recallThatFailsOnAWorkerLeavesNoBytesForTheNextReply` failed before the fix.
+Over an hour of chaos on the same code had passed, because a scan must fail after it has reached a worker.

@@ -124,3 +124,6 @@ late recalls fall in the 20 s after the restart, even at 200,000/s.
 Saturation of 9a1e60b with `--saturate --duration 6`, in thousands of requests/s, against the best peer: `steady` 487, 543, 467 against 29, 29, 29;
 `point` 1146, 1215, 1134 against 1416, 1170, 1473; `write-only` 148, 136, 152 against 365, 334, 302; `many-clients` 108, 122, 147 against 57, 45, 49.
 The later ratios on `point` and `write-only` are lower. They come from a search's probe on another host; the two commits were not run side by side.
+
+On faster hosts, 9a1e60b needed 12.3, 10.9 and 12.6 µs a request at saturation. On e738091, `storm` had a goodput of 382,000, 366,000 and 360,000/s and a normal
+p99 after 3.1, 1.6 and 1.5 s, and `small-users` a recall p99 of 3.1, 3.1 and 2.7 ms.
