@@ -65,6 +65,12 @@ With both fixes (881ff2f), all 80 clusters migrated in 105 s under 280,000 reque
 followed a paused lease holder: that cluster's log shows over 30 elections, each overtaken by the next, at a load average above 500.
 A candidate still grants pre-votes to its competitors, which is the suspected cause.
 
+## Later runs
+
+On slower hosts, the generator needed 22 µs a request instead of run 4's 14, and fell behind at 280,000 requests/s: recall p99 was 7.5 s on 247b823 and
+16 s on 7e8274f, against 181 ms. Its collection pauses rose from 1,200 to about 9,000. Whether the hosts or the client's newer routing cause this
+was not isolated. With eight generator threads instead of four, loading the data timed out. [The manual](../docs/sizing.md) has the run at 200,000/s.
+
 ## Is a run on separate machines needed?
 
 Yes. One machine answered the questions about routing, orchestration and correctness. It cannot answer
