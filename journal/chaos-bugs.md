@@ -157,3 +157,4 @@ an event loop cleared its buffer, but a recall worker did not. Its next reply, *
 
 `BoundedRecall` now clears the buffer for both. `RequestOrderTest.recallThatFailsOnAWorkerLeavesNoBytesForTheNextReply` failed before the fix.
 Over an hour of chaos on the same code had passed, because a scan must fail after it has reached a worker.
+After the fix, seeds 3600 to 3603 passed with `--duration 220`: 32 minutes and 4.8 million requests together.
