@@ -33,7 +33,7 @@ class DistributionTest {
         programDirectory = Files.createDirectory(directory.resolve("bin"));
         String script = """
                 cp -a "$1" "$2"
-                ln -s "$2/bin/relaymem" $(type -P bash dirname readlink setsid sh) "$3"
+                ln -s "$2/bin/relaymem" $(type -P bash dirname readlink setsid taskset sh) "$3"
                 """;
         ProgramResult.runProgram(new ProcessBuilder(
                         "bash",
