@@ -1,6 +1,5 @@
 package io.relaymem.server.request;
 
-import io.relaymem.api.RequestException;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.engine.MemoryView;
 import io.relaymem.engine.RecallSink;
@@ -28,24 +27,26 @@ final class BoundedRecall implements RecallSink {
     }
 
     /**
-     * Encodes the reply into {@code buffer}. Leaves that empty and returns false if the reply is large, and {@code reservation} is null or refuses it.
+     * Encodes the reply into {@code buffer}. Returns false if the reply is large, and {@code reservation} is null or refuses it.
+     * {@code buffer} is then empty, as after an exception.
      */
     static boolean tryExecute(
             MemoryEngine engine, PendingRecall recall, ReplyBuffer buffer, @Nullable ReplyReservation reservation) {
         BoundedRecall sink = new BoundedRecall(recall, buffer, reservation);
+        boolean isComplete = false;
         try {
             engine.recall(recall.request, sink);
-        } catch (RequestException e) {
-            // The encoder has written the start of the reply, and this thread's next reply uses the same buffer.
-            buffer.clear();
-            throw e;
+            if (!sink.truncated) {
+                sink.encoder.finishReply();
+                isComplete = true;
+            }
+            return isComplete;
+        } finally {
+            if (!isComplete) {
+                // The encoder has written the start of the reply, and this thread's next reply uses the same buffer.
+                buffer.clear();
+            }
         }
-        if (sink.truncated) {
-            buffer.clear();
-            return false;
-        }
-        sink.encoder.finishReply();
-        return true;
     }
 
     @Override

@@ -192,7 +192,6 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
 
     public final void completeWithError(ReplyQueue.Slot slot, ReplyFormat format, RequestException error) {
         processor.getCounters().countError(error.getCode());
-        processor.replyBuffer.clear();
         completeReply(slot, buffer -> format.encodeError(buffer, error.getCode(), error.getMessage()));
     }
 

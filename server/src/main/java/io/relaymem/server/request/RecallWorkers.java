@@ -59,6 +59,7 @@ public final class RecallWorkers {
             }
         } catch (OutOfMemoryError e) {
             // The JVM's direct memory limit is below the size of this reply. A recall changes no state.
+            // detachContent allocates too, and leaves the content in the buffer if that fails.
             buffer.clear();
         }
         throw Refusals.NO_REPLY_MEMORY;
