@@ -96,7 +96,7 @@ public final class LeadershipTransfers {
         Layer layer = Layer.ofOwner(view.owner());
         if (state.getLogPressure().yieldsLeadership()) {
             // A leader whose snapshots fail would otherwise refuse all writes, although the others can take them.
-            transferAttempt.accept(layer, nodeId -> !peers.getReport(nodeId).logFull() && !hasApplyBacklog(nodeId));
+            attemptTransfer(layer, nodeId -> !peers.getReport(nodeId).logFull());
         }
         int leaderId = state.getLayer(layer).getLeaderId();
         if (pending.isEmpty() || leaderId != view.leader() || pending.getFirst().isDone(view)) {
@@ -137,8 +137,11 @@ public final class LeadershipTransfers {
     }
 
     private void attemptTransfer(Layer layer, int targetId) {
-        transferAttempt.accept(
-                layer, nodeId -> (targetId == ClusterView.NO_NODE || nodeId == targetId) && !hasApplyBacklog(nodeId));
+        attemptTransfer(layer, nodeId -> targetId == ClusterView.NO_NODE || nodeId == targetId);
+    }
+
+    private void attemptTransfer(Layer layer, IntPredicate isCandidate) {
+        transferAttempt.accept(layer, nodeId -> isCandidate.test(nodeId) && !hasApplyBacklog(nodeId));
     }
 
     /** A node accepts writes only after it has applied its whole log, which takes long just after a restart. */

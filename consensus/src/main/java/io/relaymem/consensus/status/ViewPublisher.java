@@ -149,7 +149,7 @@ public final class ViewPublisher {
         Quorum quorum = new Quorum(context.config());
         for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
             if (peers.isReachable(nodeId, nowNanos)) {
-                quorum.add(nodeId, getReportedStatus(nodeId, layer));
+                quorum.add(nodeId, peers.getReport(nodeId).getStatus(layer));
             }
         }
         return quorum;
@@ -168,13 +168,12 @@ public final class ViewPublisher {
                     .append(" is ")
                     .append(
                             peers.isReachable(nodeId, nowNanos)
-                                    ? getReportedStatus(nodeId, layer).name().toLowerCase(Locale.ROOT)
+                                    ? peers.getReport(nodeId)
+                                            .getStatus(layer)
+                                            .name()
+                                            .toLowerCase(Locale.ROOT)
                                     : "unreachable");
         }
         return text.toString();
-    }
-
-    private DiskStatus getReportedStatus(int nodeId, Layer layer) {
-        return peers.getReport(nodeId).getStatus(layer);
     }
 }
