@@ -17,6 +17,9 @@ export RELAYMEM_NODE_JVM_OPTIONS="-XX:SharedArchiveFile=$class_archive -XX:+Unlo
 trap '"$relaymem" fleet down --dir "$directory/fleet"' EXIT
 "$relaymem" fleet up --dir "$directory/fleet" --clusters "${CLUSTER_COUNT:-80}" --base-port "${BASE_PORT:-7400}" --max-memory 48m
 
+# The expected state of 3 million namespaces would keep the generator collecting garbage in its default heap.
+export RELAYMEM_GENERATOR_HEAP_SIZE=${RELAYMEM_GENERATOR_HEAP_SIZE:-6g}
+
 # Linux gives each session an equal share of the CPU. With one share in 401, the generator would measure its own delay.
 setsid --wait sh -c 'echo -20 >/proc/self/autogroup || echo "run as root to prioritize the generator" >&2; exec "$@"' sh \
   "$relaymem" bench --dir "$directory/fleet" --workload "${relaymem%/*}/bench/workloads/fleet-migration.json" \

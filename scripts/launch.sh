@@ -19,8 +19,9 @@ launch_command() {
       ;;
     # A collection pause or a recompilation in the load generator would count as latency of the cluster.
     bench | peers | soak)
-      jvm_options=(-XX:+UseZGC -Xms1g -XX:SoftMaxHeapSize=1g -XX:+AlwaysPreTouch -XX:PerMethodTrapLimit=0
-        -XX:PerBytecodeTrapLimit=0 -Dio.netty.leakDetection.level=disabled)
+      local heap_size=${RELAYMEM_GENERATOR_HEAP_SIZE:-1g}
+      jvm_options=(-XX:+UseZGC "-Xms$heap_size" "-XX:SoftMaxHeapSize=$heap_size" -XX:+AlwaysPreTouch
+        -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -Dio.netty.leakDetection.level=disabled)
       ;;
     # The demo's rate is low, so C2 would cost more CPU than it saves.
     demo) jvm_options=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC) ;;
