@@ -89,10 +89,12 @@ public final class ReplyQueue {
 
     private void sendHeldReplies() {
         for (Slot slot = orderedSlots.peek(); slot != null && slot.heldReply != null; slot = orderedSlots.peek()) {
+            int byteCount = slot.heldReply.readableBytes();
+            // If this fails to allocate, the slot stays, so that the next reply cannot take its position.
+            output.appendBuffer(slot.heldReply);
             orderedSlots.poll();
             openSlotCount--;
-            heldBytes -= slot.heldReply.readableBytes();
-            output.appendBuffer(slot.heldReply);
+            heldBytes -= byteCount;
         }
     }
 }

@@ -28,25 +28,18 @@ final class BoundedRecall implements RecallSink {
 
     /**
      * Encodes the reply into {@code buffer}. Returns false if the reply is large, and {@code reservation} is null or refuses it.
-     * {@code buffer} is then empty, as after an exception.
      */
     static boolean tryExecute(
             MemoryEngine engine, PendingRecall recall, ReplyBuffer buffer, @Nullable ReplyReservation reservation) {
         BoundedRecall sink = new BoundedRecall(recall, buffer, reservation);
-        boolean isComplete = false;
-        try {
-            engine.recall(recall.request, sink);
-            if (!sink.truncated) {
-                sink.encoder.finishReply();
-                isComplete = true;
-            }
-            return isComplete;
-        } finally {
-            if (!isComplete) {
-                // The encoder has written the start of the reply, and this thread's next reply uses the same buffer.
-                buffer.clear();
-            }
+        engine.recall(recall.request, sink);
+        if (sink.truncated) {
+            // Frees the direct memory now, because the thread's next reply may be much later.
+            buffer.clear();
+            return false;
         }
+        sink.encoder.finishReply();
+        return true;
     }
 
     @Override

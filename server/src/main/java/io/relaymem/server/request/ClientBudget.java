@@ -18,7 +18,7 @@ public final class ClientBudget {
     private final NodeSettings settings;
     private final long maxConnections;
 
-    // The JVM's limit on direct memory defaults to that of the heap, so one figure serves both.
+    // A node's default limit on direct memory is above that of the heap, so one figure serves both.
     private final long budgetBytes =
             Math.min(MAX_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 4);
 

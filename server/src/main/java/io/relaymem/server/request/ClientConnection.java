@@ -177,8 +177,9 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     public final void completeReply(ReplyQueue.Slot slot, Consumer<ReplyBuffer> encoder) {
-        encoder.accept(processor.replyBuffer);
-        replies.fillSlot(slot, processor.replyBuffer);
+        ReplyBuffer buffer = processor.beginReply();
+        encoder.accept(buffer);
+        replies.fillSlot(slot, buffer);
         scheduleFlush();
     }
 

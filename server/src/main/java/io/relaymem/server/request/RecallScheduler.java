@@ -132,7 +132,7 @@ final class RecallScheduler {
         MemoryEngine engine = replica.getEngine();
         try {
             if (!engine.isExpensive(recall.request)
-                    && BoundedRecall.tryExecute(engine, recall, processor.replyBuffer, /* reservation= */ null)) {
+                    && BoundedRecall.tryExecute(engine, recall, processor.beginReply(), /* reservation= */ null)) {
                 processor.sendEncodedReply(recall);
             } else {
                 workerQueue.add(recall);

@@ -59,7 +59,8 @@ public final class RecallWorkers {
             }
         } catch (OutOfMemoryError e) {
             // The JVM's direct memory limit is below the size of this reply. A recall changes no state.
-            // detachContent allocates too, and leaves the content in the buffer if that fails.
+        } finally {
+            // This thread's next reply, to any client, uses the same buffer.
             buffer.clear();
         }
         throw Refusals.NO_REPLY_MEMORY;

@@ -35,7 +35,6 @@ public final class RequestProcessor {
     /** Limits each of an iteration's two parsing phases, so that a flood of requests cannot delay heartbeats. */
     private static final long MAX_PARSING_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    final ReplyBuffer replyBuffer = new ReplyBuffer();
     final RequestTimeout timeout = new RequestTimeout();
     final ClientBudget budget;
     final ConnectionSet connections;
@@ -45,6 +44,7 @@ public final class RequestProcessor {
     /** Runs one {@link BackgroundParse} at a time, because a parser needs several times its input's memory. */
     final Executor parseExecutor = MoreExecutors.newSequentialExecutor(ForkJoinPool.commonPool());
 
+    private final ReplyBuffer replyBuffer = new ReplyBuffer();
     private final IoLoop loop;
 
     private final RequestGateway replica;
@@ -171,7 +171,13 @@ public final class RequestProcessor {
         finishRequest(request);
     }
 
-    /** Answers {@code request} with the content of {@link #replyBuffer}. */
+    /** Returns the buffer for one reply. All connections of the loop share it, so it discards what a failed reply has left. */
+    ReplyBuffer beginReply() {
+        replyBuffer.clear();
+        return replyBuffer;
+    }
+
+    /** Answers {@code request} with what was encoded since {@link #beginReply}. */
     void sendEncodedReply(PendingRequest request) {
         request.connection.replies.fillSlot(request.slot, replyBuffer);
         finishRequest(request);
@@ -250,7 +256,7 @@ public final class RequestProcessor {
             case WriteOutcome.Redirected(int leader) -> {
                 counters.countRedirect();
                 write.format.encodeRedirect(
-                        replyBuffer,
+                        beginReply(),
                         write.request.namespace(),
                         replica.getConfig().getNode(leader));
                 sendEncodedReply(write);
@@ -268,7 +274,7 @@ public final class RequestProcessor {
         admission.recordDelay(write.kind, nowNanos - write.receivedNanos, nowNanos);
         WriteStatus status = WriteStatus.fromCode(applied.status());
         if (status == WriteStatus.OK) {
-            write.format.encodeWriteResult(replyBuffer, applied.epoch(), applied.index(), applied.count());
+            write.format.encodeWriteResult(beginReply(), applied.epoch(), applied.index(), applied.count());
             sendEncodedReply(write);
         } else {
             failRequest(write, status.toException(write.request, applied.count()));

@@ -3,6 +3,7 @@ package io.relaymem.server.request;
 import static io.relaymem.server.testing.Conditions.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.Channel;
 import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.WriteOutcome;
@@ -15,6 +16,7 @@ import io.relaymem.server.loop.Sockets;
 import io.relaymem.server.resp.RespConnection;
 import io.relaymem.server.security.ClientSecurity;
 import io.relaymem.server.status.StatusSource;
+import io.relaymem.server.testing.LimitedAllocator;
 import io.relaymem.server.testing.SocketClient;
 import io.relaymem.server.testing.TestConfigs;
 import java.io.IOException;
@@ -43,6 +45,8 @@ class RequestOrderTest {
     private final AtomicInteger iterationCount = new AtomicInteger();
     private volatile long timeSliceNanos = 1_000_000;
     private volatile MemoryEngine servingEngine = engine;
+    private volatile Channel lastChannel;
+    private int port;
     private SocketClient client;
 
     @BeforeEach
@@ -70,13 +74,12 @@ class RequestOrderTest {
             processor.flushCompletions();
             return processor.processRequests(timeSliceNanos) ? 0 : Long.MAX_VALUE;
         });
-        int port = config.getNode(1).respPort();
-        Sockets.bindListener(
-                "RESP",
-                Sockets.resolveAddress("127.0.0.1", port),
-                List.of(loop),
-                channel -> RespConnection.initializeChannel(
-                        channel, processor, (StatusSource) replica, /* fleet= */ null, new ClientSecurity(config)));
+        port = config.getNode(1).respPort();
+        Sockets.bindListener("RESP", Sockets.resolveAddress("127.0.0.1", port), List.of(loop), channel -> {
+            lastChannel = channel;
+            RespConnection.initializeChannel(
+                    channel, processor, (StatusSource) replica, /* fleet= */ null, new ClientSecurity(config));
+        });
         client = new SocketClient(port);
     }
 
@@ -216,6 +219,21 @@ class RequestOrderTest {
         servingEngine = engine;
 
         assertThat(listNamespaces()).isEqualTo(List.of(16L, List.of(0L, "$-1", List.of())));
+    }
+
+    @Test
+    void replyThatCannotBeBufferedDoesNotReachAnotherClient() throws Exception {
+        assertThat(client.callInline("PING")).isEqualTo("+PONG");
+        try (SocketClient otherClient = new SocketClient(port)) {
+            assertThat(otherClient.callInline("PING")).isEqualTo("+PONG");
+            // A read buffer is smaller than this limit, and the buffer for the reply is larger.
+            lastChannel.config().setAllocator(new LimitedAllocator(64 << 10));
+
+            otherClient.sendBytes(SocketClient.encodeCommand("ECHO", "x".repeat(70_000)));
+
+            assertThat(otherClient.isAtEndOfStream()).isTrue();
+        }
+        assertThat(client.callInline("PING")).isEqualTo("+PONG");
     }
 
     private Object listNamespaces() throws Exception {
