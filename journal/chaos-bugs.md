@@ -158,3 +158,19 @@ an event loop cleared its buffer, but a recall worker did not. Its next reply, *
 `BoundedRecall` now clears the buffer for both. `RequestOrderTest.recallThatFailsOnAWorkerLeavesNoBytesForTheNextReply` failed before the fix.
 Over an hour of chaos on the same code had passed, because a scan must fail after it has reached a worker.
 After the fix, seeds 3600 to 3603 passed with `--duration 220`: 32 minutes and 4.8 million requests together.
+
+## The same leak after a failed allocation
+
+That fix cleared the buffer on one failure path, and the wrong guess was that all paths were now known. A second model, reviewing cc91066,
+lowered `MaxDirectMemorySize` to 160 MiB and let clients send `ECHO` without reading. Another client's `PING` then returned such an echo.
+The allocation of the socket's buffer had thrown, Netty had closed that one connection, and the reply had stayed in the loop's buffer.
+With the default limit, the same probe got no wrong reply.
+
+| Option | Result |
+|---|---|
+| A `finally` at each of the four callers that encode a reply | Not built: the next caller could omit it again. |
+| **Clear the buffer when a reply begins** (897bbf5) | The loop's buffer is private, and `beginReply` is the only way to get it. It costs three stores for each reply. |
+
+Reading for the same kind found that a held reply left its queue before the allocation that could fail, so the next reply could have
+taken its position. `RequestOrderTest.replyThatCannotBeBufferedDoesNotReachAnotherClient` and `ReplyQueueTest` failed before the fix. The
+engine's reused scans already reset when they begin.
