@@ -68,8 +68,24 @@ A candidate still grants pre-votes to its competitors, which is the suspected ca
 ## Later runs
 
 On slower hosts, the generator needed 22 µs a request instead of run 4's 14, and fell behind at 280,000 requests/s: recall p99 was 7.5 s on 247b823 and
-16 s on 7e8274f, against 181 ms. Its collection pauses rose from 1,200 to about 9,000. Whether the hosts or the client's newer routing cause this
-was not isolated. With eight generator threads instead of four, loading the data timed out. [The manual](../docs/sizing.md) has the run at 200,000/s.
+16 s on 7e8274f, against 181 ms. Its collection pauses rose from 1,200 to about 9,000. With eight generator threads instead of four, loading the
+data timed out. At 200,000 requests/s, 7e8274f migrated in 115 s with a recall p99 of 336 ms.
+
+The wrong guess was the client's newer routing. The generator's soft heap limit was 1 GiB, so ZGC collected continuously. The script now
+gives it 6 GiB, which leaves about 2 GiB of the machine free. The old limit was not run again on the same host.
+
+| At 280,000 requests/s | Generator: µs a request; pauses | Migration | Recall p99; write p99 | Worst write gap |
+|---|---|---|---|---|
+| 1 GiB, 7e8274f | 22; about 9,000 | 118 s | 16 s; 16 s | 9.7 s |
+| 6 GiB, cc91066 | 13.4; 44 | 113 s | 142 ms; 1.2 s | 10.5 s |
+| 6 GiB, 897bbf5 | 13.2; 41 | 93 s | 131 ms; 0.8 s | 8.8 s |
+
+A first attempt with cc91066 failed while it loaded the data: a write had no result for 30 s. That host reached 50,000 to 59,000 requests/s on
+`write-only`, against 90,000 on the host of the last two rows. Its logs were not kept.
+
+The gap of 10.5 s followed a killed lease holder, at a load average of 850. Its cluster started 26 elections in 7 s, a median of 0.15 s apart,
+while the two that won needed 0.7 and 1.2 s. A node backs off only from its own third election, so four nodes use up many epochs first.
+An earlier backoff would shorten this, and lengthen a normal split vote; it was not built.
 
 ## Is a run on separate machines needed?
 

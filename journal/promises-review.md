@@ -62,3 +62,21 @@ script of its own: unique indexes, the fence, repeated request ids and fresh rec
 | After `QUIT` or during a graceful stop, all bytes ever sent on a connection counted as buffered for one second. Another client's large reply was then refused. | Netty reports an unlimited backlog once the output is shut down. Fixed; `RespProtocolTest.halfClosedConnectionDoesNotCountItsSentRepliesAsBuffered` failed before. |
 | `cluster restart` across message formats waits for its timeout of five minutes, and only the nodes' logs name the cause. | Documented. No format has been released. |
 | A run that aborts before its read-back reports P1 as violated, beside the reason for the abort. | Left: a missing read-back must not look harmless. |
+
+## A third check
+
+Two more models checked cc91066 and 897bbf5. The first ran `chaos` on 8 cores with background rates of 280,000 and 160,000 (seeds 917351 and
+620483), of which about 115,000 were served; both passed. It then found [a leak](chaos-bugs.md#the-same-leak-after-a-failed-allocation).
+After the fix, the second repeated its probe: 9 allocations failed, and none of 4,597 replies was wrong.
+
+It also checked the history of seed 3804, at 280,000 requests/s, with a script that shares no code with the project. P1 to P8, exact recalls,
+conditions, order, retries, the 2 s bound, timestamps and backups held. The script found 99% of the names and cursors that were removed
+from a copy, and 90% of the removed results of time filters. For digests, transfers, replacement and compaction it has only the
+recorder's verdict, and a history says nothing about security, fleets, export or MCP.
+
+| Finding | Result |
+|---|---|
+| A write's time preceded its request by up to 97 ms, because the median of the clocks ignores the delay of the reports. | Documented. |
+| 169 results had a memory more than 1 s after its expiry, all while there was no leader. | A documented limit. |
+| No test required that recalls continue during a handoff. | `HandoffRecallTest`, and a row in the table of guarantees. |
+| `demo` failed: 2,204 replies took over 2 s, and up to 4.8 s. Its other 20 checks passed. | Six other nodes were loading 2 million memories on its four cores. The documented limit had named only a node's first seconds, and is corrected. |
