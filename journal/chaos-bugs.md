@@ -174,3 +174,4 @@ With the default limit, the same probe got no wrong reply.
 Reading for the same kind found that a held reply left its queue before the allocation that could fail, so the next reply could have
 taken its position. `RequestOrderTest.replyThatCannotBeBufferedDoesNotReachAnotherClient` and `ReplyQueueTest` failed before the fix. The
 engine's reused scans already reset when they begin.
+Seeds 3700 to 3704 had passed before this fix. After it, seeds 3800 to 3804 passed, and so did seed 3600 again.

@@ -127,3 +127,25 @@ The later ratios on `point` and `write-only` are lower. They come from a search'
 
 On faster hosts, 9a1e60b needed 12.3, 10.9 and 12.6 µs a request at saturation. On e738091, `storm` had a goodput of 382,000, 366,000 and 360,000/s and a normal
 p99 after 3.1, 1.6 and 1.5 s, and `small-users` a recall p99 of 3.1, 3.1 and 2.7 ms.
+
+## On three hosts
+
+`main-job` on 7e8274f, or on f10ae3f for the fast host. Both differ from 897bbf5 only by fixes outside the hot path.
+
+| Cores, host | Requests/s | Recall p99, ms | Write p99, ms | Steal, % | Within the limits |
+|---|---|---|---|---|---|
+| 32 | 600,000 | 27.4, 3.7, 3.4 | 55.8, 7.7, 7.5 | 12.1, 0.1, 0.1 | 2 of 3 |
+| 8 of 32, fast | 230,000 | inf, 4.2, 2.3 | inf, 9.3, 7.8 | 8.1, 0, 0 | 2 of 3 |
+| The same | 280,000 | 594, 2.7, inf | 22.5, 7.8, inf | 1.5, 0, 5.2 | 1 of 3 |
+| 8 of 32, slower | 230,000 | 11.3, 8.6, 6.4 | 13.4, 13.0, 11.8 | at most 0.1 | 0 of 3 |
+| The same | 280,000 | 249, 295, 21.5 | 16.4, 24.1, 12.0 | 0 | 0 of 3 |
+| 8, slowest | 160,000 | 3.9, 3.7, 3.5 | 9.9, 9.6, 9.6 | 0.3 | 3 of 3 |
+| The same | 200,000 | 8.8, 6.6, 5.5 | 13.5, 12.2, 11.9 | at most 0.6 | 0 of 3 |
+
+On the slower host at 280,000/s, `large-namespace` had a recall p99 of 16 to 303 ms, follower faults one of 153 ms or more, and `storm` did not
+return to a normal p99 within 10 s. Three `steady` runs of 15 minutes that shared it had 8.0 to 8.8 ms.
+
+897bbf5 then held 280,000/s in all of those but the last, which ran elsewhere. **That gain is the host's, not the code's:** its generator needed 5.2 to 5.7 µs a
+request. It was the second host tried. The first was given up after the fleet failed to load on it; there, `write-only` reached 59,000 and
+50,000/s on cc91066, alternating with 62,000 and 59,000 on 9a1e60b, and `point` 590,000 between 682,000 and 542,000. That is too few runs to
+exclude a loss of a tenth. One 32-core run of cc91066 without steal time had a recall p99 of 2.5 ms at 600,000/s.

@@ -43,3 +43,9 @@ threshold would delay the failover from a paused node. The client now sends a ge
 scan's namespace and `min_index`, so it needs no other permission, and a partitioned node cannot answer it, as it could a
 `PING`. The ordinary hedge still runs the scan on a second node, within its budget. A test with scripted nodes covers this; the
 saved CPU time was not measured.
+
+## The same machine, at half the speed
+
+The manual's tables are of 897bbf5, in a slow period of the host without steal time. Redis, run minutes later, saturated at 571,000 requests/s on
+`point`, against 1.2 to 1.5 million on faster hosts. Earlier on this machine, a small pipelined RESP get cost 5.6 µs instead of 12, a remember 99
+instead of 180, and a metadata filter that matches none of 100,000 memories took 19 to 33 ms instead of 43 to 75. Write p99 beside bad input was 6 ms instead of 12 to 15.

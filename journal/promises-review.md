@@ -79,4 +79,4 @@ recorder's verdict, and a history says nothing about security, fleets, export or
 | A write's time preceded its request by up to 97 ms, because the median of the clocks ignores the delay of the reports. | Documented. |
 | 169 results had a memory more than 1 s after its expiry, all while there was no leader. | A documented limit. |
 | No test required that recalls continue during a handoff. | `HandoffRecallTest`, and a row in the table of guarantees. |
-| `demo` failed: 2,204 replies took over 2 s, and up to 4.8 s. Its other 20 checks passed. | Six other nodes were loading 2 million memories on its four cores. The documented limit had named only a node's first seconds, and is corrected. |
+| `demo` failed: 2,204 replies took over 2 s, and up to 4.8 s. Its other 20 checks passed. | Six other nodes were loading 2 million memories on its four cores. On idle cores it passed, from that clone and from the archive. The documented limit had named only a node's first seconds, and is corrected. |

@@ -40,3 +40,6 @@ The check of p99 proves little in this run. Other benchmarks used the machine, a
 
 Commit 7e8274f passed on 4 of 8 vCPUs, with nothing else running in its second half. From cycle 4, that node had 588 to 671 MiB resident, 40 to 42 descriptors and
 339 to 534 MiB on disk. Recall p99 was 1.7 to 4.8 ms in the middle third and 1.6 to 3.0 ms in the last; write p99 was 3.7 to 9.1 and 3.4 to 5.8 ms.
+
+Commit 897bbf5 passed on 4 of 8 vCPUs, while tests used the other four. From cycle 4, that node had 579 to 666 MiB resident, 40 to 42 descriptors and
+338 to 584 MiB on disk. Recall p99 was 3.5 to 6.4 ms in the middle third and 4.2 to 5.9 ms in the last; write p99 was 6.7 to 11.8 and 7.8 to 11.4 ms.
