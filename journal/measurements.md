@@ -145,7 +145,11 @@ p99 after 3.1, 1.6 and 1.5 s, and `small-users` a recall p99 of 3.1, 3.1 and 2.7
 On the slower host at 280,000/s, `large-namespace` had a recall p99 of 16 to 303 ms, follower faults one of 153 ms or more, and `storm` did not
 return to a normal p99 within 10 s. Three `steady` runs of 15 minutes that shared it had 8.0 to 8.8 ms.
 
-897bbf5 then held 280,000/s in all of those but the last, which ran elsewhere. **That gain is the host's, not the code's:** its generator needed 5.2 to 5.7 µs a
+On a separate machine with 8 cores, two such runs of 897bbf5 missed the limits. In the first, late recalls followed steal time: 0.1% in quiet minutes,
+27% in the minute with 2.9% steal time. In the second, up to 68% were late in minutes 1 to 3 and 11 to 15, when the generator's two threads mostly needed 1.8 to 1.9
+cores instead of 1.6. The result of a third run was lost before its check ended.
+
+On 8 of 32 cores, 897bbf5 held 280,000/s in all the shorter workloads. **That gain is the host's, not the code's:** its generator needed 5.2 to 5.7 µs a
 request. It was the second host tried. The first was given up after the fleet failed to load on it; there, `write-only` reached 59,000 and
 50,000/s on cc91066, alternating with 62,000 and 59,000 on 9a1e60b, and `point` 590,000 between 682,000 and 542,000. That is too few runs to
 exclude a loss of a tenth. One 32-core run of cc91066 without steal time had a recall p99 of 2.5 ms at 600,000/s.

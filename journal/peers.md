@@ -138,3 +138,18 @@ One 9 s run of `main-job` at 500 requests/s for each:
   read-back was correct. Reading the library's ReadIndex path and our node revealed no cause. It may be in either.
 - etcd's write gap was 1.2 s, but requests took up to 5 s after the restart. The likely cause is that our client sends
   to a member that accepts connections before it serves them.
+
+## On a faster host
+
+Commit 7e8274f on 8 of 32 vCPUs, in thousands of requests/s. The manual has a later comparison on a host of half that speed. The ratios at saturation
+are alike, but within the limits they are not: `point` had 0.77 here.
+
+| Workload | Saturation: relaymem; best peer | Within the limits: relaymem; Redis |
+|---|---|---|
+| `steady` | 350, 478, 468; 27.4, 24.5, 30.4 | 221, 335, 361; 7.0, 6.8, 9.1 |
+| `point` | 912, 955, 962; 1391, 1185, 1544 | 704, 737, 708; 848, 915, 972 |
+| `write-only` | 105, 114, 140; 304, 329, 373 | 77, 64, 88; none, 277, none |
+| `many-clients` | 157, 137; 37, 43, 37 (SOFAJRaft) | 104, 86; none |
+
+In separate runs, SOFAJRaft saturated at 499 to 573 on `point` and 164 to 166 on `write-only`, and etcd at 126 to 130 and 64 to 65. On `many-clients`, Redis
+reached 17 to 24 and etcd 16.
