@@ -130,7 +130,7 @@ p99 after 3.1, 1.6 and 1.5 s, and `small-users` a recall p99 of 3.1, 3.1 and 2.7
 
 ## On three hosts
 
-`main-job` on 7e8274f, or on f10ae3f for the fast host. Both differ from 897bbf5 only by fixes outside the hot path.
+`main-job` on 7e8274f, or on f10ae3f for the fast host. Both differ from 897bbf5 only by small fixes, none for speed.
 
 | Cores, host | Requests/s | Recall p99, ms | Write p99, ms | Steal, % | Within the limits |
 |---|---|---|---|---|---|
@@ -149,7 +149,7 @@ On a separate machine with 8 cores, two such runs of 897bbf5 missed the limits. 
 27% in the minute with 2.9% steal time. In the second, up to 68% were late in minutes 1 to 3 and 11 to 15, when the generator's two threads mostly needed 1.8 to 1.9
 cores instead of 1.6. The result of a third run was lost before its check ended.
 
-On 8 of 32 cores, 897bbf5 held 280,000/s in all the shorter workloads. **That gain is the host's, not the code's:** its generator needed 5.2 to 5.7 µs a
+On 8 of 32 cores, 897bbf5 was within the limits at 280,000/s in `main-job`, `small-users` and `large-namespace`. **That gain is the host's, not the code's:** its generator needed 5.2 to 5.7 µs a
 request. It was the second host tried. The first was given up after the fleet failed to load on it; there, `write-only` reached 59,000 and
 50,000/s on cc91066, alternating with 62,000 and 59,000 on 9a1e60b, and `point` 590,000 between 682,000 and 542,000. That is too few runs to
 exclude a loss of a tenth. One 32-core run of cc91066 without steal time had a recall p99 of 2.5 ms at 600,000/s.
