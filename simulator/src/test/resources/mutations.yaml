@@ -427,7 +427,7 @@
   test: scenario.RecallTest#followerThatHoldsAnUnappliedWriteWaitsForIt
   edits:
     - in: consensus.read.BlockedRead
-      from: "&& state.getApplied().getPosition().isAtLeast(target)"
+      from: "&& position.isAtLeast(target)"
       to: ""
 
 - name: expiry_is_not_a_write

@@ -26,7 +26,7 @@ final class RecentWrites {
     /** Records the log's new last entry. */
     void addEntry(long index, EntryType type, long key) {
         highestIndex = Math.max(highestIndex, index);
-        fingerprints[getRingIndex(index)] = switch (type) {
+        fingerprints[(int) index & (RING_SIZE - 1)] = switch (type) {
             case WRITE -> {
                 lastWriteBounds[getBucket(key)] = index;
                 yield Long.hashCode(key);
@@ -43,22 +43,19 @@ final class RecentWrites {
     long findLastWrite(long namespaceHash, long minIndex, long maxIndex) {
         long index = Math.min(Math.max(lastWriteBounds[getBucket(namespaceHash)], lastExpiryBound), maxIndex);
         long stopIndex = Math.max(minIndex, highestIndex - RING_SIZE);
-        while (index > stopIndex && !mayWriteTo(index, namespaceHash)) {
-            index--;
+        int expected = Long.hashCode(namespaceHash);
+        int[] ring = fingerprints;
+        // The loop has no call, because its callers can reach the compiler's limit on the depth of inlining.
+        for (; index > stopIndex; index--) {
+            int fingerprint = ring[(int) index & (ring.length - 1)];
+            if (fingerprint == ALL_NAMESPACES || fingerprint == expected) {
+                break;
+            }
         }
         return index;
     }
 
-    private boolean mayWriteTo(long index, long namespaceHash) {
-        int fingerprint = fingerprints[getRingIndex(index)];
-        return fingerprint == ALL_NAMESPACES || fingerprint == Long.hashCode(namespaceHash);
-    }
-
     private int getBucket(long namespaceHash) {
         return Long.hashCode(namespaceHash) & (lastWriteBounds.length - 1);
-    }
-
-    private static int getRingIndex(long index) {
-        return (int) index & (RING_SIZE - 1);
     }
 }

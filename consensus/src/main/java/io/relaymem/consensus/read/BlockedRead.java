@@ -30,17 +30,19 @@ final class BlockedRead {
         }
     }
 
-    /** Allows the recall and returns true, if the applied state is fresh for its namespace. */
-    boolean allowIfFresh(ReplicaState state, Position end) {
+    /** Returns whether applying {@code position} makes the recall fresh. */
+    boolean isFreshAt(Position position) {
+        return target != null && position.isAtLeast(target);
+    }
+
+    /** Lowers the target if this node's {@code end} position has reached a new barrier of the recall's round. */
+    void updateTarget(ReplicaState state, Position end) {
         Position barrier = round.getBarrier();
-        if (barrier != null && !barrier.equals(reachedBarrier) && end.isAtLeast(barrier)) {
+        if (barrier != null
+                && (reachedBarrier == null || barrier.compareTo(reachedBarrier) != 0)
+                && end.isAtLeast(barrier)) {
             offerTarget(LastWrites.find(state, submission.getNamespaceHash(), barrier));
             reachedBarrier = barrier;
         }
-        boolean fresh = target != null && state.getApplied().getPosition().isAtLeast(target);
-        if (fresh) {
-            submission.allow();
-        }
-        return fresh;
     }
 }

@@ -6,13 +6,16 @@ import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.state.AppliedState;
+import io.relaymem.consensus.state.LayerState;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.DiskStatus;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,13 @@ public final class ReadBarrier {
     private final BooleanSupplier isLoadingSnapshot;
 
     private final List<BlockedRead> blockedReads = new ArrayList<>();
+
+    /**
+     * Recalls that wait only for committed entries to be applied, in roughly the order of those entries. Only the first
+     * is checked, because checking all would slow a node more the further it is behind.
+     */
+    private final Queue<BlockedRead> committedReads = new ArrayDeque<>();
+
     private final PriorityQueue<IndexRead> indexReads =
             new PriorityQueue<>(Comparator.comparingLong(read -> read.submission.getMinIndex()));
 
@@ -66,7 +76,8 @@ public final class ReadBarrier {
         long minIndex = read.getMinIndex();
         if (state.getStatus(Layer.LEGACY) != DiskStatus.CURRENT || isLoadingSnapshot.getAsBoolean()) {
             read.refuse(Refusal.RECOVERING);
-        } else if (nextRoundReads.size() + blockedReads.size() + indexReads.size() >= MAX_WAITING_COUNT) {
+        } else if (nextRoundReads.size() + blockedReads.size() + committedReads.size() + indexReads.size()
+                >= MAX_WAITING_COUNT) {
             read.refuse(Refusal.OVERLOADED);
         } else if (minIndex < 0) {
             nextRoundReads.add(read);
@@ -112,6 +123,9 @@ public final class ReadBarrier {
         while (!indexReads.isEmpty() && indexReads.element().submission.getMinIndex() <= applied.getClientIndex()) {
             indexReads.remove().submission.allow();
         }
+        while (!committedReads.isEmpty() && committedReads.element().isFreshAt(applied.getPosition())) {
+            committedReads.remove().submission.allow();
+        }
         Position end = state.getEnd();
         if (hasUncheckedReply
                 || applied.getPosition().compareTo(checkedApplied) != 0
@@ -131,6 +145,8 @@ public final class ReadBarrier {
         roundReads.removeIf(read -> refuseIfExpired(read, roundStartNanos, nowNanos, Refusal.NO_QUORUM));
         nextRoundReads.removeIf(read -> refuseIfExpired(read, nowNanos, nowNanos, Refusal.NO_QUORUM));
         blockedReads.removeIf(
+                read -> refuseIfExpired(read.submission, read.blockedNanos, nowNanos, Refusal.REPLICA_BEHIND));
+        committedReads.removeIf(
                 read -> refuseIfExpired(read.submission, read.blockedNanos, nowNanos, Refusal.REPLICA_BEHIND));
         indexReads.removeIf(
                 read -> refuseIfExpired(read.submission, read.submittedNanos, nowNanos, Refusal.REPLICA_BEHIND));
@@ -174,6 +190,7 @@ public final class ReadBarrier {
         }
         boolean isApplied = applied.getPosition().isAtLeast(barrier);
         boolean isFarBehind = barrier.index() - state.getLayer(barrier.layer()).getAppliedIndex() > MAX_LAG;
+        Position committed = getCommittedPosition();
         for (ReadSubmission submission : roundReads) {
             if (isApplied) {
                 submission.allow();
@@ -181,7 +198,7 @@ public final class ReadBarrier {
                 submission.refuse(Refusal.REPLICA_BEHIND);
             } else {
                 BlockedRead read = new BlockedRead(submission, endRound, nowNanos);
-                if (!read.allowIfFresh(state, end)) {
+                if (!tryUnblockRead(read, end, committed)) {
                     blockedReads.add(read);
                 }
             }
@@ -193,7 +210,26 @@ public final class ReadBarrier {
         checkedApplied = applied.getPosition();
         checkedEnd = end;
         hasUncheckedReply = false;
-        blockedReads.removeIf(read -> read.allowIfFresh(state, end));
+        Position committed = getCommittedPosition();
+        blockedReads.removeIf(read -> tryUnblockRead(read, end, committed));
+    }
+
+    /** Allows {@code read} or adds it to {@link #committedReads}. Returns false if it still depends on other nodes. */
+    private boolean tryUnblockRead(BlockedRead read, Position end, Position committed) {
+        read.updateTarget(state, end);
+        if (read.isFreshAt(applied.getPosition())) {
+            read.submission.allow();
+            return true;
+        }
+        return read.isFreshAt(committed) && committedReads.add(read);
+    }
+
+    /** Returns a position that this node will apply without any further message. */
+    private Position getCommittedPosition() {
+        LayerState layer = state.getLayer(applied.getPosition().layer());
+        return layer.getCommitIndex() > layer.getAppliedIndex()
+                ? layer.getLog().getPosition(layer.getCommitIndex())
+                : applied.getPosition();
     }
 
     private long startNamespaceRoundIfDue(long nowNanos) {
