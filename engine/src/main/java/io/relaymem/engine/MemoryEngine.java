@@ -7,7 +7,9 @@ import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.snapshot.SnapshotLoader;
 import io.relaymem.engine.snapshot.SnapshotPlanner;
 import io.relaymem.engine.store.EngineState;
+import io.relaymem.engine.store.RecallPrefetch;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * that makes new memory resident.
  */
 public final class MemoryEngine implements AutoCloseable {
+    public static final int MAX_PREFETCHED_RECALLS = RecallPrefetch.CAPACITY;
+
     /** What each entry frees of forgotten namespaces, in addition to a multiple of what a write can allocate. */
     private static final int RECLAIMED_BYTES_PER_ENTRY = 8 << 10;
 
@@ -113,6 +117,14 @@ public final class MemoryEngine implements AutoCloseable {
      */
     public void recall(RecallRequest request, RecallSink sink) {
         RecallExecutor.getForCurrentThread().executeRecall(state, request, sink);
+    }
+
+    /**
+     * Announces recalls that the calling thread is about to run. This is optional and changes no result. Up to {@link
+     * #MAX_PREFETCHED_RECALLS} recalls then share their waits for memory.
+     */
+    public void prefetchRecalls(List<RecallRequest> requests) {
+        RecallExecutor.getForCurrentThread().prefetchRecalls(state.getMemories(), requests);
     }
 
     /** Returns whether the recall may scan for so long that it should not run on a thread that serves other requests. */

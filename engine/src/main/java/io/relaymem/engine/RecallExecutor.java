@@ -16,8 +16,10 @@ import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.NamespaceTable;
 import io.relaymem.engine.store.Pin;
+import io.relaymem.engine.store.RecallPrefetch;
 import io.relaymem.engine.store.Shard;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 
 /**
  * Runs one thread's recalls, and owns their reusable buffers. A short recall runs entirely under its shard's read lock.
@@ -35,6 +37,7 @@ final class RecallExecutor {
     private final GetScan getScan = new GetScan();
     private final ListScan listScan = new ListScan();
     private final SearchScan searchScan = new SearchScan();
+    private final RecallPrefetch prefetch = new RecallPrefetch();
     private final MemoryView view = new MemoryView();
 
     static RecallExecutor getForCurrentThread() {
@@ -61,6 +64,10 @@ final class RecallExecutor {
         } finally {
             shard.unlockRead();
         }
+    }
+
+    void prefetchRecalls(MemoryStore memories, List<RecallRequest> requests) {
+        prefetch.prefetchRecalls(memories, requests);
     }
 
     void executeRecall(EngineState state, RecallRequest request, RecallSink sink) {

@@ -85,6 +85,14 @@ public final class HashIndex {
         long segment = getSegment(table, hash);
         if (segment != NULL) {
             prefetcher.addLine(getAddress(segment));
+            prefetchProbes(table, hash, prefetcher);
+        }
+    }
+
+    /** Queues the slots at which {@code hash} is probed. */
+    public static void prefetchProbes(long table, long hash, Prefetcher prefetcher) {
+        long segment = getSegment(table, hash);
+        if (segment != NULL) {
             prefetcher.addLine(getSlotAddress(segment, hash));
             prefetcher.addLine(getSlotAddress(segment, hash + PREFETCHED_PROBE_COUNT));
         }

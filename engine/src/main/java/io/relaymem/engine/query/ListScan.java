@@ -22,8 +22,6 @@ public final class ListScan implements Scan {
     /** The pages and records that one step may read. */
     private static final int MAX_READS_PER_STEP = 256;
 
-    private static final int PREFETCHED_PAGE_COUNT = 3;
-
     private final LongArrayList candidates = new LongArrayList();
     private final LongArrayList results = new LongArrayList();
     private final Prefetcher prefetcher = new Prefetcher();
@@ -117,8 +115,9 @@ public final class ListScan implements Scan {
         for (int pageCount = 0;
                 position != VersionIndex.NO_POSITION && candidates.size() < maxCount && readCount < readsPerStep;
                 pageCount++) {
-            if (signature != 0 && pageCount % PREFETCHED_PAGE_COUNT == 0) {
-                VersionIndex.prefetchBackwards(namespace, position, PREFETCHED_PAGE_COUNT, prefetcher);
+            if (signature != 0 && pageCount % VersionIndex.PREFETCHED_PAGE_COUNT == 0) {
+                VersionIndex.prefetchBackwards(namespace, position, prefetcher);
+                prefetcher.loadLines();
             }
             position = VersionIndex.collectBackwards(
                     namespace, position, signature, maxCount - candidates.size(), candidates);

@@ -117,7 +117,7 @@ public final class NamespaceTable {
         }
     }
 
-    private static int getShardIndex(long nameHash) {
+    static int getShardIndex(long nameHash) {
         return (int) (nameHash >>> SHARD_HASH_SHIFT) & (SHARD_COUNT - 1);
     }
 }

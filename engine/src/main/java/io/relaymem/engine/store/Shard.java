@@ -18,6 +18,10 @@ public final class Shard {
         lock.lockRead();
     }
 
+    boolean tryLockRead() {
+        return lock.tryLockRead();
+    }
+
     public void unlockRead() {
         lock.unlockRead();
     }

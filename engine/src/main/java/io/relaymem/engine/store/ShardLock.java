@@ -17,13 +17,15 @@ final class ShardLock {
     private final AtomicInteger state = new AtomicInteger();
 
     void lockRead() {
-        for (long attempt = 0; ; attempt++) {
-            int current = state.get();
-            if (current >= 0 && state.compareAndSet(current, current + 1)) {
-                return;
-            }
+        for (long attempt = 0; !tryLockRead(); attempt++) {
             backOff(attempt);
         }
+    }
+
+    /** Fails if the writer holds or awaits the lock, or if another reader changes it at the same time. */
+    boolean tryLockRead() {
+        int current = state.get();
+        return current >= 0 && state.compareAndSet(current, current + 1);
     }
 
     void unlockRead() {

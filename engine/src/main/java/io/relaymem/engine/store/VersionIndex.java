@@ -23,6 +23,8 @@ public final class VersionIndex {
     /** The position before the first entry and after the last. */
     public static final long NO_POSITION = -1;
 
+    public static final int PREFETCHED_PAGE_COUNT = 3;
+
     static final int HEADER_BYTES = 12;
 
     private static final int DIRECTORY = 0;
@@ -121,13 +123,18 @@ public final class VersionIndex {
         return getLastPositionOfPage(namespace, pageIndex - 1);
     }
 
-    /** Loads the page of {@code position} and the pages before it, {@code pageCount} in all. */
-    public static void prefetchBackwards(long namespace, long position, int pageCount, Prefetcher prefetcher) {
-        int lastPageIndex = getPageIndex(position);
-        for (int pageIndex = Math.max(0, lastPageIndex - pageCount + 1); pageIndex <= lastPageIndex; pageIndex++) {
+    /** Queues the page of {@code position} and the pages before it, {@link #PREFETCHED_PAGE_COUNT} in all. */
+    public static void prefetchBackwards(long namespace, long position, Prefetcher prefetcher) {
+        int endPageIndex = getPageIndex(position) + 1;
+        for (int pageIndex = Math.max(0, endPageIndex - PREFETCHED_PAGE_COUNT); pageIndex < endPageIndex; pageIndex++) {
             prefetchPage(getPage(namespace, pageIndex), prefetcher);
         }
-        prefetcher.loadLines();
+    }
+
+    /** Queues what {@link #prefetchBackwards} reads at the last position of a namespace that is not empty. */
+    static void prefetchLastDescriptors(long namespace, Prefetcher prefetcher) {
+        int pageCount = Math.min(getPageCount(namespace), PREFETCHED_PAGE_COUNT);
+        prefetcher.addRange(getPage(namespace, getPageCount(namespace) - pageCount), pageCount * DESCRIPTOR_BYTES);
     }
 
     /** Queues the page descriptors of a namespace that is not empty. */

@@ -17,6 +17,8 @@ final class PendingRecall extends PendingRequest implements ReadSubmission {
     /** Whether the recall has passed its barrier and waits only for the execution of its predecessor. */
     boolean deferred;
 
+    boolean prefetched;
+
     PendingRecall(
             ClientConnection connection, RequestKind kind, RecallRequest request, ReplyFormat format, int wireBytes) {
         super(connection, kind, request, format, wireBytes);
