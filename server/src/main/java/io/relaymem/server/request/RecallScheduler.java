@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Executes one loop's recalls that have passed their read barrier, in time slices, or passes them to the workers. */
 final class RecallScheduler {
@@ -22,6 +23,14 @@ final class RecallScheduler {
     /** Connections with few requests have their own queue, so that they do not wait behind deep pipelines. */
     private static final int MAX_QUIET_IN_FLIGHT_COUNT = 4;
 
+    /** About one time slice of recalls. A shorter queue is empty before another thread has woken up. */
+    private static final int MIN_OVERFLOW_BACKLOG = 48;
+
+    private static final int MIN_OVERFLOW_COUNT = 6;
+    private static final int MAX_OVERFLOW_COUNT = 24;
+    private static final int MAX_OVERFLOW_CANDIDATE_COUNT = 4 * MAX_OVERFLOW_COUNT;
+    private static final long OVERFLOW_TIMEOUT_NANOS = 1_000_000;
+
     private final RequestProcessor processor;
     private final RequestGateway replica;
     private final RecallWorkers workers;
@@ -32,6 +41,8 @@ final class RecallScheduler {
     private long lastExpiryScanNanos = System.nanoTime();
     private int workerRecallCount;
     private boolean quietQueueSelected;
+    private @Nullable OverflowBatch<PendingRecall> overflow;
+    private long overflowNanos;
 
     RecallScheduler(RequestProcessor processor, RequestGateway replica, RecallWorkers workers) {
         this.processor = processor;
@@ -62,6 +73,9 @@ final class RecallScheduler {
 
     void executeRecalls(long timeSliceNanos) {
         long endNanos = processor.refreshTime() + timeSliceNanos;
+        if (overflow == null && busyQueue.size() > MIN_OVERFLOW_BACKLOG) {
+            offerOverflow();
+        }
         while (hasRunnableRecalls() && processor.getNowNanos() - endNanos < 0) {
             PendingRecall recall = removeNextRecall();
             if (recall.predecessor != null) {
@@ -72,6 +86,10 @@ final class RecallScheduler {
             }
             processor.refreshTime();
         }
+        if (overflow != null
+                && (!hasRunnableRecalls() || processor.getNowNanos() - overflowNanos > OVERFLOW_TIMEOUT_NANOS)) {
+            overflow.reclaimRecalls(busyQueue::addFirst);
+        }
         while (!workerQueue.isEmpty() && (workerRecallCount < MAX_WORKER_RECALLS || isExpired(workerQueue.element()))) {
             PendingRecall recall = workerQueue.remove();
             if (prepareExecution(recall)) {
@@ -80,6 +98,37 @@ final class RecallScheduler {
             }
         }
         refuseExpiredRecalls();
+    }
+
+    /** Offers the newest searches to the overflow thread. Other recalls cost little more than passing their replies. */
+    private void offerOverflow() {
+        List<PendingRecall> searches = new ArrayList<>();
+        List<PendingRecall> others = new ArrayList<>();
+        while (busyQueue.size() > MIN_OVERFLOW_BACKLOG / 2
+                && searches.size() < MAX_OVERFLOW_COUNT
+                && others.size() < MAX_OVERFLOW_CANDIDATE_COUNT) {
+            PendingRecall recall = busyQueue.removeLast();
+            boolean isSuitable = recall.request instanceof RecallRequest.Search
+                    && recall.predecessor == null
+                    && recall.connection.hasSpaceForReply(recall);
+            (isSuitable ? searches : others).add(recall);
+        }
+        busyQueue.addAll(others.reversed());
+        if (searches.size() < MIN_OVERFLOW_COUNT) {
+            busyQueue.addAll(searches.reversed());
+            return;
+        }
+        OverflowBatch<PendingRecall> batch = new OverflowBatch<>(searches.reversed());
+        overflow = batch;
+        overflowNanos = processor.getNowNanos();
+        workers.submitOverflow(
+                replica.getEngine(),
+                batch,
+                () -> processor.getLoop().execute(() -> {
+                    processor.refreshTime();
+                    overflow = null;
+                    batch.finishRecalls(processor::sendReply, busyQueue::addFirst);
+                }));
     }
 
     /** Runs outside the time slice, which on a slow loop covers one recall. The queues are not in deadline order. */

@@ -1,6 +1,7 @@
 package io.relaymem.server.request;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import io.netty.buffer.ByteBuf;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.Request;
 import io.relaymem.api.RequestException;
@@ -180,6 +181,12 @@ public final class RequestProcessor {
     /** Answers {@code request} with what was encoded since {@link #beginReply}. */
     void sendEncodedReply(PendingRequest request) {
         request.connection.replies.fillSlot(request.slot, replyBuffer);
+        finishRequest(request);
+    }
+
+    /** Answers {@code request} with {@code reply}, and takes ownership of it. */
+    void sendReply(PendingRequest request, ByteBuf reply) {
+        request.connection.replies.fillSlot(request.slot, reply);
         finishRequest(request);
     }
 
