@@ -3,6 +3,7 @@ package io.relaymem.server;
 import io.netty.util.ResourceLeakDetector;
 import io.relaymem.api.Futures;
 import io.relaymem.consensus.recovery.SupersededException;
+import io.relaymem.server.affinity.SessionPriority;
 import io.relaymem.server.affinity.ThreadPinner;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.NodeConfig;
@@ -37,6 +38,7 @@ public final class NodeMain {
     /** Runs the node until the JVM shuts down, and returns the exit status. */
     public static int run(Path configFile) {
 
+        SessionPriority priority = SessionPriority.lowerForStart();
         // Netty otherwise captures a stack trace for every 128th buffer.
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         Node node;
@@ -46,10 +48,11 @@ public final class NodeMain {
                     () -> NodeWarmup.warmUp(config.settings().dimension()),
                     Thread.ofPlatform().name("warm-up").daemon()::start);
             node = new Node(config, NodeMain::haltProcess);
+            ThreadPinner.setStarting(true);
             ThreadPinner.start();
-            // The thread's name keeps it off the CPUs of other nodes' event loops.
             Futures.waitForResult(CompletableFuture.runAsync(
                     () -> node.startWithWarmup(warmup), Thread.ofPlatform().name("warm-up-client")::start));
+            ThreadPinner.setStarting(false);
         } catch (ConfigException | StorageException e) {
             System.err.println("relaymem: " + e.getMessage());
             return EXIT_FAILURE;
@@ -66,6 +69,7 @@ public final class NodeMain {
                             exitStatus.complete(0);
                         },
                         "shutdown"));
+        priority.restorePriority();
         return exitStatus.join();
     }
 

@@ -17,6 +17,7 @@ final class KernelThread {
     /** The index of the field {@code processor} among those of the stat file that follow the thread's name. */
     private static final int PROCESSOR_FIELD_INDEX = 36;
 
+    private static final int SESSION_FIELD_INDEX = 3;
     private static final Splitter FIELD_SPLITTER = Splitter.on(' ');
 
     /** The fractions of an interval in which a thread was runnable, and in which it waited for a CPU. */
@@ -59,10 +60,11 @@ final class KernelThread {
     }
 
     int readCurrentCpu() throws IOException {
-        String line = readFile("stat");
-        return Integer.parseInt(FIELD_SPLITTER
-                .splitToList(line.substring(line.lastIndexOf(')') + 2))
-                .get(PROCESSOR_FIELD_INDEX));
+        return readStatField(PROCESSOR_FIELD_INDEX);
+    }
+
+    int readSessionId() throws IOException {
+        return readStatField(SESSION_FIELD_INDEX);
     }
 
     void setCpus(BitSet newCpus) {
@@ -70,6 +72,13 @@ final class KernelThread {
             cpus = newCpus;
             SchedulerCalls.setCpus(threadId, newCpus);
         }
+    }
+
+    private int readStatField(int fieldIndex) throws IOException {
+        String line = readFile("stat");
+        return Integer.parseInt(FIELD_SPLITTER
+                .splitToList(line.substring(line.lastIndexOf(')') + 2))
+                .get(fieldIndex));
     }
 
     private String readFile(String name) throws IOException {

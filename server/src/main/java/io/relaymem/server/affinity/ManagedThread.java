@@ -20,7 +20,11 @@ final class ManagedThread {
     private long claimNanos;
 
     /** The CPUs that the process may use, those among them that no process has claimed, and those that this one has. */
-    record Cpus(BitSet allowed, BitSet free, BitSet own, boolean oversubscribed, boolean hasBacklog) {}
+    record Cpus(BitSet allowed, BitSet free, BitSet own, boolean oversubscribed, boolean hasBacklog, boolean starting) {
+        BitSet getFreeOrAllowed() {
+            return free.isEmpty() ? allowed : free;
+        }
+    }
 
     ManagedThread(int threadId, CpuClaims claims) {
         this.threadId = threadId;
@@ -49,10 +53,15 @@ final class ManagedThread {
             role = ThreadRole.fromName(thread.readName());
             SchedulerCalls.setTimeSlice(threadId, role.sliceNanos);
         }
+        if (cpus.starting && threadId != SchedulerCalls.FIRST_THREAD_ID) {
+            thread.setCpus(cpus.getFreeOrAllowed());
+            return;
+        }
         thread.setCpus(
                 switch (role) {
                     case EVENT_LOOP -> chooseLoopCpus(cpus);
                     case BACKGROUND -> chooseBackgroundCpus(cpus);
+                    case OVERFLOW -> cpus.getFreeOrAllowed();
                     case COMMIT, OTHER -> cpus.allowed;
                 });
     }

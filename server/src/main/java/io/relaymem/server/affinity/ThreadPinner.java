@@ -25,6 +25,8 @@ public final class ThreadPinner {
     private static final int MIN_CPU_COUNT = 4;
     private static final AtomicBoolean STARTED = new AtomicBoolean();
 
+    private static volatile boolean starting;
+
     private final Map<Integer, ManagedThread> threadsById = new HashMap<>();
     private final CpuClaims claims;
     private final int machineCpuCount;
@@ -47,6 +49,14 @@ public final class ThreadPinner {
         }
     }
 
+    /**
+     * Keeps all threads on the unclaimed CPUs while {@code isStarting}. The loop of a node without clients is mostly idle,
+     * so a claim would take a CPU from the threads that load and compile, and from other nodes' overflow threads.
+     */
+    public static void setStarting(boolean isStarting) {
+        starting = isStarting;
+    }
+
     private static void runUpdates() {
         try {
 
@@ -61,7 +71,7 @@ public final class ThreadPinner {
         }
     }
 
-    /** Returns whether any process has claimed a CPU, and this one has a busy thread. */
+    /** Returns whether any process has claimed a CPU, and this one is starting or has a busy thread. */
     boolean updateAffinities() throws IOException {
         listThreads();
         BitSet allowedCpus = SchedulerCalls.getCpus(SchedulerCalls.FIRST_THREAD_ID);
@@ -70,10 +80,12 @@ public final class ThreadPinner {
                 claims.findFreeCpus(allowedCpus, System.nanoTime()),
                 new BitSet(),
                 isOversubscribed(allowedCpus.cardinality()),
-                threadsById.values().stream().anyMatch(ManagedThread::hasBacklog));
+                threadsById.values().stream().anyMatch(ManagedThread::hasBacklog),
+                starting);
         threadsById.values().forEach(thread -> thread.addClaimedCpu(cpus.own()));
         threadsById.values().removeIf(thread -> !tryUpdateAffinity(thread, cpus));
-        return !cpus.free().equals(allowedCpus) && threadsById.values().stream().anyMatch(ManagedThread::isBusy);
+        return !cpus.free().equals(allowedCpus)
+                && (cpus.starting() || threadsById.values().stream().anyMatch(ManagedThread::isBusy));
     }
 
     /** The count of runnable threads also covers the CPUs that this process may not use. */

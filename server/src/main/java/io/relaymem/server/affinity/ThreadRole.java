@@ -9,6 +9,8 @@ enum ThreadRole {
     EVENT_LOOP(500_000, "replica", "io-", "generator"),
     /** Runs briefly on any CPU, and every write waits for it. */
     COMMIT(100_000, "wal"),
+    /** Relieves a full event loop, so it avoids the CPUs of all loops. */
+    OVERFLOW(700_000, "overflow"),
     /** Runs for long, and no request waits for it. It avoids the CPUs of event loops. */
     BACKGROUND(
             0,
