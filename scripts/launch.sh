@@ -19,7 +19,7 @@ launch_command() {
       ;;
     # A collection pause or a recompilation in the load generator would count as latency of the cluster.
     bench | peers | soak)
-      local heap_size=${RELAYMEM_GENERATOR_HEAP_SIZE:-1g}
+      local heap_size=${RELAYMEM_GENERATOR_HEAP_SIZE:-$(($(nproc) < 32 ? 1 : 4))g}
       jvm_options=(-XX:+UseZGC "-Xms$heap_size" "-XX:SoftMaxHeapSize=$heap_size" -XX:+AlwaysPreTouch
         -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -Dio.netty.leakDetection.level=disabled)
       ;;
