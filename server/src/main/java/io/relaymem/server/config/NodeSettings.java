@@ -53,7 +53,11 @@ public record NodeSettings(
 
     /** Returns how many of the {@code ioThreads} loops serve client connections. */
     public int countClientLoops() {
-        return ioThreads < MIN_THREADS_FOR_DEDICATED_REPLICA ? ioThreads : ioThreads - 1;
+        return hasDedicatedReplicaLoop() ? ioThreads - 1 : ioThreads;
+    }
+
+    public boolean hasDedicatedReplicaLoop() {
+        return ioThreads >= MIN_THREADS_FOR_DEDICATED_REPLICA;
     }
 
     /** Returns a bound on the default snapshot trigger and on a WAL segment, so that a small node stays small. */

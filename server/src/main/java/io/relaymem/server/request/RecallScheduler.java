@@ -34,6 +34,10 @@ final class RecallScheduler {
     private final RequestProcessor processor;
     private final RequestGateway replica;
     private final RecallWorkers workers;
+
+    /** A node with several client loops was slower with the overflow thread. See journal/overflow-thread.md. */
+    private final boolean usesOverflow;
+
     private final ArrayDeque<PendingRecall> busyQueue = new ArrayDeque<>();
     private final ArrayDeque<PendingRecall> quietQueue = new ArrayDeque<>();
     private final ArrayDeque<PendingRecall> workerQueue = new ArrayDeque<>();
@@ -48,6 +52,7 @@ final class RecallScheduler {
         this.processor = processor;
         this.replica = replica;
         this.workers = workers;
+        usesOverflow = !replica.getConfig().settings().hasDedicatedReplicaLoop();
     }
 
     void enqueueRecall(PendingRecall recall) {
@@ -73,7 +78,7 @@ final class RecallScheduler {
 
     void executeRecalls(long timeSliceNanos) {
         long endNanos = processor.refreshTime() + timeSliceNanos;
-        if (overflow == null && busyQueue.size() > MIN_OVERFLOW_BACKLOG) {
+        if (usesOverflow && overflow == null && busyQueue.size() > MIN_OVERFLOW_BACKLOG) {
             offerOverflow();
         }
         while (hasRunnableRecalls() && processor.getNowNanos() - endNanos < 0) {
