@@ -12,6 +12,11 @@ import java.util.function.Supplier;
 public final class Polling {
     private static final Duration INTERVAL = Duration.ofMillis(20);
 
+    /** Polling at {@link #INTERVAL} takes a tenth of a core from the process that is awaited. */
+    private static final Duration SLOW_INTERVAL = Duration.ofMillis(100);
+
+    private static final Duration SLOW_POLLING_DELAY = Duration.ofMillis(500);
+
     private Polling() {}
 
     /** Returns once {@code condition} holds. {@code description} completes the sentence "waiting for ...". */
@@ -75,10 +80,11 @@ public final class Polling {
     }
 
     private static <T> Optional<T> pollForValue(Duration timeout, Supplier<Optional<T>> supplier) {
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        long startNanos = System.nanoTime();
+        long deadlineNanos = startNanos + timeout.toNanos();
         Optional<T> value = supplier.get();
         while (value.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
-            sleepInterval();
+            sleepFor(System.nanoTime() - startNanos < SLOW_POLLING_DELAY.toNanos() ? INTERVAL : SLOW_INTERVAL);
             value = supplier.get();
         }
         return value;
