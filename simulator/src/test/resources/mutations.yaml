@@ -438,6 +438,14 @@
       from: "fingerprint == ALL_NAMESPACES ||"
       to: ""
 
+- name: committed_counts_as_applied
+  rule: A recall also waits for writes that are committed but not applied
+  test: scenario.ApplyBacklogTest#recallWaitsUntilCommittedWritesAreApplied
+  edits:
+    - in: consensus.read.ReadBarrier
+      from: "&& committedReads.element().isFreshAt(applied.getPosition())"
+      to: ""
+
 - name: view_never_expires
   rule: The view carries its own deadline
   test: scenario.LeadershipTest#pausedLeaderStopsClaimingWritesWithoutRunning

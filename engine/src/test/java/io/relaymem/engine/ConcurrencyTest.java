@@ -47,6 +47,9 @@ final class ConcurrencyTest {
             for (Future<List<Observation>> reader : readers) {
                 reader.get().forEach(this::checkObservation);
             }
+            // A prefetch that read the unmapped memory would crash the JVM.
+            driver.engine.close();
+            driver.engine.prefetchRecalls(List.of(generators.apply(1).nextRecall()));
         }
     }
 
@@ -78,15 +81,18 @@ final class ConcurrencyTest {
         return snapshots;
     }
 
-    /** Waits for a new index before each recall, which spreads the recalls over the writes. */
+    /** Prefetches until there is a new index before each recall, which spreads the recalls over the writes. */
     private List<Observation> runRecalls(EngineDriver driver, RequestGenerator generator) {
         List<Observation> observations = new ArrayList<>();
+        List<RecallRequest> batch = new ArrayList<>();
         do {
             RecallRequest request = generator.nextRecall();
+            batch.addFirst(request);
+            driver.engine.prefetchRecalls(batch);
             RecallResult result = driver.recall(request);
             observations.add(new Observation(request, result));
             while (!isWriterDone && driver.engine.getAppliedIndex() == result.index) {
-                Thread.onSpinWait();
+                driver.engine.prefetchRecalls(batch);
             }
         } while (!isWriterDone && observations.size() < MAX_RECALLS_PER_READER);
         return observations;
