@@ -23,19 +23,20 @@ final class RecallScheduler {
     /** Connections with few requests have their own queue, so that they do not wait behind deep pipelines. */
     private static final int MAX_QUIET_IN_FLIGHT_COUNT = 4;
 
-    /** About one time slice of recalls. A shorter queue is empty before another thread has woken up. */
-    private static final int MIN_OVERFLOW_BACKLOG = 48;
+    /** About one time slice of recalls, which the loop executes before another thread has woken up. */
+    private static final int RETAINED_RECALL_COUNT = 40;
 
+    private static final int MIN_OVERFLOW_BACKLOG = 2 * RETAINED_RECALL_COUNT;
     private static final int MIN_OVERFLOW_COUNT = 6;
     private static final int MAX_OVERFLOW_COUNT = 24;
-    private static final int MAX_OVERFLOW_CANDIDATE_COUNT = 4 * MAX_OVERFLOW_COUNT;
+    private static final int MAX_OVERFLOW_CANDIDATE_COUNT = RETAINED_RECALL_COUNT + 4 * MAX_OVERFLOW_COUNT;
     private static final long OVERFLOW_TIMEOUT_NANOS = 1_000_000;
 
     private final RequestProcessor processor;
     private final RequestGateway replica;
     private final RecallWorkers workers;
 
-    /** A node with several client loops was slower with the overflow thread. See journal/overflow-thread.md. */
+    /** The overflow thread showed no gain beside several client loops. See journal/overflow-thread.md. */
     private final boolean usesOverflow;
 
     private final ArrayDeque<PendingRecall> busyQueue = new ArrayDeque<>();
@@ -105,25 +106,34 @@ final class RecallScheduler {
         refuseExpiredRecalls();
     }
 
-    /** Offers the newest searches to the overflow thread. Other recalls cost little more than passing their replies. */
+    /** Offers searches to the overflow thread. Other recalls cost little more than passing their replies. */
     private void offerOverflow() {
         List<PendingRecall> searches = new ArrayList<>();
-        List<PendingRecall> others = new ArrayList<>();
-        while (busyQueue.size() > MIN_OVERFLOW_BACKLOG / 2
+        List<PendingRecall> others = new ArrayList<>(MAX_OVERFLOW_CANDIDATE_COUNT);
+        while (!busyQueue.isEmpty()
                 && searches.size() < MAX_OVERFLOW_COUNT
                 && others.size() < MAX_OVERFLOW_CANDIDATE_COUNT) {
-            PendingRecall recall = busyQueue.removeLast();
-            boolean isSuitable = recall.request instanceof RecallRequest.Search
-                    && recall.predecessor == null
-                    && recall.connection.hasSpaceForReply(recall);
-            (isSuitable ? searches : others).add(recall);
+            PendingRecall recall = busyQueue.remove();
+            (others.size() >= RETAINED_RECALL_COUNT && isRunnableSearch(recall) ? searches : others).add(recall);
         }
-        busyQueue.addAll(others.reversed());
-        if (searches.size() < MIN_OVERFLOW_COUNT) {
-            busyQueue.addAll(searches.reversed());
-            return;
+        boolean hasEnoughSearches = searches.size() >= MIN_OVERFLOW_COUNT;
+        if (!hasEnoughSearches) {
+            others.addAll(RETAINED_RECALL_COUNT, searches);
         }
-        OverflowBatch<PendingRecall> batch = new OverflowBatch<>(searches.reversed());
+        others.reversed().forEach(busyQueue::addFirst);
+        if (hasEnoughSearches) {
+            submitOverflow(new OverflowBatch<>(searches));
+        }
+    }
+
+    private boolean isRunnableSearch(PendingRecall recall) {
+        return recall.request instanceof RecallRequest.Search
+                && recall.predecessor == null
+                && !isAbandoned(recall)
+                && recall.connection.hasSpaceForReply(recall);
+    }
+
+    private void submitOverflow(OverflowBatch<PendingRecall> batch) {
         overflow = batch;
         overflowNanos = processor.getNowNanos();
         workers.submitOverflow(
@@ -183,7 +193,7 @@ final class RecallScheduler {
 
     /** Returns true if {@code recall} can run now, and otherwise refuses or suspends it. */
     private boolean prepareExecution(PendingRecall recall) {
-        if (recall.connection.isClosed() || isExpired(recall)) {
+        if (isAbandoned(recall)) {
             processor.failRequest(recall, Refusals.OVERLOADED);
             return false;
         }
@@ -192,6 +202,10 @@ final class RecallScheduler {
             return false;
         }
         return true;
+    }
+
+    private boolean isAbandoned(PendingRecall recall) {
+        return recall.connection.isClosed() || isExpired(recall);
     }
 
     private boolean isExpired(PendingRecall recall) {
