@@ -1,10 +1,10 @@
 package io.relaymem.server.affinity;
 
+import com.google.common.io.Files;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import org.slf4j.LoggerFactory;
 
@@ -56,7 +56,8 @@ public final class SessionPriority {
             if (new KernelThread(processId).readSessionId() != processId) {
                 return false;
             }
-            Files.writeString(AUTOGROUP_FILE, niceValue, StandardOpenOption.WRITE);
+            // A channel would report the kernel's EAGAIN as an unchecked exception.
+            Files.asCharSink(AUTOGROUP_FILE.toFile(), StandardCharsets.US_ASCII).write(niceValue);
             return true;
         } catch (IOException e) {
             return false;

@@ -20,6 +20,16 @@ final class SessionPriorityTest {
         assertThat(readNiceValues(RESTRICTED_OPTION, "setsid")).containsExactly("7", "0");
     }
 
+    /** Without this capability, the kernel refuses a second change within 100 ms. Only root has it in the other tests. */
+    @Test
+    void unprivilegedNodeRetriesARefusedRestore() throws IOException {
+        assumeTrue(System.getProperty("user.name").equals("root"), "only root can change the bounding set");
+
+        assertThat(readNiceValues(
+                        RESTRICTED_OPTION, "setsid", "setpriv", "--bounding-set=-sys_admin", "--inh-caps=-sys_admin"))
+                .containsExactly("7", "0");
+    }
+
     @Test
     void nodeOnAnIdleMachineKeepsItsPriority() throws IOException {
         assertThat(readNiceValues("-Dunrelated=0", "setsid")).containsExactly("0", "0");
