@@ -32,6 +32,11 @@ final class RecallScheduler {
     private static final int MAX_OVERFLOW_CANDIDATE_COUNT = RETAINED_RECALL_COUNT + 4 * MAX_OVERFLOW_COUNT;
     private static final long OVERFLOW_TIMEOUT_NANOS = 1_000_000;
 
+    /** A barrier takes this long only at an election or on a lagging node, and then releases thousands of recalls at once. */
+    static final long SLOW_BARRIER_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private static final long MAX_BURST_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private final RequestProcessor processor;
     private final RequestGateway replica;
     private final RecallWorkers workers;
@@ -43,6 +48,10 @@ final class RecallScheduler {
     private final ArrayDeque<PendingRecall> quietQueue = new ArrayDeque<>();
     private final ArrayDeque<PendingRecall> workerQueue = new ArrayDeque<>();
     private final ArrayDeque<PendingRecall> expiredQueue = new ArrayDeque<>();
+
+    /** Recalls from a slow barrier. They use spare capacity, so that they do not delay all the recalls that follow. */
+    private final ArrayDeque<PendingRecall> burstQueue = new ArrayDeque<>();
+
     private long lastExpiryScanNanos = System.nanoTime();
     private int workerRecallCount;
     private boolean quietQueueSelected;
@@ -58,8 +67,13 @@ final class RecallScheduler {
 
     void enqueueRecall(PendingRecall recall) {
         recall.queuedNanos = processor.getNowNanos();
-        boolean isQuiet = recall.connection.inFlightCount <= MAX_QUIET_IN_FLIGHT_COUNT;
-        (isQuiet ? quietQueue : busyQueue).add(recall);
+        if (recall.connection.inFlightCount <= MAX_QUIET_IN_FLIGHT_COUNT) {
+            quietQueue.add(recall);
+        } else if (recall.queuedNanos - recall.receivedNanos > SLOW_BARRIER_NANOS && !recall.format.isOrdered()) {
+            burstQueue.add(recall);
+        } else {
+            busyQueue.add(recall);
+        }
     }
 
     /** A deferred recall has been through the queue already, so it runs next. */
@@ -70,7 +84,7 @@ final class RecallScheduler {
     }
 
     boolean hasQueuedRecalls() {
-        return hasRunnableRecalls() || !expiredQueue.isEmpty();
+        return hasRunnableRecalls() || !burstQueue.isEmpty() || !expiredQueue.isEmpty();
     }
 
     private boolean hasRunnableRecalls() {
@@ -79,6 +93,7 @@ final class RecallScheduler {
 
     void executeRecalls(long timeSliceNanos) {
         long endNanos = processor.refreshTime() + timeSliceNanos;
+        admitBurstRecalls();
         if (usesOverflow && overflow == null && busyQueue.size() > MIN_OVERFLOW_BACKLOG) {
             offerOverflow();
         }
@@ -104,6 +119,14 @@ final class RecallScheduler {
             }
         }
         refuseExpiredRecalls();
+    }
+
+    private void admitBurstRecalls() {
+        while (!burstQueue.isEmpty()
+                && (busyQueue.size() < MAX_OVERFLOW_CANDIDATE_COUNT
+                        || processor.getNowNanos() - burstQueue.element().queuedNanos > MAX_BURST_DELAY_NANOS)) {
+            busyQueue.add(burstQueue.remove());
+        }
     }
 
     /** Offers searches to the overflow thread. Other recalls cost little more than passing their replies. */
@@ -152,6 +175,7 @@ final class RecallScheduler {
             lastExpiryScanNanos = processor.getNowNanos();
             collectExpiredRecalls(busyQueue);
             collectExpiredRecalls(quietQueue);
+            collectExpiredRecalls(burstQueue);
             collectExpiredRecalls(workerQueue);
         }
         for (PendingRecall recall = expiredQueue.poll(); recall != null; recall = expiredQueue.poll()) {

@@ -179,6 +179,25 @@ class RequestOrderTest {
     }
 
     @Test
+    void answersEveryRecallOfABurstOnce() throws Exception {
+        int recallCount = 500;
+        assertThat(client.callInline("CLIENT UNORDERED ON")).isEqualTo("+OK");
+        client.sendText("MEM.GET a m\r\n".repeat(recallCount));
+        List<ReadSubmission> reads = new ArrayList<>();
+        while (reads.size() < recallCount) {
+            reads.add(takeRead());
+        }
+        TimeUnit.NANOSECONDS.sleep(2 * RecallScheduler.SLOW_BARRIER_NANOS);
+
+        loop.execute(() -> reads.forEach(ReadSubmission::allow));
+
+        assertThat(client.readValues(recallCount))
+                .isEqualTo(IntStream.range(0, recallCount)
+                        .mapToObj(sequence -> List.of((long) sequence, List.of(0L, "$-1", List.of())))
+                        .toList());
+    }
+
+    @Test
     void refusesExpiredRecallsOutsideTheTimeSlice() throws Exception {
         timeSliceNanos = 0;
         client.sendLines("MEM.GET a m", "MEM.GET a m");
