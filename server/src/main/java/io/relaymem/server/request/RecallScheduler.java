@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** Executes one loop's recalls that have passed their read barrier, in time slices, or passes them to the workers. */
 final class RecallScheduler {
@@ -23,15 +22,6 @@ final class RecallScheduler {
     /** Connections with few requests have their own queue, so that they do not wait behind deep pipelines. */
     private static final int MAX_QUIET_IN_FLIGHT_COUNT = 4;
 
-    /** About one time slice of recalls, which the loop executes before another thread has woken up. */
-    private static final int RETAINED_RECALL_COUNT = 40;
-
-    private static final int MIN_OVERFLOW_BACKLOG = 2 * RETAINED_RECALL_COUNT;
-    private static final int MIN_OVERFLOW_COUNT = 6;
-    private static final int MAX_OVERFLOW_COUNT = 24;
-    private static final int MAX_OVERFLOW_CANDIDATE_COUNT = RETAINED_RECALL_COUNT + 4 * MAX_OVERFLOW_COUNT;
-    private static final long OVERFLOW_TIMEOUT_NANOS = 1_000_000;
-
     /** A barrier takes this long only at an election or on a lagging node, and then releases thousands of recalls at once. */
     static final long SLOW_BARRIER_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -40,10 +30,7 @@ final class RecallScheduler {
     private final RequestProcessor processor;
     private final RequestGateway replica;
     private final RecallWorkers workers;
-
-    /** The overflow thread showed no gain beside several client loops. See journal/overflow-thread.md. */
-    private final boolean usesOverflow;
-
+    private final RecallOverflow overflow;
     private final ArrayDeque<PendingRecall> busyQueue = new ArrayDeque<>();
     private final ArrayDeque<PendingRecall> quietQueue = new ArrayDeque<>();
     private final ArrayDeque<PendingRecall> workerQueue = new ArrayDeque<>();
@@ -55,14 +42,12 @@ final class RecallScheduler {
     private long lastExpiryScanNanos = System.nanoTime();
     private int workerRecallCount;
     private boolean quietQueueSelected;
-    private @Nullable OverflowBatch<PendingRecall> overflow;
-    private long overflowNanos;
 
     RecallScheduler(RequestProcessor processor, RequestGateway replica, RecallWorkers workers) {
         this.processor = processor;
         this.replica = replica;
         this.workers = workers;
-        usesOverflow = !replica.getConfig().settings().hasDedicatedReplicaLoop();
+        overflow = new RecallOverflow(processor, replica, workers, busyQueue);
     }
 
     void enqueueRecall(PendingRecall recall) {
@@ -94,9 +79,7 @@ final class RecallScheduler {
     void executeRecalls(long timeSliceNanos) {
         long endNanos = processor.refreshTime() + timeSliceNanos;
         admitBurstRecalls();
-        if (usesOverflow && overflow == null && busyQueue.size() > MIN_OVERFLOW_BACKLOG) {
-            offerOverflow();
-        }
+        overflow.offerSearches(this::isRunnable);
         while (hasRunnableRecalls() && processor.getNowNanos() - endNanos < 0) {
             PendingRecall recall = removeNextRecall();
             if (recall.predecessor != null) {
@@ -107,10 +90,7 @@ final class RecallScheduler {
             }
             processor.refreshTime();
         }
-        if (overflow != null
-                && (!hasRunnableRecalls() || processor.getNowNanos() - overflowNanos > OVERFLOW_TIMEOUT_NANOS)) {
-            overflow.reclaimRecalls(busyQueue::addFirst);
-        }
+        overflow.reclaimSearches();
         while (!workerQueue.isEmpty() && (workerRecallCount < MAX_WORKER_RECALLS || isExpired(workerQueue.element()))) {
             PendingRecall recall = workerQueue.remove();
             if (prepareExecution(recall)) {
@@ -123,50 +103,14 @@ final class RecallScheduler {
 
     private void admitBurstRecalls() {
         while (!burstQueue.isEmpty()
-                && (busyQueue.size() < MAX_OVERFLOW_CANDIDATE_COUNT
+                && (busyQueue.size() < RecallOverflow.FULL_BATCH_BACKLOG
                         || processor.getNowNanos() - burstQueue.element().queuedNanos > MAX_BURST_DELAY_NANOS)) {
             busyQueue.add(burstQueue.remove());
         }
     }
 
-    /** Offers searches to the overflow thread. Other recalls cost little more than passing their replies. */
-    private void offerOverflow() {
-        List<PendingRecall> searches = new ArrayList<>();
-        List<PendingRecall> others = new ArrayList<>(MAX_OVERFLOW_CANDIDATE_COUNT);
-        while (!busyQueue.isEmpty()
-                && searches.size() < MAX_OVERFLOW_COUNT
-                && others.size() < MAX_OVERFLOW_CANDIDATE_COUNT) {
-            PendingRecall recall = busyQueue.remove();
-            (others.size() >= RETAINED_RECALL_COUNT && isRunnableSearch(recall) ? searches : others).add(recall);
-        }
-        boolean hasEnoughSearches = searches.size() >= MIN_OVERFLOW_COUNT;
-        if (!hasEnoughSearches) {
-            others.addAll(RETAINED_RECALL_COUNT, searches);
-        }
-        others.reversed().forEach(busyQueue::addFirst);
-        if (hasEnoughSearches) {
-            submitOverflow(new OverflowBatch<>(searches));
-        }
-    }
-
-    private boolean isRunnableSearch(PendingRecall recall) {
-        return recall.request instanceof RecallRequest.Search
-                && recall.predecessor == null
-                && !isAbandoned(recall)
-                && recall.connection.hasSpaceForReply(recall);
-    }
-
-    private void submitOverflow(OverflowBatch<PendingRecall> batch) {
-        overflow = batch;
-        overflowNanos = processor.getNowNanos();
-        workers.submitOverflow(
-                replica.getEngine(),
-                batch,
-                () -> processor.getLoop().execute(() -> {
-                    processor.refreshTime();
-                    overflow = null;
-                    batch.finishRecalls(processor::sendReply, busyQueue::addFirst);
-                }));
+    private boolean isRunnable(PendingRecall recall) {
+        return recall.predecessor == null && !isAbandoned(recall) && recall.connection.hasSpaceForReply(recall);
     }
 
     /** Runs outside the time slice, which on a slow loop covers one recall. The queues are not in deadline order. */
