@@ -28,3 +28,16 @@ Commit 4f02d3f, removed by f53819d, ran the write path's stages for 16 recalls u
 | With | 0.32 | 3.61 | 12.24 | 0.71 |
 
 That saves 0.75 µs per recall of the mix and costs 0.71. It was not measured on gets alone, where it might win.
+
+## Prefetching across a batch of recalls
+
+A get is a chain of up to five dependent cache misses. The loop now follows one pointer of 16 queued recalls at a time (2c6404f), as the
+writer does for writes. `EngineMixBenchmark` switches this batch by batch within one process. On a slow host, one run each:
+
+| Data | µs per recall without | With |
+|---|---|---|
+| 300 × 1,000 memories | 10.26 | 9.97 |
+| 37,500 × 8 | 3.48 | 2.98 |
+
+Searches dominate the first row and gain almost nothing. The cost is a second hash of each name and id, and up to 16 shard locks that are held
+together for a few microseconds. They are only tried, never awaited, because the writer can hold several too.

@@ -64,3 +64,24 @@ The guess was that this wait caused the tail in ordinary seconds. It did not: [w
 Switching the change each second within one run gave a median recall p99 of 5.2 ms with it and 5.1 without. Once the loops
 were pinned, it gave 3.8 against 4.7 ms, and a median latency of 1.1 against 1.3. It also lets busy namespaces be recalled
 while the leader is paused, which `BarrierCommitTest` shows. It costs one byte in a reply, and a second place that commits.
+
+## A backlog that sustained itself
+
+On 32 cores, `steady` held 900,000 requests/s with a recall p99 of 4.7 ms. In another run, attaching a profiler disturbed it once, and all
+recalls stayed late from then on, at a goodput of 828,000. The barrier took 33% of the leader's replica thread. Each poll checked every blocked
+recall, and each new recall scanned the unapplied entries through three calls that were not inlined. Both costs grow with the backlog.
+
+A recall that waits only for committed entries now moves to a queue of which only the head is checked, and the scan has no calls (a4df367).
+
+| | Before | After |
+|---|---|---|
+| `ReadBarrier.poll` in overload, share of the leader's replica thread | 26%, at 900,000/s offered | 11%, at 1,200,000/s offered |
+| Goodput of those runs; the second also had the recall prefetch, and a larger generator | 828,000 | 1,128,000 |
+| `main-job` at 800,000/s, this change alone, one run each: late recalls in the second of the kill | 30% | 14% |
+| Recall p99 of those runs, ms | 5.3 | 5.0 |
+
+The queue is not sorted, so a recall can wait for the entries of an earlier one. A priority queue was not built: it would add about 15
+comparisons for each recall exactly when the node is behind.
+
+Switching every 2 s within one run at 800,000/s showed no clear gain in p99 from applying for 0.2 ms instead of 1 ms at a time (6.8 against 6.4 ms), or from write
+batches of 80 (6.1) or 320 (8.0) instead of 160. These variants were not committed.
