@@ -153,3 +153,51 @@ On 8 of 32 cores, 897bbf5 was within the limits at 280,000/s in `main-job`, `sma
 request. It was the second host tried. The first was given up after the fleet failed to load on it; there, `write-only` reached 59,000 and
 50,000/s on cc91066, alternating with 62,000 and 59,000 on 9a1e60b, and `point` 590,000 between 682,000 and 542,000. That is too few runs to
 exclude a loss of a tenth. One 32-core run of cc91066 without steal time had a recall p99 of 2.5 ms at 600,000/s.
+
+## Commit 897bbf5 on a fast host
+
+The last figures before the overflow thread. Times are in ms.
+
+| Cores | Requests/s | Recall p99 | Write p99 | Write gap: handoff | Write gap: kill | Steal, % | Within the limits |
+|---|---|---|---|---|---|---|---|
+| 8 of 32 (`taskset`) | 280,000 | 3.6, 3.5, 2.4 | 9.3, 9.0, 7.9 | 17, 17, 12 | 76, 94, 95 | 0 | 3 of 3 |
+| 32 (`--threads 6`) | 600,000 | 7.6, 5.9, 4.5 | 12.6, 10.8, 8.7 | 8, 13, 10 | 97, 99, 96 | 7.4, 5.2, 3.5 | 1 of 3 |
+| The same, `baseline`, alternating | 600,000 | 4, 10 and 24% failed | 309, inf, inf | 46, 59, 52 | 223, 253, 277 | 0.2, 5.8, 2.9 | 0 of 3 |
+
+| `--workload` | Load | Result of three runs |
+|---|---|---|
+| `steady` | `--saturate`, 6 s, another machine with 8 cores | 17.4, 16.1 and 15.6 µs of CPU per request on the five nodes together; at least the first overlapped another run's check |
+| `steady` | 280,000/s for 15 minutes on that machine; two runs | Recall p99 9.5 and 485 ms; write p99 11 and 17 ms; the second failed 0.06% |
+| `small-users` | 280,000/s, 15 s | Recall p99 1.6, 1.5 and 2.0 ms; write p99 at most 8.1 ms |
+| `large-namespace` | 280,000/s, 15 s | Recall p99 3.5, 2.3 and 4.0 ms; write p99 at most 9.2 ms |
+| `storm` | 280,000/s, and five times that for 10 s | Goodput 508,000, 492,000 and 493,000/s in the burst; no election; p99 normal 0.5, 0.8 and 1.3 s after it |
+| `bench/workloads/paused-leader.json` | 280,000/s | Write gap 324, 333 and 358 ms; recall gap at most 7 ms; p99 normal after at most 0.6 s |
+| `bench/workloads/follower-faults.json` | 280,000/s | Recall p99 4.0, 3.9 and 3.7 ms; 5, 6 and 4 of the 40 seconds exceeded a limit, by at most 6 ms for recalls and 9 ms for writes |
+
+## Commit 095c494
+
+Its figures on 8 cores are worse than those above, but the host differs. These runs alternated with 897bbf5. Each figure is one run's recall p99 in ms.
+
+| Workload, requests/s | 095c494 | 897bbf5 | Steal, % |
+|---|---|---|---|
+| `paused-leader.json`, 280,000 | 33, 14; normal after 7.4 and 6.3 s | 58, 54; normal after 7.2 and 1.0 s | at most 0.2 |
+| `large-namespace`, 280,000 | 6.6, 7.3 | 4.9, 5.3 | at most 0.2 |
+| `main-job`, 160,000, on the slowest host | 50, 25, 35 | 96, 49, 47 | 4.6, 1.2, 4.7 against 3.7, 3.3, 0.3 |
+
+**`large-namespace` became slower in both pairs.** The suspected cause is that the overflow threads take the one free CPU from the recall
+workers. That was not tested; offering no overflow while a worker is busy would show it.
+
+Other `main-job` runs on the host of the manual's figures:
+
+| Commit, cores | Requests/s | Recall p99, ms | Generator, µs per request |
+|---|---|---|---|
+| 50a5d86, 8 | 280,000 | 7.6, 6.6, 5.4 | 5.9, 6.1, 5.9 |
+| 7a22ff7, which differs from 095c494 by a refactoring, 8 | 280,000 | 4.1, 3.0, 10.0 | 5.8, 5.6, 6.0 |
+| 50a5d86, 32 | 750,000 | 6.6 | 7.1 |
+| 2c6404f, 32 | 1,000,000 | 23 | 6.0 |
+| cbe41d4, 32, with the overflow thread and 1.4% steal time | 1,000,000 | 485 | 6.4 |
+
+897bbf5 had 5.3 ms at 800,000/s on that host, so the rise from 600,000 to 700,000 on 32 cores is probably the host's, not the code's.
+
+The 15-minute run that missed the limits did so in seconds 12 to 22 and 39 to 48. The generator then needed about 8 µs a request instead of 5.7 and at
+least 1.8 cores for its two threads, while the nodes used less CPU than before. Why it slowed down is unknown.

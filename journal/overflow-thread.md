@@ -35,6 +35,7 @@ differences mean anything.
 
 - A restart at peak load takes about 17 s instead of 13, judged by the nodes' CPU use, and took 20 s on a slower host. The
   node replicates and votes before that.
+- `large-namespace` [became slower](measurements.md#commit-095c494), possibly through this thread.
 - In `steady` at 300,000/s, with the variants switched every 2 s within one run, the nodes used 4.97 cores with a threshold of 48
   queued recalls, 4.91 with 110 and 4.87 without the thread. The seconds' median p99 was 2.5, 2.4 and 2.4 ms. The threshold is now 80.
 - On a fast host, four nodes at 320,000/s had no backlog, and the same comparison gave 3.0, 3.2 and 2.8 ms. The thread is

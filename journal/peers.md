@@ -153,3 +153,21 @@ are alike, but within the limits they are not: `point` had 0.77 here.
 
 In separate runs, SOFAJRaft saturated at 499 to 573 on `point` and 164 to 166 on `write-only`, and etcd at 126 to 130 and 64 to 65. On `many-clients`, Redis
 reached 17 to 24 and etcd 16.
+
+## Commit 897bbf5 on a slow host
+
+Thousands of requests/s, first at saturation and then within the limits.
+
+| Workload | relaymem | Best peer | Ratio |
+|---|---|---|---|
+| `steady` | 302, 258, 219 | Redis: 15.2, 13.1, 11.3 | 20 |
+| `point` | 415, 365, 296 | Redis: 571, 480, 496 | 0.74 |
+| `write-only` | 74, 50, 69 | Redis: 134, 137, 145 | 0.5 |
+| `many-clients` | 73, 77, 62 | SOFAJRaft: 23.1, 26.7, 22.6 | 3.2 |
+
+| Workload | relaymem | Best peer | Ratio |
+|---|---|---|---|
+| `steady` | 89, 114, 122 | Redis: 2.6, 2.3, 2.3 | 49 |
+| `point` | 231, 178, 229 | Redis: 68, 34, 108 | 3.3 |
+| `write-only` | 17.8, 26.1, 31 | Redis: 28.0, 20.8, 28.2 | 0.93 |
+| `many-clients` | 21.4, 29.2, 27.9 | Not repeated; earlier searches found no such rate | |

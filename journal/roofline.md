@@ -80,11 +80,26 @@ because vCPUs share physical cores, and that uses up the rest.
 and 7.4 ms on 881ff2f, with 0.5, 1.7 and 0.2% against 0.3, 0.3 and 0.1% steal time. At 230,000/s it was 3.4 against 4.8 ms (one run
 each). The suspect was the warm-up, which keeps the fifth node out for longer, but [runs without it](cold-start.md) were no better.
 
+## Fourth round
+
+The third round had left two limits. The restart caused 67 to 71% of the late recalls at 280,000/s, and writes alone stopped near 150,000/s.
+The guess was that applying by shard had to come next. A profile on 32 cores showed the read barrier instead, at a third of the replica thread.
+
+| Change | Gain | Entry |
+|---|---|---|
+| A barrier whose cost does not grow with the backlog | Goodput in overload on 32 cores 828,000 to 1,128,000/s, with other changes | [read-barrier.md](read-barrier.md) |
+| Prefetching across recalls | 3 to 14% of the engine's time for a recall | [engine-recall-replies.md](engine-recall-replies.md) |
+| An overflow thread, and a lower priority for a starting node | Late recalls 22 to 46% at 330,000/s before, 7.5% at 320,000/s after; none shown at 290,000/s | [overflow-thread.md](overflow-thread.md) |
+| The burst after an election uses spare capacity | About a third fewer late recalls in that second | [overflow-thread.md](overflow-thread.md) |
+| A larger generator heap on 32 cores; slower polling for a restart | Not measured separately | |
+
 ## What remains, in order
 
-1. **The restart.** It causes 67 to 71% of the late recalls at 280,000/s. The new JVM keeps the two free CPUs busy for over
-   10 s, so only less CPU time for its start or for each request can help. See [cpu-pinning.md](cpu-pinning.md).
-2. **Writes alone** stop near 150,000/s, which caps the default mix near 900,000/s on 32 cores. The disk allows several times
-   that. The leader's one thread is the limit, and about half of its time is applying, which could run by shard on other threads.
-3. **Searches of a large namespace** run on workers that share the loops' CPUs.
-4. After `kill -9`, most of the write gap passes before the peers see the sockets close.
+1. **CPU per request**, 16 µs against the estimate of 6. With the generator's 6 to 7 µs, 1,400,000 requests/s would need all 32 cores without any
+   reserve. A client loop spends 37% in searches, 22% in other recall work, 16% in sending and 10% in reading. The largest items wait for memory.
+2. **One thread applies writes.** At 1,000,000/s on 32 cores, the leader's replica thread is about 90% busy, and half of that is applying. It
+   also limits `write-only` and `point`.
+3. **The restart.** The new JVM needs more than a core for 17 s. With four loops and the generator near 90%, 8 cores have no reserve at 280,000/s, so
+   follower faults exceed the limits in many seconds.
+4. **Searches of a large namespace** run on workers that share the loops' CPUs.
+5. After `kill -9`, most of the write gap passes before the peers see the sockets close.
