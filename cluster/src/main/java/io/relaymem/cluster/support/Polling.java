@@ -62,10 +62,6 @@ public final class Polling {
         }
     }
 
-    static void sleepInterval() {
-        sleepFor(INTERVAL);
-    }
-
     /** Returns at once if {@code durationMs} is negative. */
     public static void sleepMillis(long durationMs) {
         sleepFor(Duration.ofMillis(durationMs));
