@@ -53,7 +53,9 @@ final class SessionPriorityTest {
     static final class Child {
         private Child() {}
 
-        static void main() throws IOException {
+        static void main() throws IOException, InterruptedException {
+            // The previous test's change also counts towards the kernel's limit, and lowering is not retried.
+            Thread.sleep(100);
             SessionPriority priority = SessionPriority.lowerForStart();
             printNiceValue();
             priority.restorePriority();
