@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Recalls that a loop with a backlog offers to another thread. That thread claims one at a time, and the loop can take
- * back the rest, so a thread without a CPU delays at most one recall.
+ * back the rest, so a thread without a CPU delays only the recalls that it has claimed.
  */
 final class OverflowBatch<T> {
     /** Shorter than the thread's time slice, so that it is rarely preempted while it holds a lock of the engine. */
