@@ -39,6 +39,7 @@ public final class NodeMain {
     public static int run(Path configFile) {
 
         SessionPriority priority = SessionPriority.lowerForStart();
+        AsyncLogging.wrapAppenders();
         // Netty otherwise captures a stack trace for every 128th buffer.
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         Node node;
@@ -54,6 +55,7 @@ public final class NodeMain {
                     () -> node.startWithWarmup(warmup), Thread.ofPlatform().name("warm-up-client")::start));
             ThreadPinner.setStarting(false);
         } catch (ConfigException | StorageException e) {
+            AsyncLogging.stopAppenders();
             System.err.println("relaymem: " + e.getMessage());
             return EXIT_FAILURE;
         } catch (RuntimeException | Error e) {
@@ -66,6 +68,7 @@ public final class NodeMain {
                         () -> {
                             node.drain();
                             node.close();
+                            AsyncLogging.stopAppenders();
                             exitStatus.complete(0);
                         },
                         "shutdown"));
@@ -83,6 +86,7 @@ public final class NodeMain {
             };
             System.err.println("relaymem: the node halts after " + reason);
             LOGGER.error("The node halts after {}", reason, error);
+            AsyncLogging.stopAppenders();
         } finally {
             Runtime.getRuntime().halt(error instanceof SupersededException ? EXIT_SUPERSEDED : EXIT_FATAL_ERROR);
         }

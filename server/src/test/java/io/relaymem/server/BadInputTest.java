@@ -8,15 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.relaymem.api.Limits;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
-import io.relaymem.server.config.NodeConfigFile;
 import io.relaymem.server.config.SecurityConfig;
 import io.relaymem.server.security.TokenEntry;
 import io.relaymem.server.security.TokenFile;
 import io.relaymem.server.testing.Conditions;
+import io.relaymem.server.testing.NodeProcesses;
 import io.relaymem.server.testing.SocketClient;
 import io.relaymem.server.testing.TestConfigs;
-import io.relaymem.storage.NodeStorage;
-import io.relaymem.storage.file.LocalDisk;
 import java.io.IOException;
 import java.net.SocketException;
 import java.nio.file.Files;
@@ -104,7 +102,10 @@ class BadInputTest {
                 .getFirst();
         address = config.getNode(1);
         logFile = directory.resolve("node.log");
-        node = startProcess(config, directory.resolve("node.json"));
+        node = NodeProcesses.prepareProcess(config, directory.resolve("node.json"))
+                .redirectErrorStream(true)
+                .redirectOutput(logFile.toFile())
+                .start();
         Conditions.waitUntil("the node listens", () -> Files.readString(logFile).contains("listens on"));
         otherClient = new SocketClient(address.respPort());
         otherClient.callCommand("AUTH", TOKEN);
@@ -314,29 +315,6 @@ class BadInputTest {
         try (Stream<Path> descriptors = Files.list(Path.of("/proc/" + node.pid() + "/fd"))) {
             return descriptors.count();
         }
-    }
-
-    private static Process startProcess(NodeConfig config, Path configFile) throws IOException {
-        NodeConfigFile.writeConfig(configFile, config);
-        NodeStorage.format(new LocalDisk(), config.toStorageConfig());
-        return new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "--add-modules=jdk.incubator.vector",
-                        "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
-                        "--enable-native-access=ALL-UNNAMED",
-                        "--sun-misc-unsafe-memory-access=allow",
-                        "-Xmx160m",
-                        "-XX:MaxDirectMemorySize=160m",
-                        "-XX:+UseSerialGC",
-                        "-XX:+ExitOnOutOfMemoryError",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        NodeMain.class.getName(),
-                        "--config",
-                        configFile.toString())
-                .redirectErrorStream(true)
-                .redirectOutput(logFile.toFile())
-                .start();
     }
 
     private static Arguments createCase(String name, String operations, String expectedMessage) {

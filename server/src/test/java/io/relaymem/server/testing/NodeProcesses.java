@@ -1,0 +1,34 @@
+package io.relaymem.server.testing;
+
+import io.relaymem.server.NodeMain;
+import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.storage.NodeStorage;
+import io.relaymem.storage.file.LocalDisk;
+import java.nio.file.Path;
+
+/** Runs one node in a JVM of its own. */
+public final class NodeProcesses {
+    private NodeProcesses() {}
+
+    /** Writes {@code configFile}, formats the data directory, and returns the command of a node with little memory. */
+    public static ProcessBuilder prepareProcess(NodeConfig config, Path configFile) {
+        NodeConfigFile.writeConfig(configFile, config);
+        NodeStorage.format(new LocalDisk(), config.toStorageConfig());
+        return new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--add-modules=jdk.incubator.vector",
+                "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-Xmx160m",
+                "-XX:MaxDirectMemorySize=160m",
+                "-XX:+UseSerialGC",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-cp",
+                System.getProperty("java.class.path"),
+                NodeMain.class.getName(),
+                "--config",
+                configFile.toString());
+    }
+}
