@@ -191,9 +191,8 @@ public final class Node implements AutoCloseable {
         for (int index = processors.size() - 1; index >= 0; index--) {
             processors.get(index).flushCompletions();
         }
-        boolean hasMoreWork = local.processRequests(
-                waitNanos == 0 ? REDUCED_TIME_SLICE_NANOS : RequestProcessor.RECALL_TIME_SLICE_NANOS);
-        return hasMoreWork ? 0 : waitNanos;
+        return local.processRequests(
+                waitNanos == 0 ? REDUCED_TIME_SLICE_NANOS : RequestProcessor.RECALL_TIME_SLICE_NANOS, waitNanos);
     }
 
     private List<IoLoop> getClientLoops() {

@@ -42,6 +42,10 @@ final class RequestAdmission {
         return admitted ? null : Refusals.OVERLOADED;
     }
 
+    boolean hasOpenRequests() {
+        return activeConnectionCount > 0;
+    }
+
     void addRequest(PendingRequest request) {
         getController(request.kind).addRequest(request.namespaceHash);
         inFlightBytes += request.heapBytes;

@@ -36,7 +36,10 @@ public final class RequestProcessor {
     /** Limits each of an iteration's two parsing phases, so that a flood of requests cannot delay heartbeats. */
     private static final long MAX_PARSING_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    final RequestTimeout timeout = new RequestTimeout();
+    /** The longest wait with open requests, so that {@link RequestTimeout} observes when the loop wakes up late. */
+    private static final long OPEN_REQUEST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    final RequestTimeout timeout = new RequestTimeout(System.nanoTime());
     final ClientBudget budget;
     final ConnectionSet connections;
     final RequestAdmission admission;
@@ -117,23 +120,26 @@ public final class RequestProcessor {
         completions.flush();
     }
 
-    /** Executes recalls for about {@code timeSliceNanos} and sends the replies. Returns whether work remains. */
-    public boolean processRequests(long timeSliceNanos) {
+    /**
+     * Executes recalls for about {@code timeSliceNanos} and sends the replies. Returns the nanoseconds for which the loop
+     * may then block, at most {@code maxWaitNanos}.
+     */
+    public long processRequests(long timeSliceNanos, long maxWaitNanos) {
         recalls.executeRecalls(timeSliceNanos);
         startUnblockedRequests();
         // Flushing resumes paused connections, which must not lose their time to those that were just read.
         parsingTimed = false;
         connections.flushConnections();
         parsingTimed = false;
-        refreshTime();
-        timeout.endIteration();
-        return recalls.hasQueuedRecalls() || !submissions.isEmpty() || connections.hasScheduledFlush();
+        long waitNanos = Math.min(maxWaitNanos, computeWaitNanos());
+        timeout.endIteration(refreshTime(), waitNanos);
+        return waitNanos;
     }
 
     /** The step of a loop that has no replica. Returns the nanoseconds for which the loop may then block. */
     public long runClientIteration() {
         flushSubmissions();
-        return processRequests(RECALL_TIME_SLICE_NANOS) ? 0 : Long.MAX_VALUE;
+        return processRequests(RECALL_TIME_SLICE_NANOS, Long.MAX_VALUE);
     }
 
     /** Stops reading requests, and closes each connection once its admitted requests are answered. */
@@ -201,6 +207,13 @@ public final class RequestProcessor {
             }
             request.connection.order.removeRequest(request, unblockedRequests);
         }
+    }
+
+    private long computeWaitNanos() {
+        if (recalls.hasQueuedRecalls() || !submissions.isEmpty() || connections.hasScheduledFlush()) {
+            return 0;
+        }
+        return admission.hasOpenRequests() ? OPEN_REQUEST_WAIT_NANOS : Long.MAX_VALUE;
     }
 
     private void startUnblockedRequests() {

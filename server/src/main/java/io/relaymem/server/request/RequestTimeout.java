@@ -4,28 +4,38 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Chooses the timeout of one loop's new requests, so that their replies reach the client within 2 s. A request spends
- * several iterations in the socket and in buffers before its timeout starts. That matters when iterations take
- * hundreds of milliseconds, as in a JVM that has just started, so the timeout shrinks after slow iterations.
+ * several iterations in sockets and buffers before and after its timeout. That matters when iterations take hundreds of
+ * milliseconds, as in a new JVM or on saturated CPUs, so the timeout shrinks after slow iterations. An iteration begins
+ * when the loop should have woken up. See journal/answer-bound.md.
  */
 final class RequestTimeout {
-    /** Leaves 350 ms for the network and for scheduling. */
-    private static final long MAX_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_650);
+    /** Covers the replica's 1 s wait for a leader and a commit, and leaves 600 ms for the network and for scheduling. */
+    private static final long MAX_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_400);
 
     private static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
     private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** Requests that arrive during a longer iteration get {@link #BACKLOG_TIMEOUT_NANOS}. */
+    private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+
+    private static final long BACKLOG_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     /** One each to accept the connection, read the request, parse it, and send the reply. */
     private static final int UNTIMED_ITERATION_COUNT = 4;
 
-    private boolean iterationRunning;
     private long iterationStartNanos;
     private long slowestIterationNanos;
     private long slowestIterationEndNanos;
+    private int remainingBacklogIterations;
 
-    /** Records that the loop is working. The first call after {@link #endIteration} starts an iteration. */
+    RequestTimeout(long nowNanos) {
+        // The loop may be started much later.
+        endIteration(nowNanos, Long.MAX_VALUE);
+    }
+
+    /** Records that the loop is working. */
     void recordActivity(long nowNanos) {
-        if (!iterationRunning) {
-            iterationRunning = true;
+        if (nowNanos - iterationStartNanos < 0) {
             iterationStartNanos = nowNanos;
         }
         long elapsedNanos = nowNanos - iterationStartNanos;
@@ -33,14 +43,21 @@ final class RequestTimeout {
             slowestIterationNanos = elapsedNanos;
             slowestIterationEndNanos = nowNanos;
         }
+        if (elapsedNanos > STALL_NANOS) {
+            remainingBacklogIterations = UNTIMED_ITERATION_COUNT;
+        }
     }
 
-    /** Excludes the time until the next activity, during which the loop may block. */
-    void endIteration() {
-        iterationRunning = false;
+    /** The next iteration begins with the next activity, or after {@code waitNanos} if that is earlier. */
+    void endIteration(long nowNanos, long waitNanos) {
+        // The limit keeps differences of times from overflowing.
+        iterationStartNanos = nowNanos + Math.min(waitNanos, Long.MAX_VALUE / 2);
+        remainingBacklogIterations = Math.max(0, remainingBacklogIterations - 1);
     }
 
     long getTimeoutNanos() {
-        return Math.max(MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS - UNTIMED_ITERATION_COUNT * slowestIterationNanos);
+        return remainingBacklogIterations > 0
+                ? BACKLOG_TIMEOUT_NANOS
+                : Math.max(MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS - UNTIMED_ITERATION_COUNT * slowestIterationNanos);
     }
 }

@@ -72,7 +72,7 @@ class RequestOrderTest {
             iterationCount.incrementAndGet();
             processor.flushSubmissions();
             processor.flushCompletions();
-            return processor.processRequests(timeSliceNanos) ? 0 : Long.MAX_VALUE;
+            return processor.processRequests(timeSliceNanos, Long.MAX_VALUE);
         });
         port = config.getNode(1).respPort();
         Sockets.bindListener("RESP", Sockets.resolveAddress("127.0.0.1", port), List.of(loop), channel -> {
@@ -169,7 +169,7 @@ class RequestOrderTest {
         WriteSubmission firstWrite = takeWrite();
         // The recall on the other namespace shows that the whole chain was parsed.
         takeRead();
-        TimeUnit.NANOSECONDS.sleep(new RequestTimeout().getTimeoutNanos());
+        TimeUnit.NANOSECONDS.sleep(new RequestTimeout(0).getTimeoutNanos());
 
         iterationCount.set(0);
         applyWrite(firstWrite, 1);

@@ -8,35 +8,54 @@ import org.junit.jupiter.api.Test;
 
 /** Tests how the duration of a loop's iterations changes the timeout of new requests. */
 class RequestTimeoutTest {
-    private final RequestTimeout timeout = new RequestTimeout();
+    private final RequestTimeout timeout = new RequestTimeout(0);
 
     @Test
-    void ignoresTheTimeBetweenIterations() {
+    void ignoresTheTimeForWhichTheLoopMayBlock() {
         recordIteration(0, 0);
         recordIteration(1_000, 1_001);
-        assertThat(getTimeoutMs()).isEqualTo(1_646);
+        assertThat(getTimeoutMs()).isEqualTo(1_396);
     }
 
     @Test
     void shrinksForTwoSecondsAfterASlowIteration() {
         recordIteration(0, 100);
         recordIteration(2_000, 2_000);
-        assertThat(getTimeoutMs()).isEqualTo(1_250);
+        assertThat(getTimeoutMs()).isEqualTo(1_000);
         recordIteration(2_101, 2_101);
-        assertThat(getTimeoutMs()).isEqualTo(1_650);
+        assertThat(getTimeoutMs()).isEqualTo(1_400);
     }
 
     @Test
     void shrinksToTheMinimumWithinASlowIteration() {
         timeout.recordActivity(0);
-        timeout.recordActivity(MILLISECONDS.toNanos(8_000));
+        timeout.recordActivity(MILLISECONDS.toNanos(800));
+        assertThat(getTimeoutMs()).isEqualTo(900);
+    }
+
+    @Test
+    void countsALateWakeupAsPartOfTheIteration() {
+        timeout.endIteration(0, MILLISECONDS.toNanos(20));
+        recordIteration(110, 120);
+
+        assertThat(getTimeoutMs()).isEqualTo(1_000);
+    }
+
+    @Test
+    void fallsBelowTheMinimumOnlyForTheBacklogOfAStall() {
+        recordIteration(0, 1_300);
+        for (int timeMs = 1_301; timeMs <= 1_303; timeMs++) {
+            assertThat(getTimeoutMs()).isEqualTo(500);
+            recordIteration(timeMs, timeMs);
+        }
+
         assertThat(getTimeoutMs()).isEqualTo(900);
     }
 
     private void recordIteration(long startMs, long endMs) {
         timeout.recordActivity(MILLISECONDS.toNanos(startMs));
         timeout.recordActivity(MILLISECONDS.toNanos(endMs));
-        timeout.endIteration();
+        timeout.endIteration(MILLISECONDS.toNanos(endMs), Long.MAX_VALUE);
     }
 
     private long getTimeoutMs() {
