@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Executes one loop's recalls that have passed their read barrier, in time slices, or passes them to the workers. */
 final class RecallScheduler {
-    /** With the replica's 1 s limit on a barrier, this keeps a recall within its deadline in a FIFO queue. */
+    /** Refuses the recalls of an overloaded loop well before their deadline. */
     private static final long MAX_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(650);
 
     private static final long EXPIRY_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -27,6 +27,9 @@ final class RecallScheduler {
 
     private static final long MAX_BURST_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /** The time after a worker's recall in which the overflow thread is not used, because both need the spare CPUs. */
+    private static final long OVERFLOW_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final RequestProcessor processor;
     private final RequestGateway replica;
     private final RecallWorkers workers;
@@ -40,6 +43,7 @@ final class RecallScheduler {
     private final ArrayDeque<PendingRecall> burstQueue = new ArrayDeque<>();
 
     private long lastExpiryScanNanos = System.nanoTime();
+    private long overflowResumeNanos = System.nanoTime();
     private int workerRecallCount;
     private boolean quietQueueSelected;
 
@@ -79,7 +83,9 @@ final class RecallScheduler {
     void executeRecalls(long timeSliceNanos) {
         long endNanos = processor.refreshTime() + timeSliceNanos;
         admitBurstRecalls();
-        overflow.offerSearches(this::isRunnable);
+        if (processor.getNowNanos() - overflowResumeNanos >= 0) {
+            overflow.offerSearches(this::isRunnable);
+        }
         while (hasRunnableRecalls() && processor.getNowNanos() - endNanos < 0) {
             PendingRecall recall = removeNextRecall();
             if (recall.predecessor != null) {
@@ -95,6 +101,7 @@ final class RecallScheduler {
             PendingRecall recall = workerQueue.remove();
             if (prepareExecution(recall)) {
                 workerRecallCount++;
+                overflowResumeNanos = processor.getNowNanos() + OVERFLOW_PAUSE_NANOS;
                 workers.submitRecall(replica.getEngine(), recall, () -> workerRecallCount--);
             }
         }
