@@ -1,7 +1,6 @@
 package io.relaymem.server;
 
 import io.netty.util.ResourceLeakDetector;
-import io.relaymem.api.Futures;
 import io.relaymem.consensus.recovery.SupersededException;
 import io.relaymem.server.affinity.SessionPriority;
 import io.relaymem.server.affinity.ThreadPinner;
@@ -51,8 +50,7 @@ public final class NodeMain {
             node = new Node(config, NodeMain::haltProcess);
             ThreadPinner.setStarting(true);
             ThreadPinner.start();
-            Futures.waitForResult(CompletableFuture.runAsync(
-                    () -> node.startWithWarmup(warmup), Thread.ofPlatform().name("warm-up-client")::start));
+            node.startWithWarmup(warmup);
             ThreadPinner.setStarting(false);
         } catch (ConfigException | StorageException e) {
             AsyncLogging.stopAppenders();
