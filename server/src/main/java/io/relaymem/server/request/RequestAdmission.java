@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts the unfinished requests of one loop, and decides whether to accept another. */
 final class RequestAdmission {
-    private static final long LONG_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
     private static final long BACKLOG_REFUSAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final AdmissionController writeController;
@@ -74,7 +73,8 @@ final class RequestAdmission {
      * this request's error, which the node's view may contradict by then.
      */
     void recordReplicaRefusal(PendingRequest request, long nowNanos) {
-        if (request.connection.isInputPaused() && nowNanos - request.receivedNanos >= LONG_WAIT_NANOS) {
+        if (request.connection.isInputPaused()
+                && nowNanos - request.receivedNanos >= RequestTimeout.BACKLOG_TIMEOUT_NANOS) {
             request.connection.refuseUntilNanos = nowNanos + BACKLOG_REFUSAL_NANOS;
         }
     }

@@ -18,7 +18,8 @@ final class RequestTimeout {
     /** Requests that arrive during a longer iteration get {@link #BACKLOG_TIMEOUT_NANOS}. */
     private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
 
-    private static final long BACKLOG_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** The shortest timeout. */
+    static final long BACKLOG_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** One each to accept the connection, read the request, parse it, and send the reply. */
     private static final int UNTIMED_ITERATION_COUNT = 4;
