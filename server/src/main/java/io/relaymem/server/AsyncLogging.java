@@ -32,7 +32,7 @@ final class AsyncLogging {
     }
 
     /** Writes the queued lines before the process exits. Later lines are dropped. */
-    static void stopAppenders() {
+    static synchronized void stopAppenders() {
         ROOT_LOGGER.detachAndStopAllAppenders();
     }
 }

@@ -64,14 +64,21 @@ public final class NodeMain {
         Runtime.getRuntime()
                 .addShutdownHook(new Thread(
                         () -> {
-                            node.drain();
-                            node.close();
-                            AsyncLogging.stopAppenders();
+                            stopNode(node);
                             exitStatus.complete(0);
                         },
                         "shutdown"));
         priority.restorePriority();
         return exitStatus.join();
+    }
+
+    private static void stopNode(Node node) {
+        try {
+            node.drain();
+            node.close();
+        } finally {
+            AsyncLogging.stopAppenders();
+        }
     }
 
     /** Skips the shutdown hook: the replica's state is not trustworthy, and a restart recovers as after a crash. */
