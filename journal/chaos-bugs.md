@@ -86,6 +86,8 @@ Seeds 1002, 1005, 1008, 1011, 1014, 1017, 1020 and 1023 had `--rate 10000`, and 
 
 ## 8. Open: a node that has just started can still answer late
 
+[A later entry](answer-bound.md) removes one cause.
+
 Seed 1014 had ten HTTP replies after up to 2.07 s in a node's first second. In seeds 1017 and 1020, the three late requests
 (2.1 and 2.5 s) were sent within 20 ms after SIGCONT, to nodes that had opened their ports 7 and 2 s earlier and had a backlog in
 their sockets. Both of seed 1020 were successful recalls, and where they waited is unknown. The check exempts a node until its

@@ -35,11 +35,29 @@ differences mean anything.
 
 - A restart at peak load takes about 17 s instead of 13, judged by the nodes' CPU use, and took 20 s on a slower host. The
   node replicates and votes before that.
-- `large-namespace` [became slower](measurements.md#commit-095c494), possibly through this thread.
+- `large-namespace` [became slower](measurements.md#commit-095c494), until the thread [paused for the recall workers](#beside-the-recall-workers).
 - In `steady` at 300,000/s, with the variants switched every 2 s within one run, the nodes used 4.97 cores with a threshold of 48
   queued recalls, 4.91 with 110 and 4.87 without the thread. The seconds' median p99 was 2.5, 2.4 and 2.4 ms. The threshold is now 80.
 - On a fast host, four nodes at 320,000/s had no backlog, and the same comparison gave 3.0, 3.2 and 2.8 ms. The thread is
   a reserve, and gains nothing until a loop is full.
+
+## Beside the recall workers
+
+In `large-namespace` on 8 cores, the recall workers already need the one unclaimed CPU. The variants were switched every 3 s within one
+run. Each cell has the median of the seconds' recall p99 in ms, and the nodes' cores. The host was overloaded in the last two runs.
+
+| Variant | 280,000/s, 150 s | 250,000/s, 90 s | 270,000/s, 90 s |
+|---|---|---|---|
+| Always offer searches (095c494) | 6.6; 5.33 | 21.0; 5.68 | 28.5; 5.66 |
+| Not while a worker runs | 8.9; 5.33 | | |
+| Never | 5.4; 5.15 | | |
+| **Not for 100 ms after a worker's recall** | | 15.8; 5.55 | 26.1; 5.54 |
+| Always, with the workers confined to the unclaimed CPUs | 358; 5.04 | | |
+| The same, with a 0.6 ms time slice | 372; 5.11 | | |
+
+The planned fix, the second row, was a wrong guess: it saved no CPU. The first row followed the last, so its first figure may include
+some of that backlog. Commit 4e20b26 has the pause, which in this workload rarely ends. Its cost was not measured: a node with ten worker
+recalls a second has no overflow thread, even with spare CPUs.
 
 ## Where it showed no gain
 

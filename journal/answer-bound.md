@@ -1,0 +1,56 @@
+# Late replies from a stalled disk and from saturated CPUs
+
+`PowerLossCommandTest` failed in CI on b23575c: one node answered seven requests late, the five shown after 2.13 to 2.17 s, while
+writes timed out for several seconds. Its logs were not kept, so **the cause of that run is not known**. Two defects give such a
+record. Both were reproduced and fixed, and no fault test changed. All runs are on 8 virtual AMD EPYC cores.
+
+The first guess was the lowered priority of a starting node. It was not supported: in two runs of the test, such a node's loop
+waited at most 218 ms for a CPU, and the priority is restored when its ports open.
+
+## 1. The replica's loop wrote the log
+
+The log is on the WAL's disk. The node that logged during a stall of that disk blocked in `write`, and ran no timers.
+`HungDiskTest` blocks only fsync, so it could not show this.
+
+Method: `power-loss load --rate 1000 --timeout 20` with `--dir` on an ext4 loop device and the history elsewhere; `fsfreeze` for 2.2 s
+and then for 7 s; `power-loss verify`.
+
+| Commit | Replies later than 2 s | Longest block of a replica's loop |
+|---|---|---|
+| b23575c | 1,096 of 27,536 | 5.2 s in `vfs_write`, on one node |
+| 50acc29, phases `legacy` and `shadow` | 0 of 29,107 and 0 of 28,783 | None over 140 ms |
+
+Logback's `AsyncAppender` now holds a bounded queue, and drops lines instead of blocking. `NodeMain` installs it, because the
+commands share one of the two configuration files and would exit without a flush. The cost: SIGKILL, an `OutOfMemoryError` or
+SIGTERM during the start loses the queued lines. `BlockedLogTest` blocks a real node's log with a full pipe.
+
+## 2. The timeout did not count the wait for a CPU
+
+Running that test beside `ChaosCommandTest`, as CI does, failed one of three runs on b23575c: a reply in the chaos run took 2.35 s,
+and its neighbours up to 1.98 s. `schedstat` showed the loops waiting up to 380 ms between samples. `RequestTimeout` started an
+iteration at the loop's first client activity, so it saw neither that wait, nor a collection pause, nor the time for peer messages.
+
+- An iteration now starts when the loop should have woken up. A loop with open requests sleeps for at most 20 ms, so that it notices.
+- The longest timeout is 1.4 s instead of 1.65 s, for the requests before the first slow iteration. A write that would commit in between
+  now gets `OUTCOME_UNKNOWN`, and needs a retry.
+- After a stall of over 0.9 s, the first requests get 0.5 s. With the former minimum of 0.9 s, a stall of 1.1 s exceeded the bound.
+
+The three were measured only together, one run each. Method: `chaos --seed 1 --duration 20 --rate 1000 --background-rate 200`, for its
+first 22 s beside groups of eight busy loops, each group under `setsid`.
+
+| Groups | b23575c | With both fixes |
+|---|---|---|
+| 3 | 0 late replies; 3,120 retryable errors in 53,267 requests | 0; 3,076 in 53,297 |
+| 6, which leaves about one core for six JVMs | 1,132 late replies, on all nodes in the first seconds and in stalls of two | 342, in one stall of one node |
+
+A second model's review found a regression in the third change: the refusal of a paused connection's backlog required a wait of 0.9 s,
+which a timeout of 0.5 s never reached. Both now use one constant.
+
+## What remains
+
+- **Collections without a CPU.** With six groups, `-Xlog:safepoint` showed young collections of up to 1.9 s, which take 6 to 33 ms without the
+  busy loops. CPU pinning was a wrong guess: they are as long without it. Up to 20 ms of the first collection under load is system time, probably
+  page faults. `-XX:+AlwaysPreTouch` was not tried, because it would add about 85 MB to each node and at best halve that one pause.
+- A client loop without open requests does not notice a late wake-up, and a backlog that takes more than three iterations to parse gets 0.9 s again.
+- A node that halts prints the reason first, and so waits for a blocked standard error.
+- The `power-loss` recorder writes its history synchronously, so a stall of the history's disk can count against a node.
