@@ -46,11 +46,20 @@ first 22 s beside groups of eight busy loops, each group under `setsid`.
 A second model's review found a regression in the third change: the refusal of a paused connection's backlog required a wait of 0.9 s,
 which a timeout of 0.5 s never reached. Both now use one constant.
 
+## 3. The threshold for a stall was too high
+
+On 536ab26, the same pair of tests failed one of four runs, with two replies after 2.02 s. A node without enough CPU did not answer
+status for 0.76 s, around its first request to replace a machine. Judged by its log, that was several iterations of under 0.9 s, so the backlog got 0.9 s.
+
+Four untimed iterations and 0.9 s leave about 0.25 s for each, which is now the threshold. A whole timeout of 0.5 s would then refuse
+ordinary requests that need over 150 ms for parsing or for their predecessors. So only the wait in the replica is limited, to 0.6 s. With
+0.5 s, the next request of a chain would have enough of its 0.9 s left to wait again.
+
 ## What remains
 
 - **Collections without a CPU.** With six groups, `-Xlog:safepoint` showed young collections of up to 1.9 s, which take 6 to 33 ms without the
   busy loops. CPU pinning was a wrong guess: they are as long without it. Up to 20 ms of the first collection under load is system time, probably
   page faults. `-XX:+AlwaysPreTouch` was not tried, because it would add about 85 MB to each node and at best halve that one pause.
-- A client loop without open requests does not notice a late wake-up, and a backlog that takes more than three iterations to parse gets 0.9 s again.
+- A client loop without open requests does not notice a late wake-up, and a backlog that takes more than three iterations to parse may wait 0.9 s again.
 - A node that halts prints the reason first, and so waits for a blocked standard error.
 - The `power-loss` recorder writes its history synchronously, so a stall of the history's disk can count against a node.

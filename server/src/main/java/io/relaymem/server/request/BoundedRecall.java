@@ -22,7 +22,7 @@ final class BoundedRecall implements RecallSink {
     private BoundedRecall(PendingRecall recall, ReplyBuffer buffer, @Nullable ReplyReservation reservation) {
         this.buffer = buffer;
         this.reservation = reservation;
-        deadlineNanos = recall.getDeadlineNanos();
+        deadlineNanos = recall.deadlineNanos;
         encoder = recall.format.createRecallEncoder(buffer, recall.request.withVector());
     }
 

@@ -18,7 +18,9 @@ abstract sealed class PendingRequest permits PendingWrite, PendingRecall {
     final ReplyQueue.Slot slot;
     final long namespaceHash;
     final long receivedNanos;
-    private final long deadlineNanos;
+    final long deadlineNanos;
+    private final boolean isBacklog;
+    private long replicaDeadlineNanos;
 
     /** An estimate of the heap that the request occupies. */
     final int heapBytes;
@@ -44,6 +46,7 @@ abstract sealed class PendingRequest permits PendingWrite, PendingRecall {
         namespaceHash = BarrierKeys.computeNamespaceHash(request);
         receivedNanos = connection.processor.getNowNanos();
         deadlineNanos = receivedNanos + connection.processor.timeout.getTimeoutNanos() - connection.parseDelayNanos;
+        isBacklog = connection.processor.timeout.hasBacklog();
         heapBytes = 384 + 2 * wireBytes;
     }
 
@@ -54,7 +57,14 @@ abstract sealed class PendingRequest permits PendingWrite, PendingRecall {
         return namespaceHash;
     }
 
+    /** Returns the time until which the replica may hold the request. Requires {@link #recordSubmission}. */
     public final long getDeadlineNanos() {
-        return deadlineNanos;
+        return replicaDeadlineNanos;
+    }
+
+    /** Runs on the replica's thread. */
+    final void recordSubmission(long nowNanos) {
+        long maxWaitNanos = isBacklog ? RequestTimeout.BACKLOG_TIMEOUT_NANOS : Long.MAX_VALUE;
+        replicaDeadlineNanos = nowNanos + Math.min(deadlineNanos - nowNanos, maxWaitNanos);
     }
 }

@@ -185,7 +185,7 @@ final class RecallScheduler {
 
     private boolean isExpired(PendingRecall recall) {
         long nowNanos = processor.getNowNanos();
-        return nowNanos - recall.queuedNanos > MAX_QUEUE_NANOS || nowNanos - recall.getDeadlineNanos() > 0;
+        return nowNanos - recall.queuedNanos > MAX_QUEUE_NANOS || nowNanos - recall.deadlineNanos > 0;
     }
 
     private void executeOnLoop(PendingRecall recall) {

@@ -30,7 +30,7 @@ public final class RecallWorkers {
 
     /** Executes {@code recall}. Its loop then sends the reply and runs {@code onFinished}. */
     void submitRecall(MemoryEngine engine, PendingRecall recall, Runnable onFinished) {
-        var reservation = new ReplyReservation(recall.connection.processor.budget, recall.getDeadlineNanos());
+        var reservation = new ReplyReservation(recall.connection.processor.budget, recall.deadlineNanos);
         pool.execute(() -> {
             Runnable sendReply = executeRecall(engine, recall, reservation);
             recall.connection.processor.getLoop().execute(() -> {

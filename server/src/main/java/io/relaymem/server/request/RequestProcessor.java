@@ -241,6 +241,7 @@ public final class RequestProcessor {
                 request.refuse(Refusal.OVERLOADED);
                 continue;
             }
+            request.recordSubmission(submissionNanos);
             switch (request) {
                 case PendingRecall recall -> replica.submitRead(recall);
                 case PendingWrite write -> replica.submitWrite(write);
@@ -249,7 +250,7 @@ public final class RequestProcessor {
     }
 
     private static boolean isTooLateForReplica(PendingRequest request, long submissionNanos) {
-        return request.getDeadlineNanos() - submissionNanos < MIN_REPLICA_NANOS;
+        return request.deadlineNanos - submissionNanos < MIN_REPLICA_NANOS;
     }
 
     private void handleCompletions(List<PendingRequest> requests) {

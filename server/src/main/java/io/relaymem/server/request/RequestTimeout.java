@@ -15,11 +15,11 @@ final class RequestTimeout {
     private static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
     private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    /** Requests that arrive during a longer iteration get {@link #BACKLOG_TIMEOUT_NANOS}. */
-    private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+    /** A few longer iterations and {@link #MIN_TIMEOUT_NANOS} together exceed 2 s. */
+    private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** The shortest timeout. */
-    static final long BACKLOG_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** How long a request may wait in the replica if {@link #hasBacklog} was true when it was read. */
+    static final long BACKLOG_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
     /** One each to accept the connection, read the request, parse it, and send the reply. */
     private static final int UNTIMED_ITERATION_COUNT = 4;
@@ -57,8 +57,11 @@ final class RequestTimeout {
     }
 
     long getTimeoutNanos() {
-        return remainingBacklogIterations > 0
-                ? BACKLOG_TIMEOUT_NANOS
-                : Math.max(MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS - UNTIMED_ITERATION_COUNT * slowestIterationNanos);
+        return Math.max(MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS - UNTIMED_ITERATION_COUNT * slowestIterationNanos);
+    }
+
+    /** Returns whether the requests that are read now may have waited through a stall. */
+    boolean hasBacklog() {
+        return remainingBacklogIterations > 0;
     }
 }

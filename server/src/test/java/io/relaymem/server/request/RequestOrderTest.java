@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -205,6 +206,26 @@ class RequestOrderTest {
         loop.execute(takeRead()::allow);
         loop.execute(first::allow);
         assertOverloadedReplies(2);
+    }
+
+    @Test
+    void limitsTheReplicasWaitForARequestThatArrivedDuringAStall() throws Exception {
+        // An open request limits the loop's wait, so that it notices the stall.
+        client.sendLines("MEM.GET a m");
+        takeRead();
+        CompletableFuture<Void> stallStart = new CompletableFuture<>();
+        CompletableFuture<Void> stallEnd = new CompletableFuture<>();
+        loop.execute(() -> {
+            stallStart.complete(null);
+            stallEnd.join();
+        });
+        stallStart.join();
+        client.sendLines("MEM.GET b m");
+        TimeUnit.MILLISECONDS.sleep(300);
+        stallEnd.complete(null);
+
+        assertThat(takeRead().getDeadlineNanos() - System.nanoTime())
+                .isLessThanOrEqualTo(RequestTimeout.BACKLOG_TIMEOUT_NANOS);
     }
 
     @Test

@@ -42,14 +42,14 @@ class RequestTimeoutTest {
     }
 
     @Test
-    void fallsBelowTheMinimumOnlyForTheBacklogOfAStall() {
-        recordIteration(0, 1_300);
-        for (int timeMs = 1_301; timeMs <= 1_303; timeMs++) {
-            assertThat(getTimeoutMs()).isEqualTo(500);
+    void reportsABacklogForThreeIterationsAfterAStall() {
+        recordIteration(0, 300);
+        for (int timeMs = 301; timeMs <= 303; timeMs++) {
+            assertThat(timeout.hasBacklog()).isTrue();
             recordIteration(timeMs, timeMs);
         }
 
-        assertThat(getTimeoutMs()).isEqualTo(900);
+        assertThat(timeout.hasBacklog()).isFalse();
     }
 
     private void recordIteration(long startMs, long endMs) {
