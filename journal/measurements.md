@@ -185,7 +185,7 @@ Its figures on 8 cores are worse than those above, but the host differs. These r
 | `main-job`, 160,000, on the slowest host | 50, 25, 35 | 96, 49, 47 | 4.6, 1.2, 4.7 against 3.7, 3.3, 0.3 |
 
 **`large-namespace` became slower in both pairs.** The suspected cause is that the overflow threads take the one free CPU from the recall
-workers. That was not tested; offering no overflow while a worker is busy would show it.
+workers. [A later comparison](overflow-thread.md#beside-the-recall-workers) supports that.
 
 Other `main-job` runs on the host of the manual's figures:
 
@@ -201,3 +201,21 @@ Other `main-job` runs on the host of the manual's figures:
 
 The 15-minute run that missed the limits did so in seconds 12 to 22 and 39 to 48. The generator then needed about 8 µs a request instead of 5.7 and at
 least 1.8 cores for its two threads, while the nodes used less CPU than before. Why it slowed down is unknown.
+
+## Commits 536ab26 and d9230f0
+
+These runs checked the [shorter timeouts](answer-bound.md) for regressions, with the manual's commands on another host. They did not alternate
+with 095c494, so a difference may be the host's. No answer was wrong. The manual keeps the figures of 095c494, which has three runs of everything.
+
+| Workload on 536ab26; 8 of 32 cores and 280,000/s unless stated | Recall p99, ms | Other results |
+|---|---|---|
+| `main-job`, 250,000/s | 2.2, 2.4, 4.8 | |
+| `main-job` | 3.4, 2.5, 6.0 | Write gap 13 to 17 ms at the handoff, 85 to 94 ms at the kill |
+| `main-job`, 700,000/s on 32 cores | 11.5, 4.9, 4.9 | Steal time 3.6, 0.5 and 0.3% |
+| `paused-leader.json` | 19, 47, 39 | Write gap 386 to 402 ms; p99 normal after 3.4 s, 7.7 s, and not before the next event |
+| `follower-faults.json` | 7.1, 17, 324 | 17, 24 and 35 of 40 seconds over a limit |
+| `storm` | | Goodput 423,000, 419,000 and 334,000/s; no election; normal 0.5, 1.0 and 3.0 s after it; one unexplained gap of 0.28 s |
+| `small-users` | 2.6, 3.9, 2.6 | |
+| `large-namespace` | 4.3, 18, 7.7 | |
+| `steady`, 15 minutes | 3.9, 4.6 | A third run was stopped before its timed part |
+| `steady --saturate` | | 346,000, 378,000 and 396,000/s; 17.2, 15.2 and 14.6 µs a request |
