@@ -55,6 +55,9 @@ Four untimed iterations and 0.9 s leave about 0.25 s for each, which is now the 
 ordinary requests that need over 150 ms for parsing or for their predecessors. So only the wait in the replica is limited, to 0.6 s. With
 0.5 s, the next request of a chain would have enough of its 0.9 s left to wait again.
 
+On d9230f0, the pair passed six of six runs and the whole suite. At the earlier rate of two failures in seven, seven passes have a
+probability of 10%, so this does not show that the tests can no longer fail.
+
 ## What remains
 
 - **Collections without a CPU.** With six groups, `-Xlog:safepoint` showed young collections of up to 1.9 s, which take 6 to 33 ms without the

@@ -219,3 +219,12 @@ with 095c494, so a difference may be the host's. No answer was wrong. The manual
 | `large-namespace` | 4.3, 18, 7.7 | |
 | `steady`, 15 minutes | 3.9, 4.6 | A third run was stopped before its timed part |
 | `steady --saturate` | | 346,000, 378,000 and 396,000/s; 17.2, 15.2 and 14.6 µs a request |
+
+| `main-job` on d9230f0 | Recall p99, ms | Other results |
+|---|---|---|
+| 280,000/s on 8 cores | 3.5, 7.7, 21 | Write gap 10 to 12 ms at the handoff, 98 to 138 ms at the kill; no steal time |
+| 700,000/s on 32 cores | 71, 42, 6.8 | No failed request; write gap 11 to 22 and 95 to 217 ms; steal time 10.1, 0.3 and 0.1% |
+| The same, `baseline`, alternating | 63, 44 and 41% failed | Steal time 4.6, 1.5 and 0% |
+
+**d9230f0 missed the limits at 700,000/s in all three runs**, and steal time explains only the first. Its behaviour differs from 536ab26 only after
+an iteration of over 250 ms, which suggests the host, but no alternating runs show that.
