@@ -3,6 +3,7 @@ package io.relaymem.client;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.errorprone.annotations.CheckReturnValue;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.Operation;
 import io.relaymem.api.RequestException;
@@ -13,7 +14,8 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A builder for one operation of a write. The client copies its state when the write is submitted. */
+/** One operation of a write. It is immutable: each method that sets a field returns a copy. */
+@CheckReturnValue
 public final class Change {
     private static final ObjectMapper JSON = new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
@@ -39,6 +41,17 @@ public final class Change {
         this.id = Utf8.encodeText("id", id);
     }
 
+    private Change(Change source) {
+        kind = source.kind;
+        id = source.id;
+        text = source.text;
+        tags = source.tags;
+        vector = source.vector;
+        metadata = source.metadata;
+        ttlMs = source.ttlMs;
+        expectedVersion = source.expectedVersion;
+    }
+
     /** Inserts a memory, or replaces all fields of the memory with this id. */
     public static Change remember(String id, String text) {
         return new Change(Kind.REMEMBER, id).withText(text);
@@ -47,10 +60,10 @@ public final class Change {
     /** Returns a remember with the fields of {@code parsed}, which must stem from one of the api module's parsers. */
     public static Change copyOf(Operation.Remember parsed) {
         Change change = new Change(Kind.REMEMBER, new String(parsed.id(), StandardCharsets.UTF_8));
-        change.text = parsed.text();
-        change.tags = parsed.tags();
-        change.vector = parsed.vector();
-        change.metadata = parsed.metadata();
+        change.text = parsed.text().clone();
+        change.tags = parsed.tags().stream().map(byte[]::clone).toList();
+        change.vector = parsed.vector() == null ? null : parsed.vector().clone();
+        change.metadata = parsed.metadata() == null ? null : parsed.metadata().clone();
         change.ttlMs = parsed.ttlMs();
         change.expectedVersion = parsed.ifVersion();
         return change;
@@ -72,20 +85,23 @@ public final class Change {
 
     public Change withText(String text) {
         requireContent("text");
-        this.text = Utf8.encodeText("text", text);
-        return this;
+        Change copy = new Change(this);
+        copy.text = Utf8.encodeText("text", text);
+        return copy;
     }
 
     public Change withTags(String... tags) {
         requireContent("tags");
-        this.tags = Arguments.encodeTags(tags);
-        return this;
+        Change copy = new Change(this);
+        copy.tags = Arguments.encodeTags(tags);
+        return copy;
     }
 
     public Change withVector(float... vector) {
         requireContent("vector");
-        this.vector = vector.clone();
-        return this;
+        Change copy = new Change(this);
+        copy.vector = vector.clone();
+        return copy;
     }
 
     /** Sets the metadata to the JSON object {@code json}. */
@@ -98,23 +114,26 @@ public final class Change {
             throw new RequestException(
                     ErrorCode.INVALID_ARGUMENT, "metadata is not valid JSON: " + e.getOriginalMessage());
         }
-        metadata = Utf8.encodeText("metadata", json);
-        return this;
+        Change copy = new Change(this);
+        copy.metadata = Utf8.encodeText("metadata", json);
+        return copy;
     }
 
     public Change withTtl(Duration ttl) {
         requireContent("ttl");
         Arguments.requireValid(ttl.toMillis() > 0, "ttl must be at least 1 ms, got " + ttl);
-        ttlMs = ttl.toMillis();
-        return this;
+        Change copy = new Change(this);
+        copy.ttlMs = ttl.toMillis();
+        return copy;
     }
 
     /** Makes the write fail with {@code VERSION_MISMATCH} unless the memory has {@code version}; 0 means absent. */
     public Change ifVersion(long version) {
         Arguments.requireValid(kind != Kind.FORGET_ALL, "ifVersion does not apply to FORGET_ALL");
         Arguments.requireValid(version >= 0, "version must not be negative, got " + version);
-        expectedVersion = version;
-        return this;
+        Change copy = new Change(this);
+        copy.expectedVersion = version;
+        return copy;
     }
 
     private void requireContent(String field) {

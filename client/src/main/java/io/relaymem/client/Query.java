@@ -1,5 +1,6 @@
 package io.relaymem.client;
 
+import com.google.errorprone.annotations.CheckReturnValue;
 import io.relaymem.api.Limits;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.filter.Filter;
@@ -8,7 +9,8 @@ import io.relaymem.api.parse.Utf8;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A builder for one recall. The client copies its state when the recall is submitted. */
+/** One recall. It is immutable: each method that sets an option returns a copy. */
+@CheckReturnValue
 public final class Query {
     /** The recall to build. */
     private enum Kind {
@@ -34,6 +36,19 @@ public final class Query {
         this.vector = vector.clone();
     }
 
+    private Query(Query source) {
+        kind = source.kind;
+        id = source.id;
+        vector = source.vector;
+        tags = source.tags;
+        filter = source.filter;
+        limit = source.limit;
+        cursor = source.cursor;
+        minScore = source.minScore;
+        minIndex = source.minIndex;
+        allFields = source.allFields;
+    }
+
     public static Query get(String id) {
         return new Query(Kind.GET, id);
     }
@@ -51,11 +66,12 @@ public final class Query {
     /** Restricts a list or search to the memories that have all {@code tags}. */
     public Query withTags(String... tags) {
         requireApplicable("tags", kind != Kind.GET);
-        this.tags = Arguments.encodeTags(tags);
-        return this;
+        Query copy = new Query(this);
+        copy.tags = Arguments.encodeTags(tags);
+        return copy;
     }
 
-    /** Restricts a list or search to the memories that satisfy {@code filter} as it is now. */
+    /** Restricts a list or search to the memories that satisfy {@code filter}. */
     public Query withFilter(MemoryFilter filter) {
         return withFilter(filter.toJson());
     }
@@ -63,39 +79,45 @@ public final class Query {
     /** Sets the filter from its JSON form. */
     public Query withFilter(String json) {
         requireApplicable("filter", kind != Kind.GET);
-        filter = JsonRequestParser.parseFilter(Utf8.encodeText("filter", json));
-        return this;
+        Query copy = new Query(this);
+        copy.filter = JsonRequestParser.parseFilter(Utf8.encodeText("filter", json));
+        return copy;
     }
 
     public Query withLimit(int limit) {
         requireApplicable("limit", kind != Kind.GET);
-        this.limit = limit;
-        return this;
+        Query copy = new Query(this);
+        copy.limit = limit;
+        return copy;
     }
 
     /** Continues a list after the page that returned {@code cursor}; null selects the first page. */
     public Query withCursor(@Nullable String cursor) {
         requireApplicable("cursor", kind == Kind.LIST);
-        this.cursor = cursor == null ? null : Utf8.encodeText("cursor", cursor);
-        return this;
+        Query copy = new Query(this);
+        copy.cursor = cursor == null ? null : Utf8.encodeText("cursor", cursor);
+        return copy;
     }
 
     public Query withMinScore(double minScore) {
         requireApplicable("minScore", kind == Kind.SEARCH);
-        this.minScore = minScore;
-        return this;
+        Query copy = new Query(this);
+        copy.minScore = minScore;
+        return copy;
     }
 
     /** Accepts any state at least as new as the log index {@code minIndex}, instead of a linearizable answer. */
     public Query withMinIndex(long minIndex) {
-        this.minIndex = minIndex;
-        return this;
+        Query copy = new Query(this);
+        copy.minIndex = minIndex;
+        return copy;
     }
 
     /** Also returns each memory's vector and timestamps. */
     public Query withAllFields() {
-        allFields = true;
-        return this;
+        Query copy = new Query(this);
+        copy.allFields = true;
+        return copy;
     }
 
     private void requireApplicable(String option, boolean applicable) {

@@ -71,8 +71,13 @@ final class MemoryTools {
                 .path("id")
                 .asText(UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).toString());
         Change change = Change.remember(id, text);
-        arguments.optional("metadata").ifPresent(metadata -> change.withMetadata(metadata.toString()));
-        arguments.optional("ttl_seconds").ifPresent(seconds -> change.withTtl(Duration.ofSeconds(seconds.longValue())));
+        if (arguments.has("metadata")) {
+            change = change.withMetadata(arguments.get("metadata").toString());
+        }
+        if (arguments.has("ttl_seconds")) {
+            change = change.withTtl(
+                    Duration.ofSeconds(arguments.get("ttl_seconds").longValue()));
+        }
         WriteResult result = memory.applyChange(memory.addEmbedding(change, text, readTags(arguments)));
         return JSON.createObjectNode().put("id", id).put("version", result.index());
     }
@@ -83,8 +88,12 @@ final class MemoryTools {
         List<String> tags = readTags(arguments);
         Query query =
                 isList ? Query.list().withTags(tags.toArray(String[]::new)) : memory.createSearch(queryText, tags);
-        arguments.optional("filter").ifPresent(filter -> query.withFilter(filter.toString()));
-        arguments.optional("limit").ifPresent(limit -> query.withLimit(limit.intValue()));
+        if (arguments.has("filter")) {
+            query = query.withFilter(arguments.get("filter").toString());
+        }
+        if (arguments.has("limit")) {
+            query = query.withLimit(arguments.get("limit").intValue());
+        }
         ObjectNode result = JSON.createObjectNode();
         result.putArray("memories")
                 .addAll(memory.runQuery(query.withAllFields()).memories().stream()

@@ -118,7 +118,7 @@ final class Importer {
         Change change = Change.copyOf(write.line().memory());
         Long expiresAtMs = write.line().expiresAtMs();
         if (expiresAtMs != null) {
-            change.withTtl(
+            change = change.withTtl(
                     Duration.ofMillis(Math.clamp(expiresAtMs - System.currentTimeMillis(), 1, Limits.MAX_TTL_MS)));
         }
         return write.ifVersion() == Operation.ANY_VERSION ? change : change.ifVersion(write.ifVersion());

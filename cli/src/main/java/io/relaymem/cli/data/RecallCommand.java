@@ -63,11 +63,11 @@ public final class RecallCommand extends DataCommand {
     @Override
     void runCommand(RelaymemClient client) {
         Query query = createQuery();
-        Optional.ofNullable(tags).ifPresent(query::withTags);
-        Optional.ofNullable(filter).ifPresent(query::withFilter);
-        Optional.ofNullable(limit).ifPresent(query::withLimit);
-        Optional.ofNullable(cursor).ifPresent(query::withCursor);
-        Optional.ofNullable(minScore).ifPresent(query::withMinScore);
+        query = tags == null ? query : query.withTags(tags);
+        query = filter == null ? query : query.withFilter(filter);
+        query = limit == null ? query : query.withLimit(limit);
+        query = cursor == null ? query : query.withCursor(cursor);
+        query = minScore == null ? query : query.withMinScore(minScore);
         if (countOnly) {
             Count count = client.count(namespace, query);
             printLine(json ? JsonNodeFactory.instance.pojoNode(count) : count.count());

@@ -2,7 +2,6 @@ package io.relaymem.cli.data;
 
 import io.relaymem.client.Change;
 import java.time.Duration;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -37,9 +36,8 @@ public final class RememberCommand extends WriteCommand {
     @Override
     Change createChange() {
         Change change = Change.remember(id, text).withTags(tags);
-        Optional.ofNullable(metadata).ifPresent(change::withMetadata);
-        Optional.ofNullable(vector).map(VectorArgument::components).ifPresent(change::withVector);
-        Optional.ofNullable(ttlMs).map(Duration::ofMillis).ifPresent(change::withTtl);
-        return change;
+        change = metadata == null ? change : change.withMetadata(metadata);
+        change = vector == null ? change : change.withVector(vector.components());
+        return ttlMs == null ? change : change.withTtl(Duration.ofMillis(ttlMs));
     }
 }
