@@ -8,16 +8,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * A write as the log stores it: a header, the namespace, and the mutations.
  *
+ * @param version the format version, which also selects the rules by which the command is applied
  * @param requestKey a fingerprint of the namespace and the request id
  * @param requestTimeMs the time in a UUIDv7 request id, or {@link #NO_REQUEST_TIME}
  * @param contentHash a hash of the encoded mutations, which detects a request id that is reused with other contents
  */
 public record Command(
-        byte[] namespace, byte[] requestKey, long requestTimeMs, long contentHash, List<Mutation> mutations) {
+        int version,
+        byte[] namespace,
+        byte[] requestKey,
+        long requestTimeMs,
+        long contentHash,
+        List<Mutation> mutations) {
     public static final int REQUEST_KEY_BYTES = 12;
     public static final long NO_REQUEST_TIME = -1;
 
-    private static final byte FORMAT_VERSION = 2;
+    /** The version that release 0.1.0 wrote. Replicas replay it from different indexes, so its rules never change. */
+    public static final byte VERSION_2 = 2;
+
+    private static final byte FORMAT_VERSION = 3;
 
     /** The request-id table stores a batch's count in 10 bits. */
     private static final int MAX_MUTATION_COUNT = 1_023;
@@ -53,7 +62,7 @@ public record Command(
 
     /** Returns the command, whose bodies are views of {@code input}, or null if it is malformed or truncated. */
     public static @Nullable Command decode(UnsafeBuffer input, int dimension) {
-        if (input.capacity() < HEADER_BYTES || input.getByte(0) != FORMAT_VERSION) {
+        if (input.capacity() < HEADER_BYTES || input.getByte(0) < VERSION_2 || input.getByte(0) > FORMAT_VERSION) {
             return null;
         }
         int namespaceLength = input.getChar(NAMESPACE_LENGTH);
@@ -67,6 +76,7 @@ public record Command(
             offset += mutation.getEncodedSize();
         }
         return new Command(
+                input.getByte(0),
                 Buffers.copyRange(input, HEADER_BYTES, namespaceLength),
                 Buffers.copyRange(input, REQUEST_KEY, REQUEST_KEY_BYTES),
                 input.getLong(REQUEST_TIME),

@@ -127,6 +127,7 @@ public final class SnapshotLoader {
         state.setSettings(decoded.settings());
         state.setLastTimestampMs(decoded.lastTimestampMs());
         state.getRequestIds().beginRestore(decoded.requestIdHeadOffset(), decoded.evictedRequestTimeMs());
+        state.getSections().restore(decoded.sections());
     }
 
     private void requireCompleteFrames() {

@@ -3,9 +3,14 @@ package io.relaymem.engine.snapshot;
 import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.store.EngineState;
+import io.relaymem.engine.store.SummarySections;
 import java.nio.ByteBuffer;
 
-/** The scalar values of a snapshot. Its {@code digest} lets a restore verify the state that it built. */
+/**
+ * The scalar values of a snapshot. Its {@code digest} lets a restore verify the state that it built.
+ *
+ * @param sections the encoded {@link SummarySections}, which fill the rest of the frame; version 1 has none
+ */
 record Summary(
         int dimension,
         long index,
@@ -13,8 +18,9 @@ record Summary(
         long lastTimestampMs,
         long requestIdHeadOffset,
         long evictedRequestTimeMs,
-        Settings settings) {
-    private static final int FORMAT_VERSION = 1;
+        Settings settings,
+        byte[] sections) {
+    private static final int FORMAT_VERSION = 2;
 
     static Summary of(EngineState state) {
         return new Summary(
@@ -24,14 +30,15 @@ record Summary(
                 state.getLastTimestampMs(),
                 state.getRequestIds().getEntries().getHeadOffset(),
                 state.getRequestIds().getEvictedRequestTimeMs(),
-                state.getSettings());
+                state.getSettings(),
+                state.getSections().encode());
     }
 
     static Summary decode(ByteBuffer input) {
         int version = input.getInt();
-        if (version != FORMAT_VERSION) {
+        if (version < 1 || version > FORMAT_VERSION) {
             throw new IllegalArgumentException(
-                    "snapshot format version is " + version + ", expected " + FORMAT_VERSION);
+                    "snapshot format version is " + version + ", expected 1 to " + FORMAT_VERSION);
         }
         return new Summary(
                 input.getInt(),
@@ -40,11 +47,13 @@ record Summary(
                 input.getLong(),
                 input.getLong(),
                 input.getLong(),
-                Settings.decode(input));
+                Settings.decode(input),
+                Buffers.readArray(input, input.remaining()));
     }
 
     byte[] encode() {
-        return Buffers.allocate(2 * Integer.BYTES + 5 * Long.BYTES + Settings.ENCODED_BYTES)
+        byte[] encodedSettings = settings.encode();
+        return Buffers.allocate(2 * Integer.BYTES + 5 * Long.BYTES + encodedSettings.length + sections.length)
                 .putInt(FORMAT_VERSION)
                 .putInt(dimension)
                 .putLong(index)
@@ -52,7 +61,8 @@ record Summary(
                 .putLong(lastTimestampMs)
                 .putLong(requestIdHeadOffset)
                 .putLong(evictedRequestTimeMs)
-                .put(settings.encode())
+                .put(encodedSettings)
+                .put(sections)
                 .array();
     }
 }

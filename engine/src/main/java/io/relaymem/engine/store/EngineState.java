@@ -18,6 +18,7 @@ public final class EngineState implements AutoCloseable {
     private final Allocator requestIdAllocator = new Allocator();
 
     private final CommandQueue commands = new CommandQueue(this);
+    private final SummarySections sections = new SummarySections();
     private final int dimension;
     private final long hashSeed;
     private final MemoryStore memories;
@@ -86,6 +87,10 @@ public final class EngineState implements AutoCloseable {
         return requestIds;
     }
 
+    public SummarySections getSections() {
+        return sections;
+    }
+
     public Settings getSettings() {
         return settings;
     }
@@ -103,10 +108,13 @@ public final class EngineState implements AutoCloseable {
         this.lastTimestampMs = lastTimestampMs;
     }
 
-    /** Combines the sums of the memories' and request ids' hashes with the settings. Takes constant time. */
+    /** Combines the sums of the memories' and request ids' hashes with the settings and sections. Takes constant time. */
     public long computeDigest() {
         return StableHash.HASHER.hashLongLongLongToLong(
-                memories.getDigest(), requestIds.getDigest(), StableHash.HASHER.hashBytesToLong(settings.encode()));
+                        memories.getDigest(),
+                        requestIds.getDigest(),
+                        StableHash.HASHER.hashBytesToLong(settings.encode()))
+                + sections.computeDigest();
     }
 
     /** Waits for running recalls, then frees all native memory. */
