@@ -6,8 +6,8 @@ import java.security.SecureRandom;
 import java.time.Duration;
 
 /**
- * A node's configuration of its engine. All values but {@code dimension} and {@code hashSeed} are only proposals: the
- * engine uses them until the log supplies a leader's settings.
+ * A node's configuration of its engine. All values but {@code dimension} and {@code hashSeed} are only proposals: those
+ * of a cluster's first leader become its settings.
  *
  * @param maxRequestIdCount the number of request ids at which writes get {@code OVERLOADED} until one can be evicted
  * @param hashSeed the secret of the hash tables; it affects the order of a snapshot's namespaces, but no result or digest
@@ -66,7 +66,13 @@ public record EngineOptions(
     }
 
     Settings toSettings() {
-        return new Settings(maxMemoryBytes, requestIdRetentionMs, maxRequestIdCount, maxExpiriesPerEntry);
+        return new Settings(
+                maxMemoryBytes,
+                requestIdRetentionMs,
+                maxRequestIdCount,
+                maxExpiriesPerEntry,
+                Settings.UNLIMITED_RETENTION,
+                0);
     }
 
     private static void requireRange(String name, long value, long min, long max) {

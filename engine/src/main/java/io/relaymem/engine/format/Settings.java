@@ -1,20 +1,45 @@
 package io.relaymem.engine.format;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** The replicated limits that decide the result of applying an entry. They change only through the log. */
-public record Settings(long maxMemoryBytes, long requestIdRetentionMs, int maxRequestIdCount, int maxExpiriesPerEntry) {
-    public static final int ENCODED_BYTES = 1 + 2 * Long.BYTES + 2 * Integer.BYTES;
+/**
+ * The replicated limits that decide the result of applying an entry. They change only through the log.
+ *
+ * @param fingerprintRetentionMs how long the fingerprint of an evicted request id is kept, or {@link #UNLIMITED_RETENTION}
+ * @param revision the number of changes since the cluster was created
+ */
+public record Settings(
+        long maxMemoryBytes,
+        long requestIdRetentionMs,
+        int maxRequestIdCount,
+        int maxExpiriesPerEntry,
+        long fingerprintRetentionMs,
+        long revision) {
+    public static final long UNLIMITED_RETENTION = Long.MAX_VALUE;
 
-    private static final byte FORMAT_VERSION = 1;
+    private static final int VERSION_1_BYTES = 1 + 2 * Long.BYTES + 2 * Integer.BYTES;
+    public static final int ENCODED_BYTES = VERSION_1_BYTES + 2 * Long.BYTES;
+
+    private static final long UNCHANGED = -1;
+    private static final byte VERSION_1 = 1;
+    private static final byte FORMAT_VERSION = 2;
 
     public static Settings decode(ByteBuffer input) {
         byte version = input.get();
-        if (version != FORMAT_VERSION) {
+        if (version != VERSION_1 && version != FORMAT_VERSION) {
             throw new IllegalArgumentException(
-                    "settings format version is " + version + ", expected " + FORMAT_VERSION);
+                    "settings format version is " + version + ", expected 1 or " + FORMAT_VERSION);
         }
-        return new Settings(input.getLong(), input.getLong(), input.getInt(), input.getInt());
+        return new Settings(
+                input.getLong(),
+                input.getLong(),
+                input.getInt(),
+                input.getInt(),
+                version == VERSION_1 ? UNLIMITED_RETENTION : input.getLong(),
+                version == VERSION_1 ? 0 : input.getLong());
     }
 
     public byte[] encode() {
@@ -24,6 +49,57 @@ public record Settings(long maxMemoryBytes, long requestIdRetentionMs, int maxRe
                 .putLong(requestIdRetentionMs)
                 .putInt(maxRequestIdCount)
                 .putInt(maxExpiriesPerEntry)
+                .putLong(fingerprintRetentionMs)
+                .putLong(revision)
                 .array();
+    }
+
+    /** Returns the payload of an entry that creates the next revision. A null argument keeps the value in force. */
+    public byte[] encodeChange(@Nullable Long newMaxMemoryBytes, @Nullable Long newFingerprintRetentionMs) {
+        return createRevision(
+                        Objects.requireNonNullElse(newMaxMemoryBytes, UNCHANGED),
+                        Objects.requireNonNullElse(newFingerprintRetentionMs, UNCHANGED))
+                .encode();
+    }
+
+    /**
+     * Returns the settings after an entry with {@code payload}. The history's first entry sets them. After that, only the
+     * next revision does, so neither a new leader's start entry nor a delayed change has an effect. An entry of format
+     * version 1 always replaces them, as it did when it was written.
+     */
+    public Settings applyEntry(ByteBuffer payload, boolean isFirstEntry) {
+        boolean isUnconditional = isFirstEntry || payload.get(payload.position()) == VERSION_1;
+        Settings proposed = decode(payload);
+        if (isUnconditional) {
+            return proposed;
+        }
+        if (proposed.revision != revision + 1) {
+            return this;
+        }
+        return createRevision(
+                proposed.maxMemoryBytes == UNCHANGED ? maxMemoryBytes : proposed.maxMemoryBytes,
+                proposed.fingerprintRetentionMs == UNCHANGED
+                        ? fingerprintRetentionMs
+                        : proposed.fingerprintRetentionMs);
+    }
+
+    /** Settings that format version 1 can express keep its hash, which the digests in its snapshots include. */
+    public long computeHash() {
+        byte[] encoded = encode();
+        if (fingerprintRetentionMs == UNLIMITED_RETENTION && revision == 0) {
+            encoded = Arrays.copyOf(encoded, VERSION_1_BYTES);
+            encoded[0] = VERSION_1;
+        }
+        return StableHash.HASHER.hashBytesToLong(encoded);
+    }
+
+    private Settings createRevision(long newMaxMemoryBytes, long newFingerprintRetentionMs) {
+        return new Settings(
+                newMaxMemoryBytes,
+                requestIdRetentionMs,
+                maxRequestIdCount,
+                maxExpiriesPerEntry,
+                newFingerprintRetentionMs,
+                revision + 1);
     }
 }

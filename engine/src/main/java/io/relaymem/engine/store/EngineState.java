@@ -111,9 +111,7 @@ public final class EngineState implements AutoCloseable {
     /** Combines the sums of the memories' and request ids' hashes with the settings and sections. Takes constant time. */
     public long computeDigest() {
         return StableHash.HASHER.hashLongLongLongToLong(
-                        memories.getDigest(),
-                        requestIds.getDigest(),
-                        StableHash.HASHER.hashBytesToLong(settings.encode()))
+                        memories.getDigest(), requestIds.getDigest(), settings.computeHash())
                 + sections.computeDigest();
     }
 
