@@ -1,6 +1,7 @@
 """The changes that a write applies."""
 
 from collections.abc import Collection, Mapping
+from contextlib import suppress
 from dataclasses import KW_ONLY, dataclass
 from typing import TypeAlias
 
@@ -14,8 +15,22 @@ Metadata: TypeAlias = Mapping[str, object]
 """A JSON object."""
 
 
+class _Content:
+    """Copies the collections of a change, so that the caller can reuse them for the next change of a batch."""
+
+    def __post_init__(self) -> None:
+        fields = vars(self)
+        # Encoding reports an invalid value, such as a zero-dimensional array or circular metadata.
+        for name in ("tags", "vector"):
+            if isinstance(fields[name], Collection) and not isinstance(fields[name], str):
+                with suppress(TypeError):
+                    fields[name] = list(fields[name])
+        with suppress(RecursionError):
+            fields["metadata"] = _copy_json(fields["metadata"])
+
+
 @dataclass(frozen=True)
-class Remember:
+class Remember(_Content):
     """Inserts or replaces a whole memory. `if_version` requires that version, and 0 requires absence."""
 
     id: str
@@ -29,7 +44,7 @@ class Remember:
 
 
 @dataclass(frozen=True)
-class Update:
+class Update(_Content):
     """Replaces the fields that are not None in an existing memory. Empty `tags` remove all tags."""
 
     id: str
@@ -57,3 +72,9 @@ Change: TypeAlias = Remember | Update | Forget
 def list_tags(tags: Tags) -> list[str]:
     """Return `tags` as a list. A string is one tag, not a collection of characters."""
     return [tags] if isinstance(tags, str) else sorted(tags)
+
+
+def _copy_json(value: object) -> object:
+    if isinstance(value, Mapping):
+        return {key: _copy_json(member) for key, member in value.items()}
+    return [_copy_json(element) for element in value] if isinstance(value, list | tuple) else value
