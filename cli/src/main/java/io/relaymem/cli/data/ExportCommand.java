@@ -3,6 +3,7 @@ package io.relaymem.cli.data;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.relaymem.client.Query;
 import io.relaymem.client.RelaymemClient;
 import io.relaymem.storage.file.LocalDisk;
 import java.io.BufferedWriter;
@@ -28,7 +29,7 @@ public final class ExportCommand extends DataCommand {
     @Parameters(
             arity = "0..1",
             paramLabel = "FILE",
-            description = "Replaced once the export is complete (default, or -: standard output).")
+            description = "A new file, or an earlier export of the same namespaces (default, or -: standard output).")
     private @Nullable Path file;
 
     @Option(
@@ -39,6 +40,9 @@ public final class ExportCommand extends DataCommand {
 
     @Option(names = "--prefix", paramLabel = "PREFIX", description = "Exports only the namespaces with this prefix.")
     private @Nullable String prefix;
+
+    @Option(names = "--overwrite", description = "Replaces FILE whatever it holds, even by an empty export.")
+    private boolean overwrite;
 
     @Option(names = "--json", description = "Prints the summary as one JSON object.")
     private boolean json;
@@ -78,6 +82,14 @@ public final class ExportCommand extends DataCommand {
                 || (Files.exists(target) && !Files.isRegularFile(target))) {
             throw new IllegalArgumentException("FILE must be a regular file in an existing directory, got " + path);
         }
+        boolean replacesFile = overwrite || Files.exists(target);
+        ExportReplacement replacement = new ExportReplacement(
+                target,
+                this::isSelected,
+                namespace -> client.count(namespace, Query.list()).count() > 0);
+        if (!overwrite) {
+            replacement.requireEarlierExport();
+        }
         Path temporaryFile = Files.createTempFile(directory, "relaymem-export-", ".partial");
         temporaryFile.toFile().deleteOnExit();
         try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
@@ -87,11 +99,21 @@ public final class ExportCommand extends DataCommand {
                     line -> writer.append(TerminalText.escapeControls(line)).append('\n'));
             writer.flush();
             channel.force(true);
+            if (!overwrite) {
+                replacement.requireLines(lineCount);
+            }
+            if (!replacesFile) {
+                replacement.requireEarlierExport(); // Another process may have created the file meanwhile.
+            }
             Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
             new LocalDisk().syncDirectory(directory);
         } finally {
             Files.deleteIfExists(temporaryFile);
         }
+    }
+
+    private boolean isSelected(String namespace) {
+        return namespaces == null ? prefix == null || namespace.startsWith(prefix) : namespaces.contains(namespace);
     }
 
     private void exportLines(RelaymemClient client, LineSink output) {

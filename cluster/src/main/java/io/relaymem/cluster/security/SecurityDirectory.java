@@ -1,9 +1,11 @@
 package io.relaymem.cluster.security;
 
+import io.relaymem.cluster.ClusterException;
 import io.relaymem.server.config.PrivateFiles;
 import io.relaymem.server.config.TlsConfig;
 import io.relaymem.server.security.TokenEntry;
 import io.relaymem.server.security.TokenFile;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -14,6 +16,7 @@ import java.util.List;
 public record SecurityDirectory(Path root) {
     private static final int CLUSTER_SECRET_BYTES = 32;
     private static final String OPERATOR_TOKEN_NAME = "operator";
+    private static final String CA_KEY_FILE_NAME = "ca.key";
     private static final TlsConfig NODE_FILES =
             new TlsConfig(Path.of("node.pem"), Path.of("node.key"), Path.of("ca.pem"));
 
@@ -45,6 +48,7 @@ public record SecurityDirectory(Path root) {
     /** Creates the tokens file with one operator token, unless it exists. */
     public void createTokens() {
         if (!Files.exists(getTokensFile())) {
+            requireAbsent(getOperatorTokenFile(), getTokensFile());
             String token = TokenFileEditor.generateToken();
             PrivateFiles.writeText(getOperatorTokenFile(), token + "\n");
             TokenFile.writeTokens(
@@ -59,6 +63,7 @@ public record SecurityDirectory(Path root) {
      * and returns their relative paths. Creates the authority if it is absent.
      */
     public TlsConfig issueCertificate(List<String> hosts, Path outputDirectory) {
+        requireNoOtherAuthority(outputDirectory);
         CertifiedKey authority = openAuthority();
         authority
                 .issueCertificate(hosts)
@@ -69,9 +74,36 @@ public record SecurityDirectory(Path root) {
         return NODE_FILES;
     }
 
-    private CertifiedKey openAuthority() {
-        Path keyFile = root.resolve("ca.key");
+    /** A mistyped directory must replace neither a node's files by those of a new authority, nor another authority. */
+    private void requireNoOtherAuthority(Path outputDirectory) {
+        Path outputCaFile = outputDirectory.resolve(NODE_FILES.caFile());
         if (!Files.exists(getCaFile())) {
+            requireAbsent(outputCaFile, getCaFile());
+            requireAbsent(outputDirectory.resolve(NODE_FILES.keyFile()), getCaFile());
+        }
+        try {
+            if (Files.exists(outputCaFile)
+                    && Files.exists(outputDirectory.resolve(CA_KEY_FILE_NAME))
+                    && !Files.isSameFile(outputDirectory, root)) {
+                throw new ClusterException(
+                        outputDirectory + " holds another certificate authority; use another output directory");
+            }
+        } catch (IOException e) {
+            throw ClusterException.fromIoFailure("read " + outputDirectory, e);
+        }
+    }
+
+    private static void requireAbsent(Path file, Path missingFile) {
+        if (Files.exists(file)) {
+            throw new ClusterException(
+                    file + " exists, but " + missingFile + " is missing; restore that file, or use another directory");
+        }
+    }
+
+    private CertifiedKey openAuthority() {
+        Path keyFile = root.resolve(CA_KEY_FILE_NAME);
+        if (!Files.exists(getCaFile())) {
+            requireAbsent(keyFile, getCaFile());
             CertifiedKey.createAuthority().writeFiles(getCaFile(), keyFile);
         }
         return CertifiedKey.readFiles(getCaFile(), keyFile);

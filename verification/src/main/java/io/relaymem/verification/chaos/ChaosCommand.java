@@ -78,6 +78,9 @@ public final class ChaosCommand implements Callable<Integer> {
         output.requireAtLeast("--duration", durationSeconds, 1);
         output.requireAtLeast("--rate", rate, 0);
         output.requireAtLeast("--background-rate", backgroundRate, 0);
+        if (reportFile != null) {
+            HtmlReport.requireReplaceable(reportFile);
+        }
         ProgressPrinter progress = output.createProgressPrinter();
         Path runDirectory = directory == null ? Files.createTempDirectory("relaymem-chaos-") : directory;
         ScenarioRunner runner = new ScenarioRunner(runDirectory, progress::printStep);
