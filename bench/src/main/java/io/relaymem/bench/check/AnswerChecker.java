@@ -181,15 +181,16 @@ public final class AnswerChecker {
                     keys.formatKey(key) + " has revision " + revision
                             + ", which is neither acknowledged nor in flight");
         }
+        long acknowledgedIndex = states.getIndex(recall.namespace(), state);
         boolean versionValid = version <= reply.getIndex()
-                && (acknowledged ? version == KeyStates.getIndex(state) : version > KeyStates.getIndex(state));
+                && (acknowledged ? version == acknowledgedIndex : version > acknowledgedIndex);
         return versionValid
                 || reply.getIndex() == NO_INDEX
                 || reportViolation(
                         Kind.CONTENT,
                         recall,
                         keys.formatKey(key) + " has version " + version + " at index " + reply.getIndex()
-                                + "; its last acknowledged index is " + KeyStates.getIndex(state));
+                                + "; its last acknowledged index is " + acknowledgedIndex);
     }
 
     private void checkAbsence(int key, long sentNanos) {

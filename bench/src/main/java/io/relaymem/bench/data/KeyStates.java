@@ -7,8 +7,8 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * The last acknowledged write of each key and whether another is in flight, shared by all generator threads. A key has
  * at most one write in flight, so its revisions have a known order even if the system reports no log index.
  *
- * <p>A state is one long: from the high bits down, the write's index, its revision, and three flags. The initial state
- * is revision 0, absent.
+ * <p>A state is one long: from the high bits down, the low 37 bits of the write's index, its revision, and three flags.
+ * The initial state is revision 0, absent.
  */
 public final class KeyStates {
     private static final long PRESENT = 1;
@@ -44,8 +44,11 @@ public final class KeyStates {
         return (int) (state >> REVISION_SHIFT) & MAX_REVISION;
     }
 
-    public static long getIndex(long state) {
-        return state >> INDEX_SHIFT;
+    /** Returns the index of the write in {@code state}. Its high bits follow from the highest index of its namespace. */
+    public long getIndex(int namespace, long state) {
+        long highestIndex = namespaceIndexes.get(namespace);
+        long distance = ((highestIndex - (state >>> INDEX_SHIFT)) << INDEX_SHIFT) >>> INDEX_SHIFT;
+        return getRevision(state) == 0 ? 0 : highestIndex - distance;
     }
 
     public long getState(int key) {
