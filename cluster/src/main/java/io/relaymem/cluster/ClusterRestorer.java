@@ -1,13 +1,48 @@
 package io.relaymem.cluster;
 
+import io.relaymem.cluster.security.SecurityDirectory;
+import io.relaymem.server.config.FleetCluster;
+import io.relaymem.server.config.FleetNode;
 import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.file.LocalDisk;
 import io.relaymem.storage.snapshot.BackupFile;
+import io.relaymem.storage.snapshot.BackupHeader;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /** Creates the files of a new local cluster, with a new cluster id, whose nodes all start from one backup. */
 public final class ClusterRestorer {
     private ClusterRestorer() {}
+
+    /**
+     * Returns the default options of a cluster that is restored in {@code path}. If a local fleet lists that directory,
+     * they have its slots and addresses, and the security of the fleet.
+     */
+    public static ClusterOptions.Builder createDefaultOptions(Path path, BackupHeader header) {
+        ClusterOptions.Builder options =
+                ClusterOptions.builder().dimension(header.dimension()).maxMemoryBytes(header.maxMemoryBytes());
+        ClusterDirectory directory = new ClusterDirectory(path);
+        if (directory.root().getParent() == null
+                || !FleetDirectory.ofCluster(directory).hasFleet()) {
+            return options;
+        }
+        FleetDirectory fleet = FleetDirectory.ofCluster(directory);
+        SecurityDirectory security = SecurityDirectory.resolveIn(fleet.root());
+        List<FleetCluster> clusters = fleet.readMap().clusters();
+        for (FleetCluster cluster : clusters) {
+            if (cluster.getNode(1).dataDir() != null
+                    && fleet.getCluster(cluster.name()).equals(directory)) {
+                options.fleet(new FleetShare(cluster.name(), cluster.slots(), clusters.size()))
+                        .nodeCount(cluster.nodes().size())
+                        .basePort(cluster.getNode(1).respPort() - 1)
+                        .hosts(cluster.nodes().stream().map(FleetNode::host).toList())
+                        .tokens(Files.exists(security.getTokensFile()))
+                        .tls(Files.exists(security.getCaFile()));
+            }
+        }
+        return options;
+    }
 
     public static void restoreCluster(Path path, ClusterOptions options, BackupFile backup) {
         ClusterDirectory directory = new ClusterDirectory(path);
@@ -16,6 +51,10 @@ public final class ClusterRestorer {
                 throw new ClusterException("--restore needs a new cluster, but " + path + " holds one");
             }
             // Before anything is written, so that a refused command can be repeated with another file.
+            FleetShare share = options.fleet();
+            if (share != null) {
+                new RestoreTarget(share.clusterName(), share.slots()).requireOwnBackup(backup);
+            }
             backup.verifyBackup().requireDimension(options.dimension());
             new ClusterFormatter(directory, options)
                     .formatCluster(config -> NodeStorage.restoreBackup(new LocalDisk(), config, backup));

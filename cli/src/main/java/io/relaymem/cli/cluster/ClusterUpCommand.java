@@ -9,8 +9,10 @@ import io.relaymem.cluster.ClusterRestorer;
 import io.relaymem.cluster.ClusterStatus;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.security.SecurityDirectory;
+import io.relaymem.server.config.SlotRange;
 import io.relaymem.storage.snapshot.BackupFile;
 import io.relaymem.storage.snapshot.BackupHeader;
+import io.relaymem.storage.snapshot.BackupOwner;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -56,10 +58,13 @@ final class ClusterUpCommand implements Runnable {
 
     private void restoreCluster(BackupFile backup) {
         BackupHeader header = backup.readHeader();
-        ClusterOptions.Builder defaults =
-                ClusterOptions.builder().dimension(header.dimension()).maxMemoryBytes(header.maxMemoryBytes());
-        ClusterRestorer.restoreCluster(
-                directory.getPath(), creation.applyTo(defaults).build(), backup);
+        ClusterOptions options = creation.applyTo(ClusterRestorer.createDefaultOptions(directory.getPath(), header))
+                .build();
+        ClusterRestorer.restoreCluster(directory.getPath(), options, backup);
+        BackupOwner owner = header.owner();
+        if (options.fleet() == null && owner != null && !owner.slots().equals(SlotRange.ALL.toString())) {
+            output.printWarning("this cluster is outside any fleet, and holds only the namespaces of " + owner);
+        }
     }
 
     private static String describeCredentials(LocalCluster cluster) {

@@ -8,7 +8,9 @@ import io.relaymem.cluster.admin.StorageClient;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.storage.snapshot.BackupFile;
 import io.relaymem.storage.snapshot.BackupHeader;
+import io.relaymem.storage.snapshot.BackupOwner;
 import java.time.Instant;
+import java.util.HexFormat;
 
 /** What a command did to a backup file, and what the file holds, as JSON or text. */
 public record BackupReport(String action, BackupFile file, BackupHeader header) {
@@ -25,10 +27,14 @@ public record BackupReport(String action, BackupFile file, BackupHeader header) 
 
     public ObjectNode toJson() {
         SnapshotMetadata metadata = header.snapshot().metadata();
+        BackupOwner owner = header.owner();
         return JsonNodeFactory.instance
                 .objectNode()
                 .put("file", file.path().toString())
                 .put("cluster_id", header.clusterId().toString())
+                .put("cluster", owner == null ? null : owner.clusterName())
+                .put("slots", owner == null ? null : owner.slots())
+                .put("backup_id", formatBackupId())
                 .put("index", metadata.getClientIndex())
                 .put("timestamp_ms", metadata.timestampMs())
                 .put("snapshot_bytes", header.snapshot().byteCount())
@@ -38,13 +44,19 @@ public record BackupReport(String action, BackupFile file, BackupHeader header) 
 
     public String formatText() {
         SnapshotMetadata metadata = header.snapshot().metadata();
-        return "%s %s: cluster %s at index %d (%s), %d bytes"
+        return "%s %s: cluster %s at index %d (%s), %d bytes, backup %s%s"
                 .formatted(
                         action,
                         file.path(),
                         header.clusterId(),
                         metadata.getClientIndex(),
                         Instant.ofEpochMilli(metadata.timestampMs()),
-                        header.snapshot().byteCount());
+                        header.snapshot().byteCount(),
+                        formatBackupId(),
+                        header.owner() == null ? "" : " of " + header.owner());
+    }
+
+    private String formatBackupId() {
+        return HexFormat.of().toHexDigits(header.snapshot().id());
     }
 }

@@ -5,6 +5,7 @@ import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.storage.snapshot.BackupFile;
 import io.relaymem.storage.snapshot.BackupHeader;
+import io.relaymem.storage.snapshot.BackupOwner;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
@@ -49,7 +50,12 @@ public record StorageClient(AdminClient admin, boolean local) {
                 UUID.fromString(result.path("cluster_id").asText()),
                 result.path("dimension").asInt(),
                 result.path("max_memory_bytes").asLong(),
-                parseSnapshot(result));
+                parseSnapshot(result),
+                result.has("slots")
+                        ? new BackupOwner(
+                                result.path("cluster").asText(),
+                                result.path("slots").asText())
+                        : null);
         file.writeBackup(header, offset -> readChunk(header.snapshot().id(), offset));
         return new Backup(header, result.has("digests") ? new DigestReport(result.get("digests")) : null);
     }

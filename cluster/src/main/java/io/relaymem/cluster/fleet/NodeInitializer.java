@@ -2,6 +2,7 @@ package io.relaymem.cluster.fleet;
 
 import io.relaymem.api.Credentials;
 import io.relaymem.cluster.ClusterException;
+import io.relaymem.cluster.RestoreTarget;
 import io.relaymem.cluster.admin.AdminClient;
 import io.relaymem.cluster.admin.AdminException;
 import io.relaymem.cluster.support.ParallelTasks;
@@ -37,6 +38,7 @@ public final class NodeInitializer {
         if (backup == null) {
             NodeStorage.format(new LocalDisk(), config.toStorageConfig());
         } else {
+            new RestoreTarget(config.clusterName(), config.listSlots()).requireOwnBackup(backup);
             backup.readHeader().requireDimension(config.settings().dimension());
             NodeStorage.restoreBackup(new LocalDisk(), config.toStorageConfig(), backup);
         }

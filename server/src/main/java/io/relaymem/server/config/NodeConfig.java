@@ -53,6 +53,11 @@ public record NodeConfig(
         }
     }
 
+    /** Returns the hash slots that this node's cluster owns. */
+    public List<SlotRange> listSlots() {
+        return fleet == null ? List.of(SlotRange.ALL) : fleet.slots();
+    }
+
     public NodeAddress getNode(int id) {
         return nodes.get(id - 1);
     }

@@ -3,7 +3,9 @@ package io.relaymem.server.config;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.relaymem.api.HashSlots;
+import java.util.BitSet;
 import java.util.List;
+import java.util.StringJoiner;
 
 /** An inclusive range of hash slots. Its JSON form is {@code [first, last]}. */
 public record SlotRange(int first, int last) {
@@ -19,6 +21,22 @@ public record SlotRange(int first, int last) {
         return new SlotRange(
                 Math.ceilDiv(index * HashSlots.SLOT_COUNT, rangeCount),
                 Math.ceilDiv((index + 1) * HashSlots.SLOT_COUNT, rangeCount) - 1);
+    }
+
+    /** Returns the same text for all lists of the same slots, such as {@code 0-99,200-299}. */
+    public static String formatSlots(List<SlotRange> ranges) {
+        BitSet slots = toBitSet(ranges);
+        StringJoiner text = new StringJoiner(",");
+        for (int first = slots.nextSetBit(0); first >= 0; first = slots.nextSetBit(slots.nextClearBit(first))) {
+            text.add(new SlotRange(first, slots.nextClearBit(first) - 1).toString());
+        }
+        return text.toString();
+    }
+
+    public static BitSet toBitSet(List<SlotRange> ranges) {
+        BitSet slots = new BitSet(HashSlots.SLOT_COUNT);
+        ranges.forEach(range -> slots.set(range.first, range.last + 1));
+        return slots;
     }
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)

@@ -12,6 +12,7 @@ import io.relaymem.consensus.request.CompactionOutcome;
 import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.request.StorageCommands;
 import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.config.SlotRange;
 import io.relaymem.server.request.Refusals;
 import io.relaymem.server.request.ReplicaGateway;
 import io.relaymem.server.status.StatusJson;
@@ -87,6 +88,8 @@ final class StorageEndpoints {
                 .put("node", config.nodeId())
                 .put("index", done.index())
                 .put("cluster_id", config.clusterId().toString())
+                .put("cluster", config.clusterName())
+                .put("slots", SlotRange.formatSlots(config.listSlots()))
                 .put("dimension", config.settings().dimension())
                 .put("max_memory_bytes", replica.getEngine().getStatistics().maxMemoryBytes())
                 // A string, because many JSON libraries round 64-bit integers.

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /** A snapshot in one file that belongs to no node. All methods block, and throw {@link StorageException}. */
 public record BackupFile(Path path) {
@@ -21,12 +22,8 @@ public record BackupFile(Path path) {
         byte[] readChunk(long offset);
     }
 
-    private interface ChunkSink {
-        void writeChunk(ByteBuffer chunk) throws IOException;
-    }
-
     private interface Reader {
-        void readBackup(BackupHeader header, DiskFile file) throws IOException;
+        void readBackup(BackupHeader header, BackupInstaller.SnapshotStream stream) throws IOException;
     }
 
     private static final int CHUNK_BYTES = 1 << 20;
@@ -66,24 +63,29 @@ public record BackupFile(Path path) {
 
     /** Verifies every byte against the checksums that the node computed when it encoded its state. */
     public BackupHeader verifyBackup() {
-        return openBackup((header, file) -> {
-            StreamParser parser = new StreamParser(header.snapshot());
-            copyStream(file, parser::parseBytes);
-            parser.requireComplete();
-        });
+        return readParts(_ -> {});
     }
 
     /** Makes the verified backup the snapshot of a {@code directory} that has no data files. */
     public void installSnapshot(DataDirectory directory) {
-        openBackup((header, file) -> {
-            try (PartWriter writer = new PartWriter(directory, 0)) {
-                SnapshotDownload download = new SnapshotDownload(header.snapshot(), writer);
-                copyStream(file, download::writeChunk);
-                directory.stageManifest(
-                        DataDirectory.SNAPSHOT_MANIFEST,
-                        download.createManifest().encode());
-                directory.commitManifest(DataDirectory.SNAPSHOT_MANIFEST);
-            }
+        openBackup((header, stream) -> BackupInstaller.installSnapshot(directory, header.snapshot(), stream));
+    }
+
+    /** Like {@link #verifyBackup}, and passes the bytes of all parts to {@code consumer}, which may reject them. */
+    public BackupHeader readParts(Consumer<ByteBuffer> consumer) {
+        return openBackup((header, stream) -> {
+            StreamParser parser = new StreamParser(header.snapshot(), new StreamParser.PartSink() {
+                @Override
+                public void writeBytes(ByteBuffer bytes) throws CorruptionException {
+                    try {
+                        consumer.accept(bytes);
+                    } catch (IllegalArgumentException malformed) {
+                        throw new CorruptionException("its snapshot", malformed);
+                    }
+                }
+            });
+            stream.copyTo(parser::parseBytes);
+            parser.requireComplete();
         });
     }
 
@@ -111,14 +113,14 @@ public record BackupFile(Path path) {
 
     private BackupHeader openBackup(Reader reader) {
         try (DiskFile file = DISK.openFile(path, OpenMode.READ)) {
-            ByteBuffer prefix = Buffers.allocate((int) Math.min(BackupHeader.BYTES, file.getSize()));
+            ByteBuffer prefix = Buffers.allocate((int) Math.min(BackupHeader.MAX_BYTES, file.getSize()));
             file.read(prefix, 0);
             BackupHeader header = BackupHeader.decode(prefix.flip());
-            long expectedSize = BackupHeader.BYTES + header.snapshot().byteCount();
+            long expectedSize = prefix.position() + header.snapshot().byteCount();
             if (file.getSize() != expectedSize) {
                 throw new CorruptionException("it has " + file.getSize() + " bytes, expected " + expectedSize);
             }
-            reader.readBackup(header, file);
+            reader.readBackup(header, sink -> copyStream(file, prefix.position(), sink));
             return header;
         } catch (CorruptionException damage) {
             throw new StorageException(path + " is not a valid backup: " + damage.getMessage());
@@ -127,10 +129,10 @@ public record BackupFile(Path path) {
         }
     }
 
-    private static void copyStream(DiskFile file, ChunkSink sink) throws IOException {
+    private static void copyStream(DiskFile file, long startOffset, BackupInstaller.ChunkSink sink) throws IOException {
         ByteBuffer buffer = DISK.allocateBuffer(CHUNK_BYTES);
         long size = file.getSize();
-        for (long offset = BackupHeader.BYTES; offset < size; offset += CHUNK_BYTES) {
+        for (long offset = startOffset; offset < size; offset += CHUNK_BYTES) {
             file.read(buffer.clear().limit((int) Math.min(CHUNK_BYTES, size - offset)), offset);
             sink.writeChunk(buffer.flip());
         }

@@ -3,38 +3,67 @@ package io.relaymem.storage.snapshot;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.storage.Buffers;
-import io.relaymem.storage.MetadataCodec;
 import io.relaymem.storage.StorageException;
 import io.relaymem.storage.file.CorruptionException;
 import java.nio.ByteBuffer;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The start of a backup file: magic, format version, these fields and a CRC-32C. The snapshot's stream follows.
+ * The start of a backup file: magic, format version, the header's size, these fields and a CRC-32C. The snapshot's stream
+ * follows.
  *
  * @param clusterId the cluster that the backup was taken from; it and the next two fields are that node's settings
+ * @param owner null if the node was of release 0.1.0. Format version 1 has neither an owner nor the header's size.
  */
-public record BackupHeader(UUID clusterId, int dimension, long maxMemoryBytes, SnapshotDescriptor snapshot) {
-    static final int BYTES = 3 * Integer.BYTES + 6 * Long.BYTES + SnapshotMetadata.ENCODED_BYTES;
+public record BackupHeader(
+        UUID clusterId,
+        int dimension,
+        long maxMemoryBytes,
+        SnapshotDescriptor snapshot,
+        @Nullable BackupOwner owner) {
+    /** Holds the longest possible list of slot ranges. */
+    static final int MAX_BYTES = 128 << 10;
 
     /** "RMEMBACK" in ASCII. */
     private static final long MAGIC = 0x4b4341424d454d52L;
 
-    private static final int CHECKSUM_OFFSET = BYTES - Integer.BYTES;
+    private static final int FORMAT_VERSION = 2;
+    private static final int VERSION_1_BYTES = 126;
+    private static final int SIZE_OFFSET = Long.BYTES + Integer.BYTES;
 
+    public BackupHeader(UUID clusterId, int dimension, long maxMemoryBytes, SnapshotDescriptor snapshot) {
+        this(clusterId, dimension, maxMemoryBytes, snapshot, null);
+    }
+
+    /** Decodes the header at the start of {@code input}, and leaves its position after the header. */
     static BackupHeader decode(ByteBuffer input) throws CorruptionException {
-        if (input.remaining() < BYTES || input.getLong() != MAGIC) {
+        if (input.remaining() < VERSION_1_BYTES || input.getLong() != MAGIC) {
             throw new CorruptionException("it does not start with a backup header");
         }
-        MetadataCodec.requireSupportedVersion(input.getInt(), "the backup");
-        if (input.getInt(CHECKSUM_OFFSET) != Buffers.computeChecksum(input, CHECKSUM_OFFSET)) {
+        int version = input.getInt();
+        if (version != 1 && version != FORMAT_VERSION) {
+            throw new StorageException(
+                    "the backup has format version %d, but this release reads versions 1 to %d; run the release that wrote it"
+                            .formatted(version, FORMAT_VERSION));
+        }
+        int byteCount = version == 1 ? VERSION_1_BYTES : input.getInt();
+        int checksumOffset = byteCount - Integer.BYTES;
+        if (byteCount < VERSION_1_BYTES
+                || byteCount > input.limit()
+                || input.getInt(checksumOffset) != Buffers.computeChecksum(input, checksumOffset)) {
             throw new CorruptionException("its header has a wrong checksum");
         }
-        return new BackupHeader(
+        BackupHeader header = new BackupHeader(
                 new UUID(input.getLong(), input.getLong()),
                 input.getInt(),
                 input.getLong(),
-                new SnapshotDescriptor(input.getLong(), input.getLong(), SnapshotMetadata.decode(input)));
+                new SnapshotDescriptor(input.getLong(), input.getLong(), SnapshotMetadata.decode(input)),
+                input.position() == checksumOffset
+                        ? null
+                        : BackupOwner.decode(input.duplicate().limit(checksumOffset)));
+        input.position(byteCount);
+        return header;
     }
 
     /** Throws {@link StorageException} unless a node with {@code configuredDimension} can load this backup. */
@@ -46,10 +75,17 @@ public record BackupHeader(UUID clusterId, int dimension, long maxMemoryBytes, S
     }
 
     ByteBuffer encode() {
-        ByteBuffer output = Buffers.allocate(BYTES).putLong(MAGIC).putInt(MetadataCodec.FORMAT_VERSION);
+        ByteBuffer output = Buffers.allocate(MAX_BYTES)
+                .putLong(MAGIC)
+                .putInt(FORMAT_VERSION)
+                .putInt(0);
         output.putLong(clusterId.getMostSignificantBits()).putLong(clusterId.getLeastSignificantBits());
         output.putInt(dimension).putLong(maxMemoryBytes).putLong(snapshot.id()).putLong(snapshot.byteCount());
         snapshot.metadata().encode(output);
-        return output.putInt(Buffers.computeChecksum(output, CHECKSUM_OFFSET)).flip();
+        if (owner != null) {
+            output.put(owner.encode());
+        }
+        output.putInt(SIZE_OFFSET, output.position() + Integer.BYTES);
+        return output.putInt(Buffers.computeChecksum(output, output.position())).flip();
     }
 }
