@@ -273,8 +273,9 @@ class SecuredClusterTest {
         runCommand("token", "add", "--file", file, "--name=b", "--operator").requireOutput();
         assertThat(Files.readString(file)).contains(TokenEntry.hashToken(token)).doesNotContain(token);
         assertOneLineError(runCommand("token", "add", "--file", file, "--name=a"), "exists already");
-        runCommand("token", "revoke", "--file", file, "--name=b").requireOutput();
-        assertOneLineError(runCommand("token", "revoke", "--file", file, "--name=b"), "no token named");
+        assertOneLineError(
+                runCommand("token", "revoke", "--file", file, "--name=b"), "no node has confirmed", "--endpoint");
+        assertOneLineError(runCommand("token", "revoke", "--file", file, "--name=c"), "no token named");
         assertThat(runCommand("token", "list", "--file", file).requireOutput()).isEqualTo("a: read [\"\"], write []\n");
     }
 

@@ -64,6 +64,7 @@ public record ClusterStatus(List<Member> members) {
     public JsonNode toJson() {
         ObjectNode json = JsonFiles.MAPPER.createObjectNode();
         json.put("leader", findLeader().map(NodeStatus::node).orElse(null));
+        NodeStatus.listWarnings(getStatuses()).forEach(json.putArray("warnings")::add);
         ArrayNode nodes = json.putArray("nodes");
         for (Member member : members) {
             ObjectNode node = member.node().toJson();

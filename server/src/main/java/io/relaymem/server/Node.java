@@ -68,7 +68,7 @@ public final class Node implements AutoCloseable {
         EventCounters events = new EventCounters(ReplicaListener.Event.values());
         ClientBudget budget = new ClientBudget(config.settings());
         DescriptorTable.reserveDescriptors(budget.getMaxConnections());
-        host = new ReplicaHost(config, loops.getFirst(), events, onFatalError);
+        host = new ReplicaHost(config, loops.getFirst(), events, security.getTokens(), onFatalError);
         recallWorkers = new RecallWorkers(onFatalError);
         processors = loops.stream()
                 .map(loop -> new RequestProcessor(loop, host, budget, recallWorkers))
@@ -76,7 +76,8 @@ public final class Node implements AutoCloseable {
         List<RequestCounters> counters =
                 processors.stream().map(RequestProcessor::getCounters).toList();
         gracefulStop = new GracefulStop(host, processors, budget);
-        operatorEndpoints = new OperatorEndpoints(host, host, new NodeMetrics(counters, budget, events));
+        operatorEndpoints =
+                new OperatorEndpoints(host, host, new NodeMetrics(counters, budget, events), security.getTokens());
         requestWarmup = new RequestWarmup(host, operatorEndpoints, onFatalError);
     }
 

@@ -24,6 +24,9 @@ import io.relaymem.server.loop.WakeupGrid;
 import io.relaymem.server.peer.PeerListener;
 import io.relaymem.server.peer.PeerTransport;
 import io.relaymem.server.request.ReplicaGateway;
+import io.relaymem.server.security.Revocations;
+import io.relaymem.server.security.TokenStatus;
+import io.relaymem.server.security.TokenStore;
 import io.relaymem.server.status.EventCounters;
 import io.relaymem.server.status.NodeReport;
 import io.relaymem.server.status.StatusSource;
@@ -61,6 +64,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     private final IoLoop loop;
     private final PeerTransport transport;
     private final CoreEnvironment environment;
+    private final @Nullable TokenStore tokens;
     private final IdleDetector idleDetector = new IdleDetector();
     private volatile @Nullable NodeCore core;
 
@@ -70,7 +74,13 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     private Generations appliedGenerations = Generations.INITIAL;
     private boolean acceptsClients;
 
-    ReplicaHost(NodeConfig config, IoLoop loop, EventCounters events, Consumer<Throwable> onFatalError) {
+    ReplicaHost(
+            NodeConfig config,
+            IoLoop loop,
+            EventCounters events,
+            @Nullable TokenStore tokens,
+            Consumer<Throwable> onFatalError) {
+        this.tokens = tokens;
         this.config = config;
         this.loop = loop;
         transport = new PeerTransport(config, loop, this);
@@ -138,6 +148,18 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     public void onDisconnected(int nodeId) {
         if (isLoaded()) {
             getReplica().onPeerDisconnected(nodeId);
+        }
+    }
+
+    @Override
+    public Revocations getRevocations() {
+        return tokens == null ? Revocations.NONE : tokens.getRevocations();
+    }
+
+    @Override
+    public void onRevocations(Revocations revocations) {
+        if (tokens != null) {
+            var _ = tokens.addRevocations(revocations);
         }
     }
 
@@ -252,6 +274,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     }
 
     private NodeReport createReport() {
+        TokenStatus tokenStatus = tokens == null ? TokenStatus.NONE : tokens.getStatus();
         NodeCore loaded = core;
         if (loaded == null) {
             return new NodeReport(
@@ -259,6 +282,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
                     LOADING_VIEW,
                     new ReplicaProgress(0, 0, 0, 0, 0, 0, 0, 0, List.of()),
                     new EngineStatistics(0, 0, 0, config.settings().maxMemoryBytes(), 0, 0, 0, 0),
+                    tokenStatus,
                     true,
                     environment.getLoadProgress());
         }
@@ -267,6 +291,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
                 getView(),
                 loaded.getReplica().getProgress(),
                 loaded.getEngine().getStatistics(),
+                tokenStatus,
                 false,
                 loaded.getDiagnosis().detail());
     }

@@ -13,10 +13,14 @@ import io.relaymem.cluster.security.CredentialOptions;
 public record HttpEndpoint(String host, int port, boolean https) {
     public AdminClient createAdmin(CredentialOptions options) {
         Credentials credentials = options.readCredentials();
-        // Otherwise the token would be sent unencrypted to an address that promises TLS.
+        checkCredentials(credentials);
+        return new AdminClient(host, port, credentials);
+    }
+
+    /** Without this check, the token would be sent unencrypted to an address that promises TLS. */
+    public void checkCredentials(Credentials credentials) {
         if (https && credentials.tlsContext() == null) {
             throw new ClusterException("an https endpoint needs --ca-file or RELAYMEM_CA_FILE");
         }
-        return new AdminClient(host, port, credentials);
     }
 }

@@ -37,7 +37,10 @@ public final class TextReports {
                                 .map(problem -> ": " + problem)
                                 .orElse(""));
         return summary + "\n"
-                + formatTable(CLUSTER_HEADER, status.members().stream().map(TextReports::formatMember));
+                + formatTable(CLUSTER_HEADER, status.members().stream().map(TextReports::formatMember))
+                + NodeStatus.listWarnings(status.getStatuses()).stream()
+                        .map(warning -> "\nWarning: " + warning)
+                        .collect(Collectors.joining());
     }
 
     public static String formatDigests(DigestReport report) {

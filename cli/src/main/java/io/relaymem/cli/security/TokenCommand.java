@@ -2,10 +2,15 @@ package io.relaymem.cli.security;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.relaymem.cli.option.EndpointConverter;
+import io.relaymem.cli.option.HttpEndpoint;
 import io.relaymem.cli.output.ReportOutput;
 import io.relaymem.cluster.ClusterException;
+import io.relaymem.cluster.security.CredentialOptions;
 import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.cluster.security.TokenFileEditor;
+import io.relaymem.cluster.security.TokenRevoker;
+import io.relaymem.cluster.security.TokenScope;
 import io.relaymem.server.security.TokenEntry;
 import io.relaymem.server.security.TokenFile;
 import java.nio.file.Files;
@@ -26,7 +31,7 @@ import picocli.CommandLine.Option;
         name = "token",
         description = "Adds, lists and revokes access tokens.",
         footer =
-                "A node follows the changes of its tokens file within a second. Copy the file to nodes on other machines.")
+                "A node loads a new token from its tokens file within a second. Copy the file to nodes on other machines.")
 public final class TokenCommand {
     private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -49,6 +54,31 @@ public final class TokenCommand {
                         tokensFile + " is missing; create a cluster that requires tokens with --tokens");
             }
             return tokensFile;
+        }
+    }
+
+    /** At most one of {@code --fleet} and {@code --endpoint}. */
+    static final class NodeOptions {
+        @Option(
+                names = "--fleet",
+                paramLabel = "FILE",
+                description = "The fleet file of the nodes that use the tokens.")
+        private @Nullable Path fleetFile;
+
+        @Option(
+                names = "--endpoint",
+                paramLabel = "HOST:PORT",
+                converter = EndpointConverter.class,
+                description = "The HTTP address of any node of the one cluster that uses the tokens.")
+        private @Nullable HttpEndpoint endpoint;
+
+        TokenScope createScope(Path tokensFile, CredentialOptions credentials) {
+            if (endpoint == null) {
+                return TokenScope.ofFleetFile(Objects.requireNonNull(fleetFile), tokensFile, credentials);
+            }
+            TokenScope scope = TokenScope.ofEndpoint(endpoint.host(), endpoint.port(), tokensFile, credentials);
+            endpoint.checkCredentials(scope.credentials());
+            return scope;
         }
     }
 
@@ -97,13 +127,26 @@ public final class TokenCommand {
                 tokens.stream().map(TokenCommand::describeToken).collect(Collectors.joining("\n")));
     }
 
-    @Command(name = "revoke", description = "Removes a token. Open connections lose their access too.")
+    @Command(
+            name = "revoke",
+            description =
+                    "Revokes a token on every node, also for open connections. Fails unless every node confirms that.",
+            footer =
+                    "--fleet or --endpoint is needed only for a file that no `cluster` or `fleet` command wrote. The command is safe to repeat.")
     void revokeToken(
             @ArgGroup(multiplicity = "1") FileOptions file,
+            @ArgGroup @Nullable NodeOptions nodes,
+            @Mixin CredentialOptions credentials,
             @Option(names = "--name", paramLabel = "NAME", required = true, description = "The token's name.")
                     String name,
             @Mixin ReportOutput output) {
-        new TokenFileEditor(file.resolveFile()).removeToken(name);
+        Path tokensFile = file.resolveFile();
+        TokenRevoker.revokeToken(
+                tokensFile,
+                name,
+                nodes == null
+                        ? TokenScope.findScope(tokensFile, credentials).orElse(null)
+                        : nodes.createScope(tokensFile, credentials));
         output.printReport(JSON.createObjectNode().put("revoked", name), "Revoked token " + name + ".");
     }
 

@@ -68,6 +68,16 @@ public record NodeStatus(
         return Optional.ofNullable(json.at("/recovery/quorum_problem").textValue());
     }
 
+    /** Returns the problems that do not keep the nodes from serving, each with its node's id. */
+    public static List<String> listWarnings(List<NodeStatus> statuses) {
+        return statuses.stream()
+                .flatMap(status -> status.json
+                        .path("warnings")
+                        .valueStream()
+                        .map(warning -> "node " + status.node + " " + warning.asText()))
+                .toList();
+    }
+
     public boolean isDiskCurrent() {
         return getDiskStatus().equals("current");
     }

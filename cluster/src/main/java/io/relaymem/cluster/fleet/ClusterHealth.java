@@ -62,6 +62,7 @@ public record ClusterHealth(FleetCluster cluster, List<NodeStatus> statuses, Map
                     .ifPresent(problems::add);
         }
         problems.addAll(listNodeProblems());
+        problems.addAll(NodeStatus.listWarnings(statuses));
         return problems;
     }
 

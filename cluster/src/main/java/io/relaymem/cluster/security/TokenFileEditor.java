@@ -2,6 +2,7 @@ package io.relaymem.cluster.security;
 
 import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.support.FileLocks;
+import io.relaymem.server.security.RevokedToken;
 import io.relaymem.server.security.TokenEntry;
 import io.relaymem.server.security.TokenFile;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Adds and removes the tokens of a node's {@code tokens_file}. Nodes that use the file follow each change. */
 public record TokenFileEditor(Path file) {
@@ -28,19 +30,44 @@ public record TokenFileEditor(Path file) {
     /** Adds {@code entry}, and creates the file if it is absent. */
     public void addToken(TokenEntry entry) {
         runLocked(() -> {
-            List<TokenEntry> tokens = new ArrayList<>(Files.exists(file) ? TokenFile.readTokens(file) : List.of());
+            TokenFile content = Files.exists(file) ? TokenFile.readFile(file) : TokenFile.of(List.of(), List.of());
+            List<TokenEntry> tokens = new ArrayList<>(content.tokens());
             tokens.add(entry);
-            TokenFile.writeTokens(file, tokens);
+            TokenFile.of(tokens, content.revoked()).writeFile(file);
         });
     }
 
-    public void removeToken(String name) {
+    /** Returns the hashes of the tokens named {@code name}, revoked ones included, so that a revocation can be repeated. */
+    public List<String> findHashes(String name) {
+        TokenFile content = TokenFile.readFile(file);
+        List<String> hashes = Stream.concat(
+                        content.tokens().stream()
+                                .filter(token -> token.name().equals(name))
+                                .map(TokenEntry::sha256),
+                        content.revoked().stream()
+                                .filter(token -> token.name().equals(name))
+                                .map(RevokedToken::sha256))
+                .toList();
+        if (hashes.isEmpty()) {
+            throw new ClusterException(file + " has no token named \"" + name + "\"");
+        }
+        return hashes;
+    }
+
+    /** Moves the tokens with {@code hashes} to the file's revoked tokens. */
+    public void markRevoked(List<String> hashes) {
         runLocked(() -> {
-            List<TokenEntry> tokens = new ArrayList<>(TokenFile.readTokens(file));
-            if (!tokens.removeIf(token -> token.name().equals(name))) {
-                throw new ClusterException(file + " has no token named \"" + name + "\"");
+            TokenFile content = TokenFile.readFile(file);
+            List<TokenEntry> tokens = new ArrayList<>();
+            List<RevokedToken> revoked = new ArrayList<>(content.revoked());
+            for (TokenEntry token : content.tokens()) {
+                if (hashes.contains(token.sha256())) {
+                    revoked.add(new RevokedToken(token.name(), token.sha256()));
+                } else {
+                    tokens.add(token);
+                }
             }
-            TokenFile.writeTokens(file, tokens);
+            TokenFile.of(tokens, revoked).writeFile(file);
         });
     }
 

@@ -62,7 +62,7 @@ class SecurityFilesTest {
         Path link = Files.createSymbolicLink(otherDirectory.resolve("tokens.json"), target);
         TokenEntry token = TokenFile.readTokens(target).getFirst();
 
-        new TokenFileEditor(link).removeToken(token.name());
+        new TokenFileEditor(link).markRevoked(List.of(token.sha256()));
 
         assertThat(link).isSymbolicLink();
         assertThat(TokenFile.readTokens(target)).doesNotContain(token);

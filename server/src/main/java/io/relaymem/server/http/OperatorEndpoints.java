@@ -11,6 +11,7 @@ import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.server.request.Refusals;
 import io.relaymem.server.request.ReplicaGateway;
+import io.relaymem.server.security.TokenStore;
 import io.relaymem.server.status.NodeMetrics;
 import io.relaymem.server.status.StatusJson;
 import io.relaymem.server.status.StatusSource;
@@ -36,7 +37,8 @@ public final class OperatorEndpoints {
     private final Map<String, Consumer<HttpExchange>> getHandlers = new HashMap<>(staticHandlers);
     private final Map<String, BiConsumer<HttpExchange, byte[]>> postHandlers = new HashMap<>();
 
-    public OperatorEndpoints(StatusSource statusSource, ReplicaGateway replica, NodeMetrics metrics) {
+    public OperatorEndpoints(
+            StatusSource statusSource, ReplicaGateway replica, NodeMetrics metrics, @Nullable TokenStore tokens) {
         this.statusSource = statusSource;
         this.replica = replica;
         this.metrics = metrics;
@@ -51,6 +53,7 @@ public final class OperatorEndpoints {
         MaintenanceCommands maintenance = new MaintenanceCommands(replica, this::sendStatus);
         postHandlers.put("/v1/leader/transfer", maintenance::transferLeadership);
         postHandlers.put("/v1/recovery/replace-node", maintenance::replaceMachine);
+        postHandlers.put("/v1/tokens/revoke", new TokenEndpoint(statusSource, tokens)::revokeToken);
         for (MigrationStep step : MigrationStep.values()) {
             postHandlers.put(
                     "/v1/migration/" + step.name().toLowerCase(Locale.ROOT),

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One TCP connection between two nodes. A frame is a little-endian 32-bit length and that many bytes. Each side sends a
- * {@link PeerHello}, then its proof of the secret, then messages. An empty frame is a keep-alive.
+ * {@link PeerHello}, then its proof of the secret, then messages and token revocations. An empty frame is a keep-alive.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a failed close.
 final class PeerConnection extends ByteToMessageDecoder {
@@ -171,7 +171,7 @@ final class PeerConnection extends ByteToMessageDecoder {
         sendFrame(localHello);
     }
 
-    private void sendFrame(byte[] frame) {
+    void sendFrame(byte[] frame) {
         output.reserveBytes(Integer.BYTES + frame.length)
                 .writeIntLE(frame.length)
                 .writeBytes(frame);

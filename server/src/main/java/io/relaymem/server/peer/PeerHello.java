@@ -20,7 +20,7 @@ record PeerHello(
         int receiverGeneration,
         TrafficClass trafficClass) {
     private static final int MAGIC = 0x524D_5052; // "RMPR"
-    private static final int TRANSPORT_VERSION = 2;
+    private static final int TRANSPORT_VERSION = 3;
     private static final int NONCE_BYTES = 16;
     private static final int ENCODED_BYTES = 10 * Integer.BYTES + 2 * Long.BYTES + NONCE_BYTES;
 

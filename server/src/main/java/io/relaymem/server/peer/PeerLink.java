@@ -1,5 +1,6 @@
 package io.relaymem.server.peer;
 
+import com.google.common.primitives.Bytes;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -10,6 +11,7 @@ import io.relaymem.consensus.recovery.SupersededException;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.loop.Sockets;
+import io.relaymem.server.security.Revocations;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,9 @@ final class PeerLink {
     private static final long MAX_REDIAL_DELAY_MS = 160;
     private static final long REPLACED_CLOSE_DELAY_MS = 1_000;
 
+    /** The first byte of a frame of revocations. That of a message is its sender's id, which is positive. */
+    private static final byte REVOCATIONS_TAG = -1;
+
     private final PeerTransport transport;
     private final IoLoop loop;
     private PeerHello hello;
@@ -43,6 +48,7 @@ final class PeerLink {
     private @Nullable PeerConnection connection;
     private boolean sentSinceTick;
     private int silentTickCount;
+    private int sentRevocationCount;
     private long redialDelayMs = MIN_REDIAL_DELAY_MS;
 
     /** The outgoing channel that is connecting or in its handshake. */
@@ -89,6 +95,11 @@ final class PeerLink {
         if (!frame.hasRemaining()) {
             return;
         }
+        if (frame.get(frame.position()) == REVOCATIONS_TAG) {
+            Revocations revocations = Revocations.decode(frame.position(frame.position() + 1));
+            loop.runGuarded(() -> transport.getListener().onRevocations(revocations));
+            return;
+        }
         Envelope envelope = MessageCodec.decode(frame);
         if (envelope.sender() != hello.receiver()) {
             throw new IllegalArgumentException(
@@ -99,6 +110,7 @@ final class PeerLink {
 
     /** Silence is counted in ticks, so that a pause of this process does not count. */
     void handleTick() {
+        sendNewRevocations();
         if (connection != null && !sentSinceTick) {
             connection.sendKeepAlive();
         }
@@ -146,6 +158,16 @@ final class PeerLink {
         return true;
     }
 
+    private void sendNewRevocations() {
+        Revocations revocations = transport.getListener().getRevocations();
+        if (connection != null
+                && hello.trafficClass() == TrafficClass.CONTROL
+                && revocations.getCount() > sentRevocationCount) {
+            sentRevocationCount = revocations.getCount();
+            connection.sendFrame(Bytes.concat(new byte[] {REVOCATIONS_TAG}, revocations.encode()));
+        }
+    }
+
     private boolean isDialer() {
         return hello.sender() > hello.receiver();
     }
@@ -185,6 +207,8 @@ final class PeerLink {
             LOGGER.info("Connected to node {}", hello.receiver());
         }
         connection = authenticated;
+        sentRevocationCount = 0;
+        sendNewRevocations();
         dialedChannel = null;
         silentTickCount = 0;
         redialDelayMs = MIN_REDIAL_DELAY_MS;

@@ -32,7 +32,7 @@ public final class ClientSecurity implements AutoCloseable {
         checkExposure(config);
         tls = NodeTls.loadIfConfigured(config, ClientAuth.NONE);
         Path tokensFile = config.security().tokensFile();
-        tokens = tokensFile == null ? null : new TokenStore(tokensFile);
+        tokens = tokensFile == null ? null : new TokenStore(tokensFile, new RevocationFile(config.dataDir()));
     }
 
     private ClientSecurity() {
@@ -56,6 +56,11 @@ public final class ClientSecurity implements AutoCloseable {
             scheduleAuthenticationTimeout(channel, identity);
         }
         return identity;
+    }
+
+    /** Returns null if the node requires no tokens. */
+    public @Nullable TokenStore getTokens() {
+        return tokens;
     }
 
     /** Returns how many connections a listener may accept in one iteration. Each needs its own TLS engine. */

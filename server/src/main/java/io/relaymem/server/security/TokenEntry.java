@@ -32,16 +32,24 @@ public record TokenEntry(
     private static final Pattern HASH = Pattern.compile("\\p{XDigit}{64}");
 
     public TokenEntry {
-        // The messages quote no value, which could be a misplaced token.
+        checkName(name);
+        sha256 = normalizeHash(sha256);
+        read = List.copyOf(read);
+        write = List.copyOf(write);
+    }
+
+    /** The messages of this class quote no value, which could be a misplaced token. */
+    static void checkName(String name) {
         if (name == null || !NAME.matcher(name).matches()) {
             throw new ConfigException("name must be 1 to 64 ASCII letters, digits or characters of \"_.@-\"");
         }
+    }
+
+    public static String normalizeHash(String sha256) {
         if (sha256 == null || !HASH.matcher(sha256).matches()) {
             throw new ConfigException("sha256 must be the token's hash as 64 hexadecimal digits");
         }
-        sha256 = sha256.toLowerCase(Locale.ROOT);
-        read = List.copyOf(read);
-        write = List.copyOf(write);
+        return sha256.toLowerCase(Locale.ROOT);
     }
 
     /** A fast hash without salt suffices, because tokens are long random strings, not passwords. */

@@ -1,5 +1,6 @@
 package io.relaymem.server.security;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -16,11 +17,16 @@ public record TokenFile(
         int version,
 
         @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
-        List<TokenEntry> tokens) {
-    private static final int VERSION = 1;
+        List<TokenEntry> tokens,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.FAIL)
+        List<RevokedToken> revoked) {
+    private static final int VERSION_WITHOUT_REVOCATIONS = 1;
+    private static final int VERSION = 2;
 
     public TokenFile {
         tokens = List.copyOf(tokens);
+        revoked = List.copyOf(revoked);
         Set<String> names = new HashSet<>();
         Set<String> hashes = new HashSet<>();
         for (TokenEntry token : tokens) {
@@ -33,14 +39,27 @@ public record TokenFile(
         }
     }
 
+    public static TokenFile of(List<TokenEntry> tokens, List<RevokedToken> revoked) {
+        return new TokenFile(revoked.isEmpty() ? VERSION_WITHOUT_REVOCATIONS : VERSION, tokens, revoked);
+    }
+
+    public static TokenFile readFile(Path file) {
+        return RecordFiles.readRecord(file, TokenFile.class, tree -> {
+            if (tree.path("version").intValue() != VERSION_WITHOUT_REVOCATIONS) {
+                RecordFiles.checkVersion(file, tree, VERSION);
+            }
+        });
+    }
+
     public static List<TokenEntry> readTokens(Path file) {
-        return RecordFiles.readRecord(file, TokenFile.class, tree -> RecordFiles.checkVersion(file, tree, VERSION))
-                .tokens();
+        return readFile(file).tokens();
     }
 
     public static void writeTokens(Path file, List<TokenEntry> tokens) {
-        PrivateFiles.writeText(
-                file,
-                new ObjectMapper().valueToTree(new TokenFile(VERSION, tokens)).toPrettyString() + "\n");
+        of(tokens, List.of()).writeFile(file);
+    }
+
+    public void writeFile(Path file) {
+        PrivateFiles.writeText(file, new ObjectMapper().valueToTree(this).toPrettyString() + "\n");
     }
 }

@@ -5,8 +5,10 @@ import io.relaymem.server.config.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -15,25 +17,60 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The tokens that are valid now. It follows the changes of its file on its own thread; any thread may query it. */
-final class TokenStore {
+/**
+ * The tokens that are valid now: those of the {@code tokens_file}, without every revocation that this node has learnt from
+ * that file, a peer or an operator. It does its file I/O on its own thread; any thread may call it.
+ */
+public final class TokenStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(TokenStore.class);
     private static final long RELOAD_INTERVAL_MS = 500;
 
     private final Path file;
-    private final ScheduledExecutorService reloader = Executors.newSingleThreadScheduledExecutor(
+    private final RevocationFile revocationFile;
+    private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("tokens").daemon().factory());
+
     private volatile Map<String, Permissions> permissionsByHash = Map.of();
+    private volatile Revocations revocations = Revocations.NONE;
+    private volatile @Nullable String loadFailure;
+    private volatile boolean storageFailed;
+    private List<TokenEntry> fileTokens = List.of();
     private Map<String, Object> loadedAttributes = Map.of();
-    private @Nullable String lastFailure;
+    private int storedCount;
 
     /** Throws {@link ConfigException} if {@code file} is invalid. */
-    TokenStore(Path file) {
+    TokenStore(Path file, RevocationFile revocationFile) {
         this.file = file;
+        this.revocationFile = revocationFile;
+        try {
+            revocations = revocationFile.readRevocations();
+            storedCount = revocations.getCount();
+        } catch (ConfigException e) {
+            storageFailed = true;
+            LOGGER.error("The revocations will be copied from the peers: {}", e.getMessage());
+        }
         loadIfChanged();
         // Polling, unlike a watch on the directory, also sees a replaced symbolic link.
-        var _ = reloader.scheduleWithFixedDelay(
-                this::reloadTokens, RELOAD_INTERVAL_MS, RELOAD_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        var _ = executor.scheduleWithFixedDelay(
+                this::synchronizeFiles, RELOAD_INTERVAL_MS, RELOAD_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
+
+    public Revocations getRevocations() {
+        return revocations;
+    }
+
+    /** Refuses the tokens of {@code added} from now on. The result tells whether the revocations are durable. */
+    public CompletableFuture<Boolean> addRevocations(Revocations added) {
+        mergeRevocations(added);
+        return CompletableFuture.supplyAsync(this::storeRevocations, executor);
+    }
+
+    public synchronized TokenStatus getStatus() {
+        return new TokenStatus(
+                loadFailure != null,
+                permissionsByHash.size() < fileTokens.size(),
+                storageFailed,
+                revocations.getCount());
     }
 
     @Nullable
@@ -42,18 +79,23 @@ final class TokenStore {
     }
 
     void close() {
-        reloader.shutdown();
+        executor.shutdown();
+    }
+
+    private void synchronizeFiles() {
+        reloadTokens();
+        storeRevocations();
     }
 
     /** A half-written or mistyped file must not lock all clients out. */
     private void reloadTokens() {
         try {
             loadIfChanged();
-            lastFailure = null;
+            loadFailure = null;
         } catch (ConfigException e) {
-            if (!Objects.equals(e.getMessage(), lastFailure)) {
-                lastFailure = e.getMessage();
-                LOGGER.error("The previous tokens stay valid: {}", lastFailure);
+            if (!Objects.equals(e.getMessage(), loadFailure)) {
+                loadFailure = e.getMessage();
+                LOGGER.error("The previous tokens stay valid unless they are revoked: {}", loadFailure);
             }
         }
     }
@@ -62,11 +104,41 @@ final class TokenStore {
         Map<String, Object> attributes = readAttributes();
         if (!attributes.equals(loadedAttributes)) {
             PrivateFiles.requirePrivate("tokens_file", file);
-            permissionsByHash = TokenFile.readTokens(file).stream()
-                    .collect(Collectors.toUnmodifiableMap(TokenEntry::sha256, Permissions::fromEntry));
+            adoptFile(TokenFile.readFile(file));
             loadedAttributes = attributes;
             LOGGER.info("Loaded {} tokens from {}", permissionsByHash.size(), file);
         }
+    }
+
+    private synchronized void adoptFile(TokenFile content) {
+        fileTokens = content.tokens();
+        mergeRevocations(Revocations.ofHashes(
+                content.revoked().stream().map(RevokedToken::sha256).toList()));
+    }
+
+    private synchronized void mergeRevocations(Revocations added) {
+        Revocations merged = revocations.merge(added);
+        permissionsByHash = fileTokens.stream()
+                .filter(token -> !merged.containsHash(token.sha256()))
+                .collect(Collectors.toUnmodifiableMap(TokenEntry::sha256, Permissions::fromEntry));
+        revocations = merged;
+    }
+
+    private boolean storeRevocations() {
+        Revocations current = revocations;
+        if (current.getCount() != storedCount) {
+            try {
+                revocationFile.writeRevocations(current);
+                storedCount = current.getCount();
+                storageFailed = false;
+            } catch (ConfigException e) {
+                if (!storageFailed) {
+                    LOGGER.error("The revocations are not stored yet: {}", e.getMessage());
+                }
+                storageFailed = true;
+            }
+        }
+        return !storageFailed;
     }
 
     private Map<String, Object> readAttributes() {

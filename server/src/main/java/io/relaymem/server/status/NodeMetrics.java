@@ -19,6 +19,7 @@ import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.engine.EngineStatistics;
 import io.relaymem.server.request.ClientBudget;
 import io.relaymem.server.request.RequestCounters;
+import io.relaymem.server.security.TokenStatus;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -52,6 +53,7 @@ public final class NodeMetrics {
         metrics.addAll(createProgressMetrics(report.progress()));
         metrics.addAll(createFaultMetrics(report));
         metrics.addAll(createMemoryMetrics(report.engine()));
+        metrics.addAll(createConfigurationMetrics(report));
         metrics.addAll(createRequestMetrics());
         metrics.addAll(createEventMetrics());
         return PrometheusTextFormatWriter.create().toDebugString(new MetricSnapshots(metrics));
@@ -114,6 +116,24 @@ public final class NodeMetrics {
                 createGauge("memory_off_heap_bytes", "Native memory of the engine", engine.offHeapBytes()),
                 createGauge("request_ids", "Entries in the request id table", engine.requestIdCount()),
                 createGauge("request_id_bytes", "Size of the request id table", engine.requestIdBytes()));
+    }
+
+    private static List<MetricSnapshot> createConfigurationMetrics(NodeReport report) {
+        TokenStatus tokens = report.tokens();
+        return List.of(
+                createGauge(
+                        "tokens_file_invalid",
+                        "1 if tokens_file cannot be read or parsed",
+                        tokens.fileInvalid() ? 1 : 0),
+                createGauge(
+                        "tokens_file_outdated",
+                        "1 if tokens_file lists a revoked token",
+                        tokens.fileOutdated() ? 1 : 0),
+                createGauge("revoked_tokens", "Revocations that this node knows", tokens.revokedCount()),
+                createGauge(
+                        "config_differs",
+                        "1 if the node's file differs from a setting in force",
+                        report.hasDifferentConfiguredMaxMemory() ? 1 : 0));
     }
 
     private List<MetricSnapshot> createRequestMetrics() {

@@ -4,6 +4,7 @@ import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.engine.EngineStatistics;
 import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.security.TokenStatus;
 
 /**
  * One reading of a node's state, from which status or metrics are rendered. All cluster state is in {@code view}.
@@ -15,10 +16,16 @@ public record NodeReport(
         ClusterView view,
         ReplicaProgress progress,
         EngineStatistics engine,
+        TokenStatus tokens,
         boolean loading,
         String diagnosis) {
     /** Returns this report with its view expired if that is past its deadline at {@code nowNanos}. */
     public NodeReport resolveAt(long nowNanos) {
-        return new NodeReport(config, view.resolveAt(nowNanos), progress, engine, loading, diagnosis);
+        return new NodeReport(config, view.resolveAt(nowNanos), progress, engine, tokens, loading, diagnosis);
+    }
+
+    /** Returns whether the node's file names another {@code max_memory_bytes} than the cluster's setting. */
+    boolean hasDifferentConfiguredMaxMemory() {
+        return config.settings().maxMemoryBytes() != engine.maxMemoryBytes();
     }
 }

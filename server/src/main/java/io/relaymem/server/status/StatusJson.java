@@ -48,6 +48,7 @@ public final class StatusJson {
                     .put("applied_index", peer.appliedIndex());
         }
         putEngineStatistics(status, report.engine());
+        NodeWarnings.listWarnings(report).forEach(status.putArray("warnings")::add);
         return status.toString();
     }
 
@@ -95,7 +96,7 @@ public final class StatusJson {
         layers.putObject("raft").put("leader", toNullableId(view.layers().raftLeader()));
     }
 
-    private static void putAddresses(ArrayNode target, List<NodeAddress> nodes) {
+    public static void putAddresses(ArrayNode target, List<NodeAddress> nodes) {
         for (NodeAddress node : nodes) {
             target.addObject()
                     .put("id", node.id())

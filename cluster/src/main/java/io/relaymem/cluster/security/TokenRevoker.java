@@ -1,0 +1,136 @@
+package io.relaymem.cluster.security;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.net.HostAndPort;
+import io.relaymem.cluster.ClusterException;
+import io.relaymem.cluster.LocalCluster;
+import io.relaymem.cluster.admin.AdminClient;
+import io.relaymem.cluster.support.ParallelTasks;
+import io.relaymem.cluster.support.Polling;
+import io.relaymem.server.config.ConfigException;
+import io.relaymem.server.security.RevocationFile;
+import io.relaymem.server.security.Revocations;
+import io.relaymem.server.security.TokenEntry;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Revokes a token in its file and on every node. It is idempotent, and needs no quorum. */
+public final class TokenRevoker {
+    private static final int CONCURRENCY = 100;
+
+    /** Long enough for a node to load an operator token that was added just before. */
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(2);
+
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+
+    private final TokenScope scope;
+    private final List<String> tokenHashes;
+    private final Queue<String> failures = new ConcurrentLinkedQueue<>();
+    private final Queue<JsonNode> confirmations = new ConcurrentLinkedQueue<>();
+
+    private TokenRevoker(TokenScope scope, List<String> tokenHashes) {
+        this.scope = scope;
+        this.tokenHashes = tokenHashes;
+    }
+
+    /** Returns only if every node has stored the revocation. {@code scope} is null if the nodes are unknown. */
+    public static void revokeToken(Path tokensFile, String name, @Nullable TokenScope scope) {
+        TokenFileEditor editor = new TokenFileEditor(tokensFile);
+        List<String> tokenHashes = editor.findHashes(name);
+        String ownToken = scope == null ? null : scope.credentials().token();
+        if (ownToken != null && tokenHashes.contains(TokenEntry.hashToken(ownToken))) {
+            throw new ClusterException(
+                    "this command authenticates with token \"" + name
+                            + "\"; add another with `relaymem token add --operator`, and write it to operator.token or pass it in --token-file");
+        }
+        editor.markRevoked(tokenHashes);
+        if (scope == null) {
+            throw new ClusterException(
+                    "token \"%s\" is revoked in %s, but no node has confirmed that; repeat the command with --fleet or --endpoint"
+                            .formatted(name, tokensFile));
+        }
+        List<String> failures = new TokenRevoker(scope, tokenHashes).revokeOnAllNodes();
+        if (!failures.isEmpty()) {
+            throw new ClusterException(
+                    "these nodes may still accept token \"%s\"; repeat the command until it succeeds: %s"
+                            .formatted(name, String.join("; ", failures)));
+        }
+    }
+
+    /** The confirmations name the nodes behind an entry point, and replacements that a fleet file does not list yet. */
+    private List<String> revokeOnAllNodes() {
+        Set<HostAndPort> contacted = new HashSet<>();
+        List<TokenScope.Member> nodes = scope.nodes();
+        while (!nodes.isEmpty()) {
+            nodes.forEach(node -> contacted.add(getAddress(node)));
+            ParallelTasks.runAll(nodes, CONCURRENCY, this::revokeOnNode);
+            nodes = confirmations.stream()
+                    .flatMap(TokenRevoker::listPeers)
+                    .filter(node -> !contacted.contains(getAddress(node)))
+                    .distinct()
+                    .toList();
+        }
+        if (!scope.listsAllClusters()
+                && confirmations.stream()
+                        .anyMatch(reply -> reply.path("fleet_member").asBoolean())) {
+            failures.add("the other clusters of the fleet (use --fleet instead of --endpoint)");
+        }
+        return failures.stream().sorted().toList();
+    }
+
+    private void revokeOnNode(TokenScope.Member node) {
+        try {
+            LocalCluster cluster = node.localCluster();
+            if (cluster != null && !cluster.isRunning(node.id())) {
+                revokeOnStoppedNode(cluster.getNode(node.id()).dataDir());
+            } else {
+                AdminClient admin = new AdminClient(node.host(), node.httpPort(), scope.credentials());
+                tokenHashes.forEach(tokenHash -> confirmations.add(requestRevocation(admin, tokenHash)));
+            }
+        } catch (ClusterException | ConfigException e) {
+            failures.add(node.name() + " (" + e.getMessage() + ")");
+        }
+    }
+
+    /** A node without a data directory serves nothing before its peers have sent it their revocations. */
+    private void revokeOnStoppedNode(Path dataDirectory) {
+        if (Files.exists(dataDirectory)) {
+            RevocationFile file = new RevocationFile(dataDirectory);
+            file.writeRevocations(file.readRevocations().merge(Revocations.ofHashes(tokenHashes)));
+        }
+    }
+
+    private static JsonNode requestRevocation(AdminClient admin, String tokenHash) {
+        return Polling.retryCall(
+                RETRY_TIMEOUT,
+                RETRY_INTERVAL,
+                _ -> true,
+                () -> admin.post("/v1/tokens/revoke", "{\"sha256\":\"" + tokenHash + "\"}")
+                        .requireSuccess());
+    }
+
+    private static Stream<TokenScope.Member> listPeers(JsonNode confirmation) {
+        return confirmation
+                .path("nodes")
+                .valueStream()
+                .filter(node -> !node.path("id").equals(confirmation.path("node")))
+                .map(node -> TokenScope.Member.of(
+                        confirmation.path("cluster").asText(),
+                        node.path("id").asInt(),
+                        node.path("host").asText(),
+                        node.path("http_port").asInt(),
+                        null));
+    }
+
+    private static HostAndPort getAddress(TokenScope.Member node) {
+        return HostAndPort.fromParts(node.host(), node.httpPort());
+    }
+}

@@ -1,0 +1,29 @@
+package io.relaymem.server.status;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The problems of a node that serves nevertheless. Each completes the sentence "node N ...". */
+final class NodeWarnings {
+    private NodeWarnings() {}
+
+    /** Any token can read them, so they quote nothing from the tokens file. */
+    static List<String> listWarnings(NodeReport report) {
+        List<String> warnings = new ArrayList<>();
+        if (report.tokens().fileInvalid()) {
+            warnings.add("cannot read or parse its tokens_file (see its log)");
+        } else if (report.tokens().fileOutdated()) {
+            warnings.add("has an outdated tokens_file, which lists a revoked token");
+        }
+        if (report.tokens().storageFailed()) {
+            warnings.add("cannot read or write the token revocations in its data_dir (see its log)");
+        }
+        if (report.hasDifferentConfiguredMaxMemory()) {
+            warnings.add("has max_memory_bytes %d in its file, but %d is in force"
+                    .formatted(
+                            report.config().settings().maxMemoryBytes(),
+                            report.engine().maxMemoryBytes()));
+        }
+        return warnings;
+    }
+}
