@@ -187,8 +187,11 @@
   test: scenario.EmptyDiskTest#emptyNodeDoesNotCompleteAnElectionEvenAfterAnotherRestart
   edits:
     - in: consensus.recovery.RecoveredState
-      from: "DiskStatus.min(hardState.getStatus(layer), detected)"
-      to: "detected"
+      from: "hardState.withStatusAtMost(detected)"
+      to: "hardState.withStatus(Layer.LEGACY, detected).withStatus(Layer.RAFT, detected)"
+    - in: storage.wal.Witness
+      from: "hardState.getHighestStatus() != DiskStatus.STALE"
+      to: "true"
 
 - name: plain_majority
   rule: A stale node counts in no quorum
@@ -275,8 +278,8 @@
   test: disk.StorageRecoveryTest#copyFromBeforeAWipeIsStaleForEveryWitnessedSequence
   edits:
     - in: storage.wal.WalReader
-      from: "lastBatch.equals(witnessed)"
-      to: "witnessed != null && lastBatch.sequence() == witnessed.sequence()"
+      from: "lastBatch.equals(witnessed.batch())"
+      to: "lastBatch.sequence() == witnessed.batch().sequence()"
 
 - name: damage_is_torn_tail
   rule: Damage that a later batch names as fsynced is not cut off

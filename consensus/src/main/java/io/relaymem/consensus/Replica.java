@@ -11,14 +11,16 @@ import io.relaymem.consensus.handoff.DigestTable;
 import io.relaymem.consensus.handoff.Handoff;
 import io.relaymem.consensus.handoff.MigrationRequests;
 import io.relaymem.consensus.lease.LeaseRules;
+import io.relaymem.consensus.log.CommittedEntryConflictException;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.message.RoundKind;
-import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.port.ReplicaPorts;
 import io.relaymem.consensus.raft.VoteRules;
 import io.relaymem.consensus.read.ReadBarrier;
+import io.relaymem.consensus.recovery.DiskGenerationTracker;
+import io.relaymem.consensus.recovery.ForkDetector;
 import io.relaymem.consensus.recovery.RecoveredState;
 import io.relaymem.consensus.recovery.Rejoin;
 import io.relaymem.consensus.recovery.Replacements;
@@ -72,13 +74,15 @@ public final class Replica {
     private final ReadBarrier reads;
     private final ViewPublisher views;
     private final Replacements replacements;
+    private final DiskGenerationTracker diskGenerations;
+    private final ForkDetector forks;
     private final LeadershipTransfers transfers;
     private long nextTimersNanos;
     private long appliedIndexAtTimers;
 
     /** Creates the replica of one process start. {@code incarnation} must be random and not 0. */
     public Replica(ReplicaConfig config, RecoveredState recovered, long incarnation, ReplicaPorts ports) {
-        context = new ReplicaContext(config, incarnation, this::getGenerations, ports);
+        context = new ReplicaContext(config, incarnation, this::createEnvelope, ports);
         state = recovered.toReplicaState(context);
         peers = new PeerTable(state);
         writes = new WriteRouter(state, peers, this::getLeader);
@@ -92,9 +96,11 @@ public final class Replica {
         digests = new DigestTable(context);
         controlRequests = new ControlRequests(state, this::getLeader, this::isHandoffReady);
         migrationRequests = new MigrationRequests(state, peers, controlRequests, digests);
-        rejoin = new Rejoin(state, controlRequests);
-        applier = new Applier(state, writes, rejoin, digests, migrationRequests);
         reads = new ReadBarrier(state, snapshots::isLoading);
+        diskGenerations = new DiskGenerationTracker(state, this::discardReplies, reads::refuseWaitingReads);
+        forks = new ForkDetector(state);
+        rejoin = new Rejoin(state, controlRequests, diskGenerations);
+        applier = new Applier(state, writes, rejoin, digests, migrationRequests);
         views = new ViewPublisher(state, peers, this::getLeader, snapshots);
         replacements = new Replacements(state, peers, this::onPeerReplaced);
         transfers = new LeadershipTransfers(state, peers, this::transferLeadership);
@@ -105,11 +111,21 @@ public final class Replica {
      * Handles a peer's message. Its buffers are not used after the call.
      *
      * @throws io.relaymem.consensus.recovery.SupersededException if another machine has replaced this one
+     * @throws io.relaymem.consensus.recovery.DivergedException if a majority contradicts the applied entries
      */
     public void receive(Envelope envelope) {
-        if (!replacements.admitMessage(envelope)) {
-            return;
+        if (replacements.admitMessage(envelope)
+                && forks.admitMessage(envelope)
+                && diskGenerations.admitMessage(envelope)) {
+            try {
+                dispatchMessage(envelope);
+            } catch (CommittedEntryConflictException conflict) {
+                forks.onConflict(envelope, String.valueOf(conflict.getMessage()));
+            }
         }
+    }
+
+    private void dispatchMessage(Envelope envelope) {
         int sender = envelope.sender();
         switch (envelope.message()) {
             case Message.Barrier request -> reads.onRequest(sender, request);
@@ -152,6 +168,11 @@ public final class Replica {
             case Message.SnapshotOffer offer -> {
                 if (follower.acceptLeader(envelope, offer.layer(), offer.epoch())) {
                     snapshots.onOffer(sender, offer.snapshot());
+                }
+            }
+            case Message.HistoryConflict conflict -> {
+                if (conflict.incarnation() == context.incarnation()) {
+                    forks.onConflict(envelope, "it reports that their histories differ");
                 }
             }
             case Message.ChunkRequest request -> snapshots.onChunkRequest(sender, request);
@@ -197,9 +218,7 @@ public final class Replica {
 
     /** Trusts this node's disk on the operator's word. Acknowledged writes that no reachable node holds are lost. */
     public void declareCurrent() {
-        for (Layer layer : Layer.values()) {
-            state.markCurrent(layer, ReplicaListener.Event.DECLARED_CURRENT);
-        }
+        rejoin.declareCurrent();
     }
 
     /** Gives a node id to a new machine. From then on, no node that learns of it counts the old machine. */
@@ -288,8 +307,23 @@ public final class Replica {
         return state;
     }
 
-    /** Discards every counted reply of the machine that held {@code nodeId} until now. */
+    private Envelope createEnvelope(Message message) {
+        return new Envelope(
+                context.getNodeId(),
+                context.incarnation(),
+                getGenerations(),
+                diskGenerations.getAnnouncedGenerations(),
+                state.getApplied().getHistoryEnd(),
+                message);
+    }
+
     private void onPeerReplaced(int nodeId) {
+        discardReplies(nodeId);
+        onPeerDisconnected(nodeId);
+    }
+
+    /** Discards every counted reply of the machine or disk that held {@code nodeId} until now. */
+    private void discardReplies(int nodeId) {
         for (RoundKind kind : RoundKind.values()) {
             getRound(kind).discardReply(nodeId);
         }
@@ -297,7 +331,6 @@ public final class Replica {
             getLeader(layer).discardAcknowledgement(nodeId);
         }
         reads.discardReplies(nodeId);
-        onPeerDisconnected(nodeId);
     }
 
     private void runTimers(long nowNanos) {

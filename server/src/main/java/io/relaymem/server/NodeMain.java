@@ -1,6 +1,7 @@
 package io.relaymem.server;
 
 import io.netty.util.ResourceLeakDetector;
+import io.relaymem.consensus.recovery.DivergedException;
 import io.relaymem.consensus.recovery.SupersededException;
 import io.relaymem.server.affinity.SessionPriority;
 import io.relaymem.server.affinity.ThreadPinner;
@@ -23,6 +24,9 @@ public final class NodeMain {
 
     /** Another machine has replaced this one, so a supervisor should not restart the process. */
     private static final int EXIT_SUPERSEDED = 78;
+
+    /** The cluster contradicts this node's data, so a supervisor should not restart the process. */
+    private static final int EXIT_DIVERGED = 65;
 
     private NodeMain() {}
 
@@ -86,14 +90,20 @@ public final class NodeMain {
         try {
             String reason = switch (error) {
                 case StorageException _ -> "a storage failure: " + error.getMessage();
-                case SupersededException _ -> "learning that " + error.getMessage();
+                case SupersededException _, DivergedException _ -> "learning that " + error.getMessage();
                 default -> "an internal error: " + error;
             };
             System.err.println("relaymem: the node halts after " + reason);
             LOGGER.error("The node halts after {}", reason, error);
             AsyncLogging.stopAppenders();
         } finally {
-            Runtime.getRuntime().halt(error instanceof SupersededException ? EXIT_SUPERSEDED : EXIT_FATAL_ERROR);
+            Runtime.getRuntime()
+                    .halt(
+                            switch (error) {
+                                case SupersededException _ -> EXIT_SUPERSEDED;
+                                case DivergedException _ -> EXIT_DIVERGED;
+                                default -> EXIT_FATAL_ERROR;
+                            });
         }
     }
 }

@@ -50,6 +50,7 @@ public final class NodeStorage implements AutoCloseable {
         this.resources = resources;
         DataDirectory directory = context.getDirectory();
         Witness witness = acquireLocks(directory, resources);
+        new DivergenceMarker(directory).requireAbsent();
         quarantine = new Quarantine(directory);
         snapshots = new FileSnapshotStore(context, content);
         resources.push(snapshots);
@@ -99,7 +100,7 @@ public final class NodeStorage implements AutoCloseable {
                 throw new StorageException(
                         "cannot format " + config.dataDirectory() + ": it already holds a node's data");
             }
-            if (witness.readBatchId() != null) {
+            if (witness.readContent() != null) {
                 throw new StorageException(
                         "cannot format %s: the witness %s shows that this node exists; start it, and it recovers from its peers"
                                 .formatted(config.dataDirectory(), config.getWitnessFile()));
@@ -159,6 +160,15 @@ public final class NodeStorage implements AutoCloseable {
     /** Keeps the quarantined files although the node becomes current: after an override, no peer has replaced them. */
     public void retainQuarantine() {
         deleteQuarantineWhenCurrent = false;
+    }
+
+    /** Makes every later start on these files fail with {@code reason}. Blocks. */
+    public void markDiverged(String reason) {
+        try {
+            new DivergenceMarker(context.getDirectory()).writeReason(reason);
+        } catch (IOException error) {
+            LOG.warn("Cannot mark the data directory as diverged: {}", error.toString());
+        }
     }
 
     /** Closes all files without writing. No storage task may be running. */

@@ -5,11 +5,11 @@ import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.storage.file.CorruptionException;
 import io.relaymem.storage.snapshot.FileSnapshotStore;
 import io.relaymem.storage.snapshot.SnapshotManifest;
-import io.relaymem.storage.wal.BatchId;
 import io.relaymem.storage.wal.WalReader;
 import io.relaymem.storage.wal.WalTail;
 import io.relaymem.storage.wal.Witness;
 import java.io.IOException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a data directory into a {@link RecoveryTarget} and classifies it as current, unverified or stale. */
@@ -53,27 +53,38 @@ final class Recovery {
     }
 
     private Result readFiles() throws IOException {
-        BatchId witnessed;
+        Witness.Content witnessed;
         try {
-            witnessed = witness.readBatchId();
+            witnessed = witness.readContent();
         } catch (CorruptionException damage) {
             // The witness may have named a batch that this disk lacks.
             return new Result(DiskStatus.STALE, "the witness is damaged: " + damage.getMessage(), loadState(null));
         }
         WalTail tail = loadState(witnessed);
-        if (witnessed == null) {
-            return new Result(DiskStatus.UNVERIFIED, "there is no witness, as after a reboot", tail);
-        }
-        if (tail.containsWitness()) {
-            return new Result(DiskStatus.CURRENT, "the WAL contains the batch that the witness names", tail);
-        }
-        String detail = "the data directory is an old copy: its WAL ends at batch "
-                + tail.lastBatch().sequence() + " and lacks the batch " + witnessed.sequence()
-                + " that the witness names";
-        return new Result(DiskStatus.STALE, detail, tail);
+        return switch (tail.witnessMatch()) {
+            case NOT_WITNESSED ->
+                new Result(DiskStatus.STALE, "the node had not rejoined its cluster when it last stopped", tail);
+            case NO_WITNESS -> new Result(DiskStatus.UNVERIFIED, "there is no witness, as after a reboot", tail);
+            case EXACT -> new Result(DiskStatus.CURRENT, "the WAL contains the batch that the witness names", tail);
+            case NEWER ->
+                new Result(
+                        DiskStatus.UNVERIFIED,
+                        "the data directory is newer than the witness, as after its use on another host",
+                        tail);
+            case OLDER ->
+                new Result(
+                        DiskStatus.STALE,
+                        "the data directory is an old copy: its WAL ends at batch %d and lacks the batch %d that the witness names"
+                                .formatted(
+                                        tail.lastBatch().sequence(),
+                                        Objects.requireNonNull(witnessed)
+                                                .batch()
+                                                .sequence()),
+                        tail);
+        };
     }
 
-    private WalTail loadState(@Nullable BatchId witnessed) throws IOException {
+    private WalTail loadState(Witness.@Nullable Content witnessed) throws IOException {
         WalTail tail = WalReader.replayRecords(context, witnessed, target.getRecordSink());
         SnapshotManifest manifest = SnapshotManifest.readLatest(context.getDirectory());
         attachSnapshot(manifest == null ? null : manifest.getDescriptor());

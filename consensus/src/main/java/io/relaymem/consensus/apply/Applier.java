@@ -82,7 +82,9 @@ public final class Applier {
     private void applyNextRaftEntry() {
         Fence fence = state.getFence();
         if (fence == null || raft.getAppliedIndex() + 1 < fence.position().index()) {
-            applyControlEntry(Layer.RAFT, raft.getLog().getEntry(raft.incrementAppliedIndex()));
+            Entry entry = raft.getLog().getEntry(raft.incrementAppliedIndex());
+            applied.extendControlHistory(raft.getAppliedIndex(), entry);
+            applyControlEntry(Layer.RAFT, entry);
         } else if (legacy.getAppliedIndex() < fence.lastLegacy().index()) {
             // The committed fence commits the legacy entries through F, which precede it in the history.
             applyHistoryEntry(Layer.LEGACY, null);
@@ -97,6 +99,7 @@ public final class Applier {
         prefetchWrites(layer, layerIndex);
         Entry entry = layerState.getLog().getEntry(layerIndex);
         applied.advance(new Position(layer, entry.getEpoch(), layerIndex), fence, entry.getTimestampMs());
+        applied.extendHistory(entry);
         long index = applied.getClientIndex();
         switch (entry.getType()) {
             case WRITE ->

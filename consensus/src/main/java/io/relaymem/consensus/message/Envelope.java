@@ -1,6 +1,14 @@
 package io.relaymem.consensus.message;
 
+import io.relaymem.consensus.config.DiskGenerations;
 import io.relaymem.consensus.config.Generations;
+import io.relaymem.consensus.log.HistoryEnd;
 
-/** A message with the node id and the incarnation of the process that sent it, and the generations that it knew. */
-public record Envelope(int sender, long incarnation, Generations generations, Message message) {}
+/** A message with the node id and the incarnation of the process that sent it, and what that process knew. */
+public record Envelope(
+        int sender,
+        long incarnation,
+        Generations generations,
+        DiskGenerations diskGenerations,
+        HistoryEnd historyEnd,
+        Message message) {}

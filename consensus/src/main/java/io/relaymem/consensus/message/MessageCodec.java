@@ -1,7 +1,9 @@
 package io.relaymem.consensus.message;
 
+import io.relaymem.consensus.config.DiskGenerations;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.log.EntryType;
+import io.relaymem.consensus.log.HistoryEnd;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.WriteOutcome;
 import java.nio.BufferUnderflowException;
@@ -10,7 +12,7 @@ import java.nio.ByteBuffer;
 /** The binary form of an {@link Envelope}. Buffers must be little-endian; both directions advance their position. */
 public final class MessageCodec {
     /** The version of this encoding and of the entry format. Peers compare it when they connect. */
-    public static final int VERSION = 3;
+    public static final int VERSION = 4;
 
     static final int POSITION_BYTES = 1 + 2 * Long.BYTES;
 
@@ -45,7 +47,8 @@ public final class MessageCodec {
         DIGEST_REPORT,
         PEER_REPORT,
         RESIGNATION,
-        TRANSFER_REQUEST
+        TRANSFER_REQUEST,
+        HISTORY_CONFLICT
     }
 
     private MessageCodec() {}
@@ -53,6 +56,8 @@ public final class MessageCodec {
     public static int getMaxEncodedSize(Envelope envelope) {
         return MAX_FIXED_BYTES
                 + envelope.generations().getEncodedSize()
+                + envelope.diskGenerations().getEncodedSize()
+                + HistoryEnd.ENCODED_BYTES
                 + switch (envelope.message()) {
                     case Message.Barrier request -> request.namespaceHashes().length * Long.BYTES;
                     case Message.BarrierReply reply -> reply.lastWrites().size() * POSITION_BYTES;
@@ -61,6 +66,10 @@ public final class MessageCodec {
                     case Message.Copy copy -> copy.entries().getByteCount();
                     case Message.FetchReply reply -> reply.entries().getByteCount();
                     case Message.ChunkReply reply -> reply.bytes().length;
+                    case Message.SnapshotOffer offer ->
+                        offer.snapshot().metadata().history().getEncodedSize();
+                    case Message.FetchSnapshot reply ->
+                        reply.snapshot().metadata().history().getEncodedSize();
                     default -> 0;
                 };
     }
@@ -68,6 +77,8 @@ public final class MessageCodec {
     public static void encode(Envelope envelope, ByteBuffer output) {
         output.put((byte) envelope.sender()).putLong(envelope.incarnation());
         envelope.generations().encode(output);
+        envelope.diskGenerations().encode(output);
+        envelope.historyEnd().encode(output);
         encodeMessage(envelope.message(), new MessageWriter(output));
     }
 
@@ -75,7 +86,12 @@ public final class MessageCodec {
     public static Envelope decode(ByteBuffer input) {
         try {
             return new Envelope(
-                    input.get(), input.getLong(), Generations.decode(input), decodeMessage(new MessageReader(input)));
+                    input.get(),
+                    input.getLong(),
+                    Generations.decode(input),
+                    DiskGenerations.decode(input),
+                    HistoryEnd.decode(input),
+                    decodeMessage(new MessageReader(input)));
         } catch (BufferUnderflowException | IndexOutOfBoundsException exception) {
             throw new IllegalArgumentException("malformed peer message at offset " + input.position(), exception);
         }
@@ -208,6 +224,8 @@ public final class MessageCodec {
                         .putEnum(resignation.layer())
                         .putLong(resignation.epoch())
                         .putInt(resignation.successorId());
+            case Message.HistoryConflict conflict ->
+                out.putEnum(Tag.HISTORY_CONFLICT).putLong(conflict.incarnation());
             case Message.TransferRequest request ->
                 out.putEnum(Tag.TRANSFER_REQUEST)
                         .putEnum(request.layer())
@@ -297,6 +315,7 @@ public final class MessageCodec {
             case CONTROL_REQUEST ->
                 new Message.ControlRequest(in.getLayer(), in.getEnum(EntryType.values()), in.getLong(), in.getLong());
             case RESIGNATION -> new Message.Resignation(in.getLayer(), in.getLong(), in.getInt());
+            case HISTORY_CONFLICT -> new Message.HistoryConflict(in.getLong());
             case TRANSFER_REQUEST -> new Message.TransferRequest(in.getLayer(), in.getLong(), in.getInt());
             case DIGEST_REPORT -> new Message.DigestReport(in.getLong(), in.getLong());
         };

@@ -4,6 +4,7 @@ import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.EntryFormat;
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.log.LeaderHistory;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.port.SnapshotMetadata;
@@ -86,7 +87,8 @@ record MessageReader(ByteBuffer input) {
     }
 
     SnapshotDescriptor getSnapshot() {
-        return new SnapshotDescriptor(getLong(), getLong(), SnapshotMetadata.decode(input));
+        return new SnapshotDescriptor(
+                getLong(), getLong(), SnapshotMetadata.decode(input).withHistory(LeaderHistory.decode(input)));
     }
 
     private int getCount(int elementBytes) {

@@ -63,5 +63,6 @@ record MessageWriter(ByteBuffer output) {
 
     void putSnapshot(SnapshotDescriptor snapshot) {
         snapshot.metadata().encode(output.putLong(snapshot.id()).putLong(snapshot.byteCount()));
+        snapshot.metadata().history().encode(output);
     }
 }

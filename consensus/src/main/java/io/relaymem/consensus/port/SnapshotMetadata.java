@@ -2,6 +2,7 @@ package io.relaymem.consensus.port;
 
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.log.LeaderHistory;
 import io.relaymem.consensus.log.Position;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -11,15 +12,26 @@ import org.jspecify.annotations.Nullable;
  *
  * @param position the last entry that the snapshot covers; a legacy position if {@code fence} is null
  * @param timestampMs the timestamp of that entry
+ * @param history not part of the encoded form, so that neither the snapshot's id nor a backup includes it
  */
 public record SnapshotMetadata(
         Position position,
         long timestampMs,
         boolean raftEnabled,
         @Nullable Fence fence,
-        boolean finalized) {
+        boolean finalized,
+        LeaderHistory history) {
     /** The size of the encoded form. */
     public static final int ENCODED_BYTES = 8 * Long.BYTES + 2;
+
+    public SnapshotMetadata(
+            Position position, long timestampMs, boolean raftEnabled, @Nullable Fence fence, boolean finalized) {
+        this(position, timestampMs, raftEnabled, fence, finalized, LeaderHistory.INITIAL);
+    }
+
+    public SnapshotMetadata withHistory(LeaderHistory value) {
+        return new SnapshotMetadata(position, timestampMs, raftEnabled, fence, finalized, value);
+    }
 
     /** Returns the client-visible index of the last entry. */
     public long getClientIndex() {

@@ -12,6 +12,7 @@ import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.DiskStatus;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -105,6 +106,18 @@ public final class ReadBarrier {
                 allowFreshReads(state.getEnd());
             }
         }
+    }
+
+    /** Refuses every waiting recall, because this node is no longer current. */
+    public void refuseWaitingReads() {
+        List<ReadSubmission> waiting = new ArrayList<>(roundReads);
+        waiting.addAll(nextRoundReads);
+        blockedReads.forEach(read -> waiting.add(read.submission));
+        committedReads.forEach(read -> waiting.add(read.submission));
+        indexReads.forEach(read -> waiting.add(read.submission));
+        List.of(roundReads, nextRoundReads, blockedReads, committedReads, indexReads)
+                .forEach(Collection::clear);
+        waiting.forEach(read -> read.refuse(Refusal.RECOVERING));
     }
 
     public void discardReplies(int nodeId) {

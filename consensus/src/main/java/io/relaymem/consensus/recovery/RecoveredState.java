@@ -85,9 +85,7 @@ public final class RecoveredState implements WalRecordSink {
 
     /** Lowers both layers' statuses to {@code detected}, and returns the hard state that must be made durable. */
     public HardState lowerStatus(DiskStatus detected) {
-        for (Layer layer : Layer.values()) {
-            hardState = hardState.withStatus(layer, DiskStatus.min(hardState.getStatus(layer), detected));
-        }
+        hardState = hardState.withStatusAtMost(detected);
         return hardState;
     }
 

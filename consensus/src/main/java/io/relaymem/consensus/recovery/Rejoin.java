@@ -5,30 +5,42 @@ import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.replication.ControlRequests;
 import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.DiskStatus;
 
 /** Makes a stale or unverified node current: it must apply an entry that was created after its process started. */
 public final class Rejoin {
     private final ReplicaState state;
     private final ControlRequests controlRequests;
+    private final DiskGenerationTracker diskGenerations;
 
-    public Rejoin(ReplicaState state, ControlRequests controlRequests) {
+    public Rejoin(ReplicaState state, ControlRequests controlRequests, DiskGenerationTracker diskGenerations) {
         this.state = state;
         this.controlRequests = controlRequests;
+        this.diskGenerations = diskGenerations;
     }
 
     public void requestEntries() {
         for (Layer layer : Layer.values()) {
             if (state.getHardState().getStatus(layer) != DiskStatus.CURRENT) {
-                controlRequests.requestEntry(
-                        layer, EntryType.REJOIN, state.getContext().incarnation());
+                requestEntry(layer);
             }
         }
         coverLegacyAfterFence();
     }
 
-    public void onRejoinApplied(Layer layer, long incarnation) {
-        if (incarnation != state.getContext().incarnation()) {
+    /** Makes the node current without an entry. */
+    public void declareCurrent() {
+        if (state.getHardState().getLowestStatus() != DiskStatus.CURRENT) {
+            diskGenerations.takeGeneration();
+        }
+        for (Layer layer : Layer.values()) {
+            state.markCurrent(layer, ReplicaListener.Event.DECLARED_CURRENT);
+        }
+    }
+
+    public void onRejoinApplied(Layer layer, long token) {
+        if (!diskGenerations.holdsGeneration() || token != diskGenerations.getRejoinToken()) {
             return;
         }
         // Before RaftEnabled nobody campaigns, so the lost disk cannot have held a Raft vote or entry.
@@ -38,6 +50,16 @@ public final class Rejoin {
         // Last, so that a node that crashes between the two WAL records requests another entry in this layer.
         state.markCurrent(layer, ReplicaListener.Event.REJOINED);
         coverLegacyAfterFence();
+    }
+
+    /** Without a leader, a new generation would only supersede the intact disk that this start may be missing. */
+    private void requestEntry(Layer layer) {
+        if (state.getLayer(layer).getLeaderId() != ClusterView.NO_NODE) {
+            diskGenerations.takeGeneration();
+        }
+        if (diskGenerations.holdsGeneration()) {
+            controlRequests.requestEntry(layer, EntryType.REJOIN, diskGenerations.getRejoinToken());
+        }
     }
 
     private void coverLegacyAfterFence() {

@@ -10,7 +10,7 @@ import java.util.Arrays;
 /** The durable acknowledgements that a leader has received in its epoch, including its own. */
 final class Acknowledgements {
     /** {@code sentNanos} is the leader's time when it asked, so a reply that waited in a socket does not look recent. */
-    record Acknowledgement(int nodeId, long incarnation, DiskStatus status, long index, long sentNanos) {}
+    record Acknowledgement(int nodeId, long rejoinToken, DiskStatus status, long index, long sentNanos) {}
 
     private final ReplicaConfig config;
     private final EntryLog log;
@@ -30,7 +30,7 @@ final class Acknowledgements {
     /** Stores {@code received}. A new incarnation may have lost its disk, so it replaces the old one even if lower. */
     void add(Acknowledgement received) {
         Acknowledgement previous = latest[received.nodeId - 1];
-        if (previous.incarnation != received.incarnation || received.index >= previous.index) {
+        if (previous.rejoinToken != received.rejoinToken || received.index >= previous.index) {
             latest[received.nodeId - 1] = received;
         }
         for (Acknowledgement candidate : latest) {
@@ -99,7 +99,7 @@ final class Acknowledgements {
 
     /** Without this bound, two old disks, one after the other, could complete one quorum. */
     private boolean hasRejoinThrough(Acknowledgement acknowledgement, long index) {
-        long rejoinIndex = log.findControlEntry(EntryType.REJOIN, acknowledgement.incarnation, 0);
+        long rejoinIndex = log.findControlEntry(EntryType.REJOIN, acknowledgement.rejoinToken, 0);
         return rejoinIndex != 0 && rejoinIndex <= index;
     }
 }

@@ -64,7 +64,9 @@ public final class Leader {
         startIndex = log.getLastIndex() + 1;
         commitProgressNanos = context.getNowNanos();
         appendControlEntry(
-                EntryType.LEADER_START, 0, context.ports().stateMachine().encodeSettings());
+                EntryType.LEADER_START,
+                context.incarnation(),
+                context.ports().stateMachine().encodeSettings());
         context.reportEvent(ReplicaListener.Event.BECAME_LEADER, "layer=" + layer + " epoch=" + state.getEpoch(layer));
     }
 
@@ -99,7 +101,11 @@ public final class Leader {
         Objects.requireNonNull(streams.get(envelope.sender())).onReply(reply);
         if (reply.result() == Message.AppendResult.MATCHED) {
             countAcknowledgement(new Acknowledgements.Acknowledgement(
-                    envelope.sender(), envelope.incarnation(), reply.status(), reply.index(), reply.sentNanos()));
+                    envelope.sender(),
+                    envelope.diskGenerations().getRejoinToken(envelope.sender(), envelope.incarnation()),
+                    reply.status(),
+                    reply.index(),
+                    reply.sentNanos()));
         }
     }
 
@@ -182,7 +188,7 @@ public final class Leader {
         long roleVersion = layerState.getRoleVersion();
         var own = new Acknowledgements.Acknowledgement(
                 context.getNodeId(),
-                context.incarnation(),
+                state.getHardState().diskGenerations().getRejoinToken(context.getNodeId(), context.incarnation()),
                 state.getStatus(layer),
                 log.getLastIndex(),
                 ownAcknowledgementNanos);

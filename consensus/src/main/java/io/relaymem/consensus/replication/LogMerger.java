@@ -1,5 +1,6 @@
 package io.relaymem.consensus.replication;
 
+import io.relaymem.consensus.log.CommittedEntryConflictException;
 import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.EntryFormat;
 import io.relaymem.consensus.log.EntryLog;
@@ -29,6 +30,9 @@ public final class LogMerger {
         Layer layer = previous.layer();
         EntryLog log = state.getLog(layer);
         if (!log.contains(previous)) {
+            if (previous.index() >= log.getBase().index()) {
+                requireUncommitted(state, layer, previous.index());
+            }
             return new Result(Message.AppendResult.MISMATCHED, getRetryIndex(state, previous));
         }
         ByteBuffer bytes = batch.bytes();
@@ -74,14 +78,17 @@ public final class LogMerger {
         if (index >= layerState.getLog().getLastIndex()) {
             return;
         }
-        long committedIndex = Math.max(layerState.getCommitIndex(), layerState.getAppliedIndex());
-        if (index < committedIndex) {
-            throw new IllegalStateException(
-                    "the leader's %s log conflicts at index %d with entries committed through %d"
-                            .formatted(layer, index + 1, committedIndex));
-        }
+        requireUncommitted(state, layer, index + 1);
         layerState.getLog().truncateAfter(index);
         state.getContext().reportEvent(ReplicaListener.Event.LOG_TRUNCATED, "layer=" + layer + " lastIndex=" + index);
+    }
+
+    private static void requireUncommitted(ReplicaState state, Layer layer, long conflictIndex) {
+        LayerState layerState = state.getLayer(layer);
+        long committedIndex = Math.max(layerState.getCommitIndex(), layerState.getAppliedIndex());
+        if (conflictIndex <= committedIndex) {
+            throw new CommittedEntryConflictException(layer, conflictIndex, committedIndex);
+        }
     }
 
     /** The WAL keeps its order, so the seal and the legacy entries are durable no later than the fence. */

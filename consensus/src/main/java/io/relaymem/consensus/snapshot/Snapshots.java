@@ -102,6 +102,11 @@ public final class Snapshots implements StorageCommands {
                 || applied.getPosition().isAtLeast(snapshot.metadata().position())) {
             return;
         }
+        if (state.hasApplyBacklog()) {
+            // The source compares histories by the applied entries, and a snapshot would replace the committed ones
+            // too.
+            return;
+        }
         if (snapshot.metadata().fence() != null) {
             state.seal();
         }
@@ -196,7 +201,8 @@ public final class Snapshots implements StorageCommands {
                 applied.getTimestampMs(),
                 applied.isRaftEnabled(),
                 applied.hasFence() ? state.getFence() : null,
-                applied.getPhase() == Phase.FINALIZED);
+                applied.getPhase() == Phase.FINALIZED,
+                applied.getHistory());
         Consumer<CompactionOutcome> backup = backupCallback;
         backupCallback = null;
         store.createSnapshot(metadata, isForCompaction || backup != null, snapshot -> {

@@ -1,7 +1,10 @@
 package io.relaymem.consensus.state;
 
+import io.relaymem.consensus.log.Entry;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Fence;
+import io.relaymem.consensus.log.HistoryEnd;
+import io.relaymem.consensus.log.LeaderHistory;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.consensus.view.Owner;
@@ -16,6 +19,12 @@ public final class AppliedState {
     private long timestampMs;
     private boolean raftEnabled;
     private Phase phase = Phase.LEGACY;
+    private LeaderHistory history = LeaderHistory.INITIAL;
+
+    /** The Raft entries before the fence. No snapshot covers them without the fence, so each start applies them again. */
+    private LeaderHistory controlHistory = LeaderHistory.INITIAL;
+
+    private long controlIndex;
 
     /** Returns the last applied entry of the history. Raft entries before the fence are not part of the history. */
     public Position getPosition() {
@@ -72,7 +81,36 @@ public final class AppliedState {
         timestampMs = Math.max(timestampMs, entryTimestampMs);
     }
 
+    public LeaderHistory getHistory() {
+        return history;
+    }
+
+    public HistoryEnd getHistoryEnd() {
+        return hasFence()
+                ? new HistoryEnd(clientIndex, history.getLastHash(), 0, 0)
+                : new HistoryEnd(clientIndex, history.getLastHash(), controlIndex, controlHistory.getLastHash());
+    }
+
+    /** Returns whether a peer has provably applied other entries. A peer that is ahead cannot be compared. */
+    public boolean contradicts(HistoryEnd peer) {
+        return (peer.clientIndex() <= clientIndex && history.contradicts(peer.clientIndex(), peer.hash()))
+                || (peer.controlIndex() <= controlIndex
+                        && controlHistory.contradicts(peer.controlIndex(), peer.controlHash()));
+    }
+
+    /** Records {@code entry}, to which {@link #advance} has just moved. */
+    public void extendHistory(Entry entry) {
+        history = history.withEntry(clientIndex, entry);
+    }
+
+    /** Records a Raft entry before the fence. */
+    public void extendControlHistory(long raftIndex, Entry entry) {
+        controlIndex = raftIndex;
+        controlHistory = controlHistory.withEntry(raftIndex, entry);
+    }
+
     void adoptSnapshot(SnapshotMetadata snapshot) {
+        history = snapshot.history();
         advance(snapshot.position(), snapshot.fence(), snapshot.timestampMs());
         raftEnabled = snapshot.raftEnabled();
         if (snapshot.fence() != null) {

@@ -1,6 +1,5 @@
 package io.relaymem.consensus.state;
 
-import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.config.LogLimits;
 import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.config.Timeouts;
@@ -8,11 +7,11 @@ import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.port.ReplicaPorts;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /** The identity of this process and its access to the outside, shared by all parts of a replica. */
 public record ReplicaContext(
-        ReplicaConfig config, long incarnation, Supplier<Generations> generations, ReplicaPorts ports) {
+        ReplicaConfig config, long incarnation, Function<Message, Envelope> envelopeFactory, ReplicaPorts ports) {
     public int getNodeId() {
         return config.nodeId();
     }
@@ -34,7 +33,7 @@ public record ReplicaContext(
     }
 
     public void send(int nodeId, Message message) {
-        ports.transport().send(nodeId, new Envelope(getNodeId(), incarnation, generations.get(), message));
+        ports.transport().send(nodeId, envelopeFactory.apply(message));
     }
 
     /** Sends {@code message} to every other node. */

@@ -56,7 +56,7 @@ public final class ReplicaState {
         this.hardState = hardState;
         this.legacy = legacy;
         this.raft = raft;
-        this.actStaleUntilNanos = context.getNowNanos() + context.getTimeouts().unverifiedDelayNanos();
+        restartUnverifiedDelay();
         refreshFence();
         if (snapshot != null) {
             adoptSnapshot(snapshot);
@@ -186,6 +186,16 @@ public final class ReplicaState {
     /** Returns whether the seal forbids this node to take part in {@code layer}. */
     public boolean isRefusing(Layer layer) {
         return layer == Layer.LEGACY && hardState.sealed();
+    }
+
+    /** Gives a current quorum time to reach this node before it counts as unverified. */
+    public void restartUnverifiedDelay() {
+        actStaleUntilNanos = context.getNowNanos() + context.getTimeouts().unverifiedDelayNanos();
+    }
+
+    public boolean hasApplyBacklog() {
+        return raft.getAppliedIndex() < raft.getCommitIndex()
+                || (!applied.hasFence() && legacy.getAppliedIndex() < legacy.getCommitIndex());
     }
 
     /** Keeps an unverified node out of all quorums while a current quorum catches it up in {@code layer}. */

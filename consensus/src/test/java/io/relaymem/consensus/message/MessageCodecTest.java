@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.relaymem.consensus.config.DiskGenerations;
 import io.relaymem.consensus.config.Generation;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.log.ChunkPool;
@@ -12,7 +13,9 @@ import io.relaymem.consensus.log.EntryFormat;
 import io.relaymem.consensus.log.EntryLog;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Fence;
+import io.relaymem.consensus.log.HistoryEnd;
 import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.log.LeaderHistory;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.port.SnapshotMetadata;
@@ -22,6 +25,7 @@ import io.relaymem.consensus.view.DiskStatus;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -31,6 +35,12 @@ import org.junit.jupiter.api.Test;
 
 /** Round trips and seeded fuzzing of the peer protocol's encoding. */
 class MessageCodecTest {
+    private static final DiskGenerations DISK_GENERATIONS =
+            DiskGenerations.INITIAL.withGeneration(2, 5).withGeneration(7, 1L << 40);
+    private static final HistoryEnd HISTORY_END = new HistoryEnd(1, -2, 3, -4);
+    private static final LeaderHistory HISTORY =
+            new LeaderHistory(Collections.nCopies(20, new LeaderHistory.Span(3, -4)));
+
     private static final Generations GENERATIONS =
             Generations.INITIAL.merge(1, new Generation(1, "a 1 2 3")).merge(7, new Generation(4, "::1 4 5 6"));
 
@@ -40,7 +50,7 @@ class MessageCodecTest {
         for (Message message : createSamples()) {
             assertThat(MessageCodec.decode(encode(message)))
                     .usingRecursiveComparison()
-                    .isEqualTo(new Envelope(3, -17, GENERATIONS, message));
+                    .isEqualTo(new Envelope(3, -17, GENERATIONS, DISK_GENERATIONS, HISTORY_END, message));
             coveredTypes.add(message.getClass());
         }
         assertThat(coveredTypes).containsExactlyInAnyOrder(Message.class.getPermittedSubclasses());
@@ -74,7 +84,7 @@ class MessageCodecTest {
     }
 
     private static ByteBuffer encode(Message message) {
-        Envelope envelope = new Envelope(3, -17, GENERATIONS, message);
+        Envelope envelope = new Envelope(3, -17, GENERATIONS, DISK_GENERATIONS, HISTORY_END, message);
         ByteBuffer output =
                 ByteBuffer.allocate(MessageCodec.getMaxEncodedSize(envelope)).order(ByteOrder.LITTLE_ENDIAN);
         MessageCodec.encode(envelope, output);
@@ -106,7 +116,10 @@ class MessageCodecTest {
                 new Message.AppendReply(Layer.RAFT, 1, Message.AppendResult.NEEDS_COPY, 2, 3, 4, DiskStatus.UNVERIFIED),
                 new Message.Copy(1, fence, legacy, 2, 3, entries),
                 new Message.SnapshotOffer(
-                        Layer.RAFT, 1, new SnapshotDescriptor(2, 3, new SnapshotMetadata(raft, 7, true, fence, true))),
+                        Layer.RAFT,
+                        1,
+                        new SnapshotDescriptor(2, 3, new SnapshotMetadata(raft, 7, true, fence, true, HISTORY))),
+                new Message.HistoryConflict(9),
                 new Message.ChunkRequest(1, 2),
                 new Message.ChunkReply(1, 2, new byte[] {5, 6}),
                 new Message.Barrier(1, new long[] {2, 3}),

@@ -25,6 +25,8 @@ public final class NodeCore implements AutoCloseable {
         ReplicaListener listener = (event, detail) -> {
             if (event == ReplicaListener.Event.DECLARED_CURRENT) {
                 storage.retainQuarantine();
+            } else if (event == ReplicaListener.Event.DIVERGED) {
+                storage.markDiverged(detail);
             }
             ports.replicaListener().onEvent(event, detail);
         };

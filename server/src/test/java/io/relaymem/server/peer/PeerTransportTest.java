@@ -4,7 +4,9 @@ import static io.relaymem.server.testing.Conditions.takeNext;
 import static io.relaymem.server.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.consensus.config.DiskGenerations;
 import io.relaymem.consensus.config.Generations;
+import io.relaymem.consensus.log.HistoryEnd;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.server.config.NodeConfig;
@@ -78,7 +80,15 @@ class PeerTransportTest {
         second.runInNextStep(() -> {
             first.loop.stop();
             for (int writeCount = 0; writeCount < 5; writeCount++) {
-                second.transport.send(1, new Envelope(2, 7, Generations.INITIAL, new Message.DigestReport(1, 2)));
+                second.transport.send(
+                        1,
+                        new Envelope(
+                                2,
+                                7,
+                                Generations.INITIAL,
+                                DiskGenerations.INITIAL,
+                                new HistoryEnd(0, 0, 0, 0),
+                                new Message.DigestReport(1, 2)));
                 second.transport.flush();
                 LockSupport.parkNanos(20_000_000);
             }
@@ -175,7 +185,15 @@ class PeerTransportTest {
         }
 
         void sendAs(int senderId, int receiverId, Message message) {
-            loop.execute(() -> transport.send(receiverId, new Envelope(senderId, 7, Generations.INITIAL, message)));
+            loop.execute(() -> transport.send(
+                    receiverId,
+                    new Envelope(
+                            senderId,
+                            7,
+                            Generations.INITIAL,
+                            DiskGenerations.INITIAL,
+                            new HistoryEnd(0, 0, 0, 0),
+                            message)));
         }
 
         @Override

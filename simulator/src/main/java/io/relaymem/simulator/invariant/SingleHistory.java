@@ -1,5 +1,6 @@
 package io.relaymem.simulator.invariant;
 
+import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.simulator.cluster.AppliedEntry;
 import io.relaymem.simulator.cluster.SimulatedCluster;
@@ -48,6 +49,13 @@ final class SingleHistory extends Invariant {
         boolean isEpochValid = hasNewAuthority ? entry.epoch() > previous.epoch() : entry.epoch() == previous.epoch();
         if (!isEpochValid || entry.timestampMs() < previous.timestampMs()) {
             throw createViolation("the epoch or timestamp of " + entry + " cannot follow " + previous);
+        }
+    }
+
+    @Override
+    public void onReplicaEvent(SimulatedNode node, ReplicaListener.Event event, String detail) {
+        if (event == ReplicaListener.Event.HISTORY_CONFLICT) {
+            throw createViolation(node + " reports a conflict: " + detail);
         }
     }
 

@@ -13,8 +13,13 @@ public record Packet(int sender, int receiver, Envelope envelope, int checksum) 
     }
 
     public Packet withMessage(Message replacement) {
-        Envelope replaced =
-                new Envelope(envelope.sender(), envelope.incarnation(), envelope.generations(), replacement);
+        Envelope replaced = new Envelope(
+                envelope.sender(),
+                envelope.incarnation(),
+                envelope.generations(),
+                envelope.diskGenerations(),
+                envelope.historyEnd(),
+                replacement);
         return new Packet(sender, receiver, replaced, checksum);
     }
 

@@ -40,9 +40,7 @@ final class DiskFaultBound implements ClusterObserver {
         int nodeId = node.getId();
         durableStatuses[nodeId] = node.getLowestStatus();
         isRecovering[nodeId] = true;
-        hasOldDisk[nodeId] |= node.getDisk().isAltered()
-                && node.getDisk().isWitnessRemoved()
-                && diagnosis.detectedStatus() != DiskStatus.STALE;
+        hasOldDisk[nodeId] |= node.getDisk().isAltered() && diagnosis.detectedStatus() == DiskStatus.UNVERIFIED;
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.relaymem.simulator.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.storage.DataDirectory;
 import io.relaymem.storage.NodeStorage;
@@ -65,11 +66,16 @@ class LocalDiskStorageTest {
     }
 
     @Test
-    void damagedWitnessMakesTheNodeStaleAndIsReplaced() throws IOException {
+    void damagedWitnessMakesTheNodeStaleAndIsReplacedAtItsRejoin() throws IOException {
         Files.writeString(config.getWitnessFile(), "garbage".repeat(100));
 
         assertThat(openAndDiagnose(config).detectedStatus()).isEqualTo(DiskStatus.STALE);
-        assertThat(openAndDiagnose(config).detail()).contains("contains the batch", "had not rejoined");
+        try (StorageProcess process = new StorageProcess(disk, config, random)) {
+            assertThat(process.getStatus()).isEqualTo(DiskStatus.STALE);
+            process.storage.getWal().appendHardState(HardState.INITIAL);
+            process.syncWal();
+        }
+        assertThat(openAndDiagnose(config).detectedStatus()).isEqualTo(DiskStatus.CURRENT);
     }
 
     /** A page below the block size stands in for a file system with large blocks, such as ZFS. */

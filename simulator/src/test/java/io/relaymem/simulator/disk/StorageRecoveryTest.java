@@ -62,7 +62,8 @@ class StorageRecoveryTest {
             StorageFixture node = StorageFixture.createPopulated(1);
             DiskImage oldCopy = node.disk.copyImage();
             node.disk.wipe();
-            node.workload.appendBatches(node.restartProcess(), syncCount);
+            becomeCurrent(node.restartProcess());
+            node.workload.appendBatches(node.process, syncCount);
             node.disk.restoreImage(oldCopy);
 
             assertThat(node.restartProcess().getStatus()).isEqualTo(DiskStatus.STALE);

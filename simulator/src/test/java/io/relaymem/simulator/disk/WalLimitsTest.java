@@ -2,6 +2,7 @@ package io.relaymem.simulator.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.consensus.config.DiskGenerations;
 import io.relaymem.consensus.config.Generation;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.log.EntryBatch;
@@ -46,7 +47,8 @@ class WalLimitsTest {
                 true,
                 DiskStatus.UNVERIFIED,
                 DiskStatus.STALE,
-                Generations.INITIAL.merge(7, new Generation(2, "host 1 2 3")));
+                Generations.INITIAL.merge(7, new Generation(2, "host 1 2 3")),
+                DiskGenerations.INITIAL.withGeneration(3, 1L << 33));
         process.storage.getWal().appendHardState(expected);
         process.syncWal();
 

@@ -1,5 +1,6 @@
 package io.relaymem.storage.snapshot;
 
+import io.relaymem.consensus.log.LeaderHistory;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.storage.Buffers;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists the part files of a snapshot. Replacing the manifest file is what makes a snapshot the latest. */
 public final class SnapshotManifest {
+    /** Precedes the leader history. Version 1 has none, and starts with a Raft term, which is never negative. */
+    private static final long VERSION_2_TAG = -2;
+
     private final List<PartFile> parts;
     private final byte[] streamHeader;
     private final SnapshotDescriptor descriptor;
@@ -54,14 +58,23 @@ public final class SnapshotManifest {
 
     ByteBuffer encode() {
         int partBytes = parts.stream().mapToInt(PartFile::getEncodedSize).sum();
-        ByteBuffer output = Buffers.allocate(SnapshotMetadata.ENCODED_BYTES + partBytes);
+        LeaderHistory history = descriptor.metadata().history();
+        ByteBuffer output =
+                Buffers.allocate(Long.BYTES + history.getEncodedSize() + SnapshotMetadata.ENCODED_BYTES + partBytes);
+        history.encode(output.putLong(VERSION_2_TAG));
         descriptor.metadata().encode(output);
         parts.forEach(part -> part.encode(output));
         return output.flip();
     }
 
     private static SnapshotManifest decode(ByteBuffer input) {
-        SnapshotMetadata metadata = SnapshotMetadata.decode(input);
+        LeaderHistory history = LeaderHistory.INITIAL;
+        if (input.mark().getLong() == VERSION_2_TAG) {
+            history = LeaderHistory.decode(input);
+        } else {
+            input.reset();
+        }
+        SnapshotMetadata metadata = SnapshotMetadata.decode(input).withHistory(history);
         List<PartFile> parts = new ArrayList<>();
         while (input.hasRemaining()) {
             parts.add(PartFile.decode(input));

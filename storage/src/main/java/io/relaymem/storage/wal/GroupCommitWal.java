@@ -144,7 +144,7 @@ public final class GroupCommitWal implements WriteAheadLog {
             long startNanos = System.nanoTime();
             int byteCount = batch.bytes.position();
             writer.rotateIfFull(byteCount, pool);
-            writer.writeBatch(batch.bytes.flip(), batch.bounds);
+            writer.writeBatch(batch.bytes.flip(), batch.bounds, batch.lastHardState);
             context.getListener().onWalSynced(byteCount, System.nanoTime() - startNanos);
         }
         recycleBuffer(batch.bytes);

@@ -1,5 +1,6 @@
 package io.relaymem.storage.wal;
 
+import io.relaymem.consensus.config.DiskGenerations;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.Layer;
@@ -15,14 +16,19 @@ final class RecordCodec {
 
     static final int ENTRIES_HEADER_BYTES = 2 + 3 * Long.BYTES + 2 * Integer.BYTES;
 
-    private static final byte HARD_STATE = 1;
+    /** The hard state of release 0.1.0, without disk generations. */
+    private static final byte HARD_STATE_V1 = 1;
+
     private static final byte ENTRIES = 2;
+    private static final byte HARD_STATE = 3;
     private static final int HARD_STATE_BYTES = 4 + 3 * Long.BYTES + Integer.BYTES;
 
     private RecordCodec() {}
 
     static int getEncodedSize(HardState state) {
-        return HARD_STATE_BYTES + state.generations().getEncodedSize();
+        return HARD_STATE_BYTES
+                + state.generations().getEncodedSize()
+                + state.diskGenerations().getEncodedSize();
     }
 
     static void encodeHardState(HardState state, ByteBuffer output) {
@@ -33,6 +39,7 @@ final class RecordCodec {
         output.put((byte) state.legacyStatus().ordinal());
         output.put((byte) state.raftStatus().ordinal());
         state.generations().encode(output);
+        state.diskGenerations().encode(output);
     }
 
     static void encodeEntries(Position previous, long commitIndex, EntryBatch entries, ByteBuffer output) {
@@ -48,14 +55,14 @@ final class RecordCodec {
         while (input.hasRemaining()) {
             byte type = input.get();
             switch (type) {
-                case HARD_STATE -> sink.appendHardState(decodeHardState(input));
+                case HARD_STATE, HARD_STATE_V1 -> sink.appendHardState(decodeHardState(input, type));
                 case ENTRIES -> decodeEntries(input, sink);
                 default -> throw new IllegalArgumentException("unknown record type " + type);
             }
         }
     }
 
-    private static HardState decodeHardState(ByteBuffer input) {
+    private static HardState decodeHardState(ByteBuffer input, byte type) {
         DiskStatus[] statuses = DiskStatus.values();
         return new HardState(
                 input.getLong(),
@@ -65,7 +72,8 @@ final class RecordCodec {
                 input.get() != 0,
                 statuses[input.get()],
                 statuses[input.get()],
-                Generations.decode(input));
+                Generations.decode(input),
+                type == HARD_STATE ? DiskGenerations.decode(input) : DiskGenerations.INITIAL);
     }
 
     private static void decodeEntries(ByteBuffer input, WalRecordSink sink) {

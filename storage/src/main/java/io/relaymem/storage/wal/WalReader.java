@@ -5,6 +5,7 @@ import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.port.WalRecordSink;
+import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.storage.DataDirectory;
 import io.relaymem.storage.MetadataCodec;
 import io.relaymem.storage.StorageContext;
@@ -23,7 +24,7 @@ public final class WalReader {
     private final DataDirectory directory;
     private final Hasher64 hasher;
     private final WalManifest manifest;
-    private final @Nullable BatchId witnessed;
+    private final Witness.@Nullable Content witnessed;
     private final BoundsTracker sink;
     private final List<Long> fileNumbers;
     private final List<Segment> segments = new ArrayList<>();
@@ -32,7 +33,13 @@ public final class WalReader {
     private long endOffset;
     private boolean containsWitness;
 
-    private WalReader(StorageContext context, @Nullable BatchId witnessed, WalRecordSink sink) throws IOException {
+    /** The writer of the last batch, if that follows the witnessed one. */
+    private @Nullable Long unwitnessedWriterId;
+
+    private boolean continuesWitness;
+
+    private WalReader(StorageContext context, Witness.@Nullable Content witnessed, WalRecordSink sink)
+            throws IOException {
         this.context = context;
         this.directory = context.getDirectory();
         this.hasher = BatchHeader.createHasher(directory.config());
@@ -49,7 +56,7 @@ public final class WalReader {
      *
      * @throws CorruptionException if a batch that is known to have been fsynced is damaged
      */
-    public static WalTail replayRecords(StorageContext context, @Nullable BatchId witnessed, WalRecordSink sink)
+    public static WalTail replayRecords(StorageContext context, Witness.@Nullable Content witnessed, WalRecordSink sink)
             throws IOException {
         WalReader reader = new WalReader(context, witnessed, sink);
         reader.replaySegments();
@@ -102,7 +109,12 @@ public final class WalReader {
         lastBatch = header.getId();
         lastBatchOffset = offset;
         endOffset = offset + context.getLimits().roundUpToSector(header.byteCount());
-        containsWitness |= lastBatch.equals(witnessed);
+        if (containsWitness) {
+            // A process on the witness's host would have witnessed its first batch before it wrote a second.
+            continuesWitness |= unwitnessedWriterId != null && unwitnessedWriterId == header.writerId();
+            unwitnessedWriterId = header.writerId();
+        }
+        containsWitness |= witnessed != null && lastBatch.equals(witnessed.batch());
         try {
             RecordCodec.decodeRecords(records, sink);
         } catch (IllegalArgumentException | IndexOutOfBoundsException | BufferUnderflowException error) {
@@ -132,13 +144,40 @@ public final class WalReader {
                 }
             }
         }
-        return new WalTail(segments, lastBatch, lastBatchOffset, endOffset, containsWitness);
+        return new WalTail(segments, lastBatch, lastBatchOffset, endOffset, matchWitness());
+    }
+
+    private WalTail.WitnessMatch matchWitness() {
+        if (!Witness.isWrittenUnder(sink.lastHardState)) {
+            return WalTail.WitnessMatch.NOT_WITNESSED;
+        }
+        if (witnessed == null) {
+            return WalTail.WitnessMatch.NO_WITNESS;
+        }
+        if (containsWitness) {
+            return continuesWitness ? WalTail.WitnessMatch.NEWER : WalTail.WitnessMatch.EXACT;
+        }
+        // On another host, the disk was unverified until it rejoined under a higher generation.
+        boolean releasedBeforeRejoin = getDiskGeneration() == witnessed.diskGeneration()
+                && sink.lastHardState.getHighestStatus() == DiskStatus.UNVERIFIED
+                && witnessed.batch().sequence() <= manifest.predecessor().sequence();
+        return releasedBeforeRejoin || getDiskGeneration() > witnessed.diskGeneration()
+                ? WalTail.WitnessMatch.NEWER
+                : WalTail.WitnessMatch.OLDER;
+    }
+
+    private long getDiskGeneration() {
+        return sink.lastHardState
+                .diskGenerations()
+                .getGeneration(directory.config().nodeId());
     }
 
     /** Distinguishes damage at or before the witnessed batch from an old copy, in which the next batch never began. */
     private boolean isDamagedWitnessedBatch(@Nullable BatchHeader next) {
         return witnessed != null
-                && witnessed.sequence() > lastBatch.sequence()
+                && Witness.isWrittenUnder(sink.lastHardState)
+                && getDiskGeneration() <= witnessed.diskGeneration()
+                && witnessed.batch().sequence() > lastBatch.sequence()
                 && next != null
                 && (next.previous().sequence() == lastBatch.sequence()
                         || next.previous().hash() == lastBatch.hash());
@@ -174,6 +213,7 @@ public final class WalReader {
     private static final class BoundsTracker implements WalRecordSink {
         private final WalRecordSink delegate;
         private RecordBounds bounds = RecordBounds.EMPTY;
+        private HardState lastHardState = HardState.INITIAL;
 
         BoundsTracker(WalRecordSink delegate) {
             this.delegate = delegate;
@@ -181,6 +221,7 @@ public final class WalReader {
 
         @Override
         public void appendHardState(HardState hardState) {
+            lastHardState = hardState;
             delegate.appendHardState(hardState);
         }
 

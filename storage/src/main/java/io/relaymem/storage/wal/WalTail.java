@@ -9,4 +9,17 @@ import java.util.List;
  * @param endOffset where it ends, with its padding
  */
 public record WalTail(
-        List<Segment> segments, BatchId lastBatch, long lastBatchOffset, long endOffset, boolean containsWitness) {}
+        List<Segment> segments, BatchId lastBatch, long lastBatchOffset, long endOffset, WitnessMatch witnessMatch) {
+    /** How a WAL relates to the witness. */
+    public enum WitnessMatch {
+        /** The node was stale when it stopped, so it wrote no witness. */
+        NOT_WITNESSED,
+        NO_WITNESS,
+        /** The WAL ends at the witnessed batch, apart from batches whose processes died before they could witness them. */
+        EXACT,
+        /** The WAL was continued without this witness. */
+        NEWER,
+        /** The WAL lacks the witnessed batch. */
+        OLDER
+    }
+}

@@ -22,6 +22,7 @@ public final class WalWriter implements Closeable {
     private final SegmentAppender appender;
     private final Deque<Segment> segments = new ArrayDeque<>();
     private BatchId lastBatch = BatchId.ORIGIN;
+    private HardState lastHardState = HardState.INITIAL;
 
     public WalWriter(DataDirectory directory, Witness witness, long writerId) {
         this.directory = directory;
@@ -43,15 +44,22 @@ public final class WalWriter implements Closeable {
         }
         ByteBuffer batch = Buffers.allocate(BatchHeader.BYTES + RecordCodec.getEncodedSize(hardState));
         RecordCodec.encodeHardState(hardState, batch.position(BatchHeader.BYTES));
-        writeBatch(batch.flip(), RecordBounds.EMPTY);
+        writeBatch(batch.flip(), RecordBounds.EMPTY, hardState);
         createManifest().write(directory);
     }
 
-    /** Writes, fsyncs and witnesses {@code batch}, whose records follow {@link BatchHeader#BYTES} reserved bytes. */
-    void writeBatch(ByteBuffer batch, RecordBounds bounds) throws IOException {
+    /**
+     * Writes, fsyncs and witnesses {@code batch}, whose records follow {@link BatchHeader#BYTES} reserved bytes.
+     *
+     * @param hardState the last one among the records, if any
+     */
+    void writeBatch(ByteBuffer batch, RecordBounds bounds, @Nullable HardState hardState) throws IOException {
+        if (hardState != null) {
+            lastHardState = hardState;
+        }
         lastBatch = BatchHeader.encode(batch, writerId, lastBatch, hasher);
         appender.appendDurably(batch);
-        witness.writeBatchId(lastBatch);
+        witness.recordBatch(lastBatch, lastHardState);
         segments.addLast(segments.removeLast().withRecords(bounds));
     }
 
@@ -84,7 +92,7 @@ public final class WalWriter implements Closeable {
     /** Moves to the next segment, which is prepared. It gets a batch at once, because the chain cannot skip a file. */
     void rotateWithEmptyBatch() throws IOException {
         openNextSegment();
-        writeBatch(Buffers.allocate(BatchHeader.BYTES), RecordBounds.EMPTY);
+        writeBatch(Buffers.allocate(BatchHeader.BYTES), RecordBounds.EMPTY, null);
     }
 
     /** Stops retaining the segments before {@code number}, and returns the manifest that permits their deletion. */

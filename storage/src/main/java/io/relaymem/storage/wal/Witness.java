@@ -1,5 +1,7 @@
 package io.relaymem.storage.wal;
 
+import io.relaymem.consensus.port.HardState;
+import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.storage.Buffers;
 import io.relaymem.storage.MetadataCodec;
 import io.relaymem.storage.StorageConfig;
@@ -17,23 +19,45 @@ public final class Witness {
     private final DiskFile file;
     private final Path path;
     private final MetadataCodec codec;
+    private final int nodeId;
     private boolean truncated;
+
+    /** The last witnessed batch, and the node's disk generation at that time. */
+    public record Content(BatchId batch, long diskGeneration) {
+        /** A witness of release 0.1.0 ends after the batch. */
+        private static Content decode(ByteBuffer input) {
+            return new Content(BatchId.decode(input), input.hasRemaining() ? input.getLong() : 0);
+        }
+    }
 
     public Witness(DiskFile file, StorageConfig config) {
         this.file = file;
         this.path = config.getWitnessFile();
         this.codec = new MetadataCodec(config);
+        this.nodeId = config.nodeId();
     }
 
-    /** Returns the witnessed batch, or null if none was written since the machine started. */
-    public @Nullable BatchId readBatchId() throws IOException {
-        return file.getSize() == 0 ? null : codec.readFile(file, path, BatchId::decode);
+    /**
+     * Returns whether batches are witnessed under {@code hardState}. A stale node promises nothing, and the previous witness
+     * is still needed if the node started without its data volume.
+     */
+    public static boolean isWrittenUnder(HardState hardState) {
+        return hardState.getHighestStatus() != DiskStatus.STALE;
+    }
+
+    /** Returns null if no witness was written since the machine started. */
+    public @Nullable Content readContent() throws IOException {
+        return file.getSize() == 0 ? null : codec.readFile(file, path, Content::decode);
     }
 
     /** One write within a page, which the death of the process cannot tear. */
-    void writeBatchId(BatchId batch) throws IOException {
-        ByteBuffer content = codec.encode(
-                batch.encode(Buffers.allocate(BatchId.ENCODED_BYTES)).flip());
+    void recordBatch(BatchId batch, HardState hardState) throws IOException {
+        if (!isWrittenUnder(hardState)) {
+            return;
+        }
+        ByteBuffer payload = batch.encode(Buffers.allocate(BatchId.ENCODED_BYTES + Long.BYTES));
+        payload.putLong(hardState.diskGenerations().getGeneration(nodeId));
+        ByteBuffer content = codec.encode(payload.flip());
         file.write(content, 0);
         if (!truncated) {
             // A damaged witness may have been longer.

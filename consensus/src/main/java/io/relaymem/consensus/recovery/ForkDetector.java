@@ -1,0 +1,82 @@
+package io.relaymem.consensus.recovery;
+
+import io.relaymem.consensus.message.Envelope;
+import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.port.ReplicaListener;
+import io.relaymem.consensus.state.AppliedState;
+import io.relaymem.consensus.state.ReplicaContext;
+import io.relaymem.consensus.state.ReplicaState;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Separates nodes that have applied different entries, which happens only beyond the tolerated disk faults or after an
+ * operator accepted data loss. Two such processes ignore each other, so neither overwrites or counts the other. A node
+ * that a majority contradicts stops.
+ *
+ * <p>Only the node that has applied more can compare the histories, so it tells the other.
+ */
+public final class ForkDetector {
+    private final ReplicaContext context;
+    private final AppliedState applied;
+
+    /** By node id, the incarnation whose history conflicts with this node's, or 0. */
+    private final long[] conflictingIncarnations;
+
+    public ForkDetector(ReplicaState state) {
+        this.context = state.getContext();
+        this.applied = state.getApplied();
+        this.conflictingIncarnations = new long[context.getNodeCount() + 1];
+    }
+
+    /** Returns false if the sender of {@code envelope} is known to have another history. */
+    public boolean admitMessage(Envelope envelope) {
+        if (conflictingIncarnations[envelope.sender()] == envelope.incarnation()) {
+            // The first notification may have been lost.
+            if (envelope.message() instanceof Message.PeerReport) {
+                notifySender(envelope);
+            }
+            return false;
+        }
+        if (applied.contradicts(envelope.historyEnd())) {
+            onConflict(envelope, "it has applied other entries");
+            return false;
+        }
+        conflictingIncarnations[envelope.sender()] = 0;
+        return true;
+    }
+
+    /**
+     * Ignores the process that sent {@code envelope} from now on.
+     *
+     * @throws DivergedException if a majority now contradicts this node
+     */
+    public void onConflict(Envelope envelope, String reason) {
+        conflictingIncarnations[envelope.sender()] = envelope.incarnation();
+        notifySender(envelope);
+        context.reportEvent(
+                ReplicaListener.Event.HISTORY_CONFLICT,
+                "node %d at index %d is ignored by this node at index %d, because %s"
+                        .formatted(
+                                envelope.sender(),
+                                envelope.historyEnd().clientIndex(),
+                                applied.getClientIndex(),
+                                reason));
+        List<Integer> nodeIds = IntStream.rangeClosed(1, context.getNodeCount())
+                .filter(nodeId -> conflictingIncarnations[nodeId] != 0)
+                .boxed()
+                .toList();
+        if (nodeIds.size() >= context.config().getMajority()) {
+            String detail = ("node %d has diverged: nodes %s contradict entries that it applied through index %d."
+                            + " Its files are kept, and may hold acknowledged writes that the cluster has lost."
+                            + " To rejoin, move its data directory elsewhere and start it again")
+                    .formatted(context.getNodeId(), nodeIds, applied.getClientIndex());
+            context.reportEvent(ReplicaListener.Event.DIVERGED, detail);
+            throw new DivergedException(detail);
+        }
+    }
+
+    private void notifySender(Envelope envelope) {
+        context.send(envelope.sender(), new Message.HistoryConflict(envelope.incarnation()));
+    }
+}
