@@ -438,7 +438,7 @@
   test: scenario.RecallTest#expiryCountsAsAWrite
   edits:
     - in: consensus.log.RecentWrites
-      from: "fingerprint == ALL_NAMESPACES ||"
+      from: "(fingerprint == EXPIRY && index <= expiryBound) ||"
       to: ""
 
 - name: committed_counts_as_applied

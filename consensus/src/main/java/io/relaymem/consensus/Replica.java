@@ -1,6 +1,7 @@
 package io.relaymem.consensus;
 
 import io.relaymem.consensus.apply.Applier;
+import io.relaymem.consensus.apply.BackgroundFreeing;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.election.Election;
@@ -71,6 +72,7 @@ public final class Replica {
     private final MigrationRequests migrationRequests;
     private final Rejoin rejoin;
     private final Applier applier;
+    private final BackgroundFreeing freeing;
     private final ReadBarrier reads;
     private final ViewPublisher views;
     private final Replacements replacements;
@@ -96,6 +98,7 @@ public final class Replica {
         digests = new DigestTable(context);
         controlRequests = new ControlRequests(state, this::getLeader, this::isHandoffReady);
         migrationRequests = new MigrationRequests(state, peers, controlRequests, digests);
+        freeing = new BackgroundFreeing(context);
         reads = new ReadBarrier(state, snapshots::isLoading);
         diskGenerations = new DiskGenerationTracker(state, this::discardReplies, reads::refuseWaitingReads);
         forks = new ForkDetector(state);
@@ -286,6 +289,9 @@ public final class Replica {
         raftLeader.flush(nowNanos);
         state.requestSync();
         delayNanos = Math.min(delayNanos, reads.poll(nowNanos));
+        if (!hasApplyBacklog && !snapshots.isLoading()) {
+            delayNanos = Math.min(delayNanos, freeing.runSliceIfDue());
+        }
         return hasApplyBacklog ? 0 : delayNanos;
     }
 

@@ -3,10 +3,12 @@ package io.relaymem.engine;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.relaymem.api.RecallRequest;
+import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.snapshot.SnapshotLoader;
 import io.relaymem.engine.snapshot.SnapshotPlanner;
 import io.relaymem.engine.store.EngineState;
+import io.relaymem.engine.store.Expirer;
 import io.relaymem.engine.store.RecallPrefetch;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -15,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The deterministic state machine: memories, their indexes, request ids and settings, all in native memory.
  *
- * <p>One writer thread calls {@link #prefetchWrite}, the apply methods, {@link #getNextExpiryMs}, {@link #getDigest} and {@link
- * #beginSnapshot}. Any thread may call the other methods, but {@link #beginRestore}, {@link EngineRestore#finish} and
+ * <p>One writer thread calls {@link #prefetchWrite}, the apply methods, the methods on expiry and garbage, {@link
+ * #getDigest} and {@link #beginSnapshot}. Any thread may call the others, but {@link #beginRestore}, {@link EngineRestore#finish} and
  * {@link #close} must not overlap with the writer's calls. No result depends on a clock, on I/O, or on the one thread
  * that makes new memory resident.
  */
@@ -25,6 +27,9 @@ public final class MemoryEngine implements AutoCloseable {
 
     /** What each entry frees of forgotten namespaces, in addition to a multiple of what a write can allocate. */
     private static final int RECLAIMED_BYTES_PER_ENTRY = 8 << 10;
+
+    /** What one call of {@link #freeGarbage} frees of expired memories: at most 16 of them. */
+    private static final int EXPIRED_BYTES_PER_STEP = 2 << 10;
 
     private final EngineOptions options;
 
@@ -53,17 +58,28 @@ public final class MemoryEngine implements AutoCloseable {
     public ApplyResult applyWrite(long epoch, long index, long timestampMs, ByteBuffer buffer, int offset, int length) {
         EngineState current = beginEntry(index, length);
         current.setLastTimestampMs(timestampMs);
-        ApplyResult result = new WriteApplier(current, epoch, index, timestampMs)
-                .applyCommand(current.getCommands().takeCommand(buffer, offset, length));
+        Command command = current.getCommands().takeCommand(buffer, offset, length);
+        if (command != null && command.version() != Command.VERSION_2) {
+            current.getMemories().getExpirer().expireNamespace(command.namespace(), timestampMs);
+        }
+        ApplyResult result = new WriteApplier(current, epoch, index, timestampMs).applyCommand(command);
         current.getMemories().publishIndex(index);
         return result;
     }
 
-    /** Removes a bounded number of the memories that expire at or before {@code timestampMs}. */
-    public void applyExpiry(long index, long timestampMs) {
+    /**
+     * Expires all memories in {@code slots} up to {@code timestampMs}. An entry without slots stems from an earlier
+     * release, and removes a bounded number of such memories from any slots.
+     */
+    public void applyExpiry(long index, long timestampMs, int[] slots) {
         EngineState current = beginEntry(index, 0);
         current.setLastTimestampMs(timestampMs);
-        current.getMemories().deleteExpired(timestampMs, current.getSettings().maxExpiriesPerEntry());
+        Expirer expirer = current.getMemories().getExpirer();
+        if (slots.length == 0) {
+            expirer.deleteEarliest(timestampMs, current.getSettings().maxExpiriesPerEntry());
+        } else {
+            expirer.expireSlots(index, timestampMs, slots);
+        }
         current.getMemories().publishIndex(index);
     }
 
@@ -84,9 +100,24 @@ public final class MemoryEngine implements AutoCloseable {
         return options.toSettings().encode();
     }
 
-    /** Returns the earliest expiry time of any memory, or {@link Long#MAX_VALUE}. */
+    /** Returns the earliest expiry time of a memory that has not expired, or {@link Long#MAX_VALUE}. */
     public long getNextExpiryMs() {
-        return getOpenState().getMemories().getNextExpiryMs();
+        return getOpenState().getMemories().getExpirer().getNextExpiryMs();
+    }
+
+    /** Returns the slots in which {@link #applyExpiry} would expire a memory, in ascending order. */
+    public int[] findDueSlots(long timestampMs) {
+        return getOpenState().getMemories().getExpirer().findDueSlots(timestampMs);
+    }
+
+    /** Returns whether {@link #freeGarbage} has work. */
+    public boolean hasGarbage() {
+        return getOpenState().getMemories().hasGarbage();
+    }
+
+    /** Frees a bounded part of the expired and forgotten memories. This changes no result and no digest. */
+    public void freeGarbage() {
+        getOpenState().getMemories().freeGarbage(EXPIRED_BYTES_PER_STEP, RECLAIMED_BYTES_PER_ENTRY);
     }
 
     /** Returns a digest of the memories, request ids and settings. Takes constant time. */
@@ -200,7 +231,8 @@ public final class MemoryEngine implements AutoCloseable {
                     "index " + index + " is not above the applied index " + getAppliedIndex());
         }
         snapshots.releaseFinishedSnapshot();
-        current.getMemories().reclaimBytes(RECLAIMED_BYTES_PER_ENTRY + 2L * commandLength);
+        // A write frees more than it stores, so garbage cannot take the memory in use beyond max-memory.
+        current.getMemories().freeGarbage(2L * commandLength, RECLAIMED_BYTES_PER_ENTRY + 2L * commandLength);
         current.getRequestIds().getEntries().freeDiscardedPages(RECLAIMED_BYTES_PER_ENTRY);
         current.getMemories().compactForWrite(commandLength);
         return current;

@@ -32,6 +32,8 @@ final class RecallExecutor {
     /** About twice the cost of handing a recall to another thread and its result back. */
     private static final double MAX_INLINE_NANOS = 100_000;
 
+    private static final double NANOS_PER_EXPIRED_RECORD = 100;
+
     private static final ThreadLocal<RecallExecutor> CURRENT = ThreadLocal.withInitial(RecallExecutor::new);
 
     private final GetScan getScan = new GetScan();
@@ -46,9 +48,8 @@ final class RecallExecutor {
 
     static boolean isExpensive(MemoryStore memories, RecallRequest request) {
         if (request instanceof RecallRequest.Get
-                || (request instanceof RecallRequest.ListByTags list
-                        && list.tags().isEmpty()
-                        && list.filter() == null)) {
+                || (isUnfilteredList(request)
+                        && NANOS_PER_EXPIRED_RECORD * memories.getExpiredRecordCount() <= MAX_INLINE_NANOS)) {
             return false;
         }
         if (request instanceof RecallRequest.ListNamespaces) {
@@ -59,8 +60,13 @@ final class RecallExecutor {
         Shard shard = namespaces.getShardByHash(nameHash);
         shard.lockRead();
         try {
-            long namespace = memories.isClosed() ? NULL : namespaces.findNamespace(request.namespace(), nameHash);
-            return namespace != NULL && estimateNanos(namespace, request) > MAX_INLINE_NANOS;
+            long namespace =
+                    memories.isClosed() ? NULL : memories.findUnexpiredNamespace(request.namespace(), nameHash);
+            if (namespace == NULL) {
+                return false;
+            }
+            double skipNanos = NANOS_PER_EXPIRED_RECORD * memories.countExpiredRecords(namespace);
+            return skipNanos + estimateNanos(namespace, request) > MAX_INLINE_NANOS;
         } finally {
             shard.unlockRead();
         }
@@ -84,7 +90,10 @@ final class RecallExecutor {
         shard.lockRead();
         try {
             long index = getReadableIndex(memories, request.minIndex());
-            long namespace = memories.getNamespaces().findNamespace(request.namespace(), nameHash);
+            long namespace = memories.findUnexpiredNamespace(request.namespace(), nameHash);
+            if (namespace != NULL) {
+                scan.setExpiryTimeMs(memories.getExpiryTimeMs(namespace));
+            }
             isComplete = namespace == NULL || scan.runStep(namespace, index);
             if (isComplete && isSmall(scan.getResults())) {
                 emitResults(scan, index, sink);
@@ -105,8 +114,8 @@ final class RecallExecutor {
     }
 
     private static void listNamespaces(MemoryStore memories, RecallRequest.ListNamespaces request, RecallSink sink) {
-        try (NamespaceScan scan = new NamespaceScan(
-                memories.getNamespaces(), request, () -> getReadableIndex(memories, request.minIndex()))) {
+        try (NamespaceScan scan =
+                new NamespaceScan(memories, request, () -> getReadableIndex(memories, request.minIndex()))) {
             long index = scan.selectIndex();
             while (!scan.runStep()) {
                 sink.checkDeadline();
@@ -120,7 +129,7 @@ final class RecallExecutor {
         return switch (request) {
             case RecallRequest.Get get -> getScan.begin(get, state.getMemories());
             case RecallRequest.ListByTags list -> listScan.begin(list);
-            case RecallRequest.Count count -> new CountScan(count);
+            case RecallRequest.Count count -> new CountScan(count, state.getMemories());
             case RecallRequest.ListNamespaces _ -> throw new IllegalArgumentException("request has no namespace");
             case RecallRequest.Search search -> {
                 // The scan reads this many components from native memory, so it cannot rely on the caller's check.
@@ -183,10 +192,14 @@ final class RecallExecutor {
         return byteCount <= MAX_LOCKED_RESULT_BYTES;
     }
 
+    private static boolean isUnfilteredList(RecallRequest request) {
+        return request instanceof RecallRequest.ListByTags list && list.tags().isEmpty() && list.filter() == null;
+    }
+
     private static double estimateNanos(long namespace, RecallRequest request) {
         return switch (request) {
             case RecallRequest.Search search -> SearchScan.estimateNanos(namespace, search);
-            case RecallRequest.ListByTags list -> ListScan.estimateNanos(namespace, list);
+            case RecallRequest.ListByTags list -> isUnfilteredList(list) ? 0 : ListScan.estimateNanos(namespace, list);
             case RecallRequest.Count count -> CountScan.estimateNanos(namespace, count);
             default -> 0;
         };

@@ -7,7 +7,6 @@ import io.relaymem.engine.format.Mutation;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.MemoryStore;
-import io.relaymem.engine.store.Namespace;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -92,7 +91,7 @@ final class Transaction {
 
     private void forgetAll() {
         if (namespace != NULL) {
-            count = Namespace.getMemoryCount(namespace);
+            count = memories.countMemories(namespace);
             memories.deleteNamespace(namespace);
         }
     }

@@ -39,8 +39,10 @@ final class CompactionTest {
             applyWrite("n" + number % 3, createRemember("m" + number, 4_000));
         }
 
-        reference.applyExpiry(driver.nowMs + 100);
-        driver.engine.applyExpiry(driver.getNextIndex(), driver.nowMs + 100);
+        driver.nowMs += 100;
+        reference.applyExpiry(driver.nowMs, reference.findDueSlots(driver.nowMs));
+        driver.expireDueSlots();
+        driver.freeAllGarbage();
         driver.checkNamespaces(reference.copyNamespaces());
         for (int count = 0; count < 1_000; count++) {
             RecallRequest request = generator.nextRecall();

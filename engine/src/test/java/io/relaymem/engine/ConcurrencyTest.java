@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,17 +25,22 @@ final class ConcurrencyTest {
 
     private record Observation(RecallRequest request, RecallResult result) {}
 
-    private final List<WriteRequest> writes = new ArrayList<>();
+    private final List<Consumer<EngineDriver>> entries = new ArrayList<>();
     private final List<Map<String, Map<String, StoredMemory>>> statesByIndex = new ArrayList<>();
     private volatile boolean isWriterDone;
 
-    @ParameterizedTest(name = "dimension {0}, {1} namespaces, {2} ids")
-    @CsvSource({"4, 100, 10", "4, 2, 60", "1024, 1, 500"})
-    void recallsAndSnapshotsMatchReferenceAtTheirIndex(int dimension, int namespaceCount, int idCount)
-            throws Exception {
+    @ParameterizedTest(name = "dimension {0}, {1} namespaces, {2} ids, mass expiry {3}")
+    @CsvSource({"4, 100, 10, false", "4, 2, 60, false", "1024, 1, 500, false", "4, 100, 2, true", "1024, 2, 500, true"})
+    void recallsAndSnapshotsMatchReferenceAtTheirIndex(
+            int dimension, int namespaceCount, int idCount, boolean hasMassExpiry) throws Exception {
         EngineOptions options = EngineDriver.createOptions(dimension);
-        IntFunction<RequestGenerator> generators =
-                seed -> new RequestGenerator(new SplittableRandom(seed), dimension, namespaceCount, idCount);
+        IntFunction<RequestGenerator> generators = seed -> {
+            var generator = new RequestGenerator(new SplittableRandom(seed), dimension, namespaceCount, idCount);
+            if (hasMassExpiry) {
+                generator.enableMassExpiry();
+            }
+            return generator;
+        };
         try (EngineDriver driver = new EngineDriver(options);
                 ExecutorService executor = Executors.newFixedThreadPool(3)) {
             computeHistory(options, generators.apply(0), driver.nowMs);
@@ -57,8 +63,15 @@ final class ConcurrencyTest {
         ReferenceEngine reference = new ReferenceEngine(options);
         statesByIndex.add(Map.of());
         for (int index = 1; index <= WRITE_COUNT; index++) {
-            writes.add(generator.nextWrite(statesByIndex.getLast()));
-            reference.applyWrite(EngineDriver.EPOCH, index, nowMs, writes.getLast());
+            int[] slots = reference.findDueSlots(nowMs + index);
+            if (index % 3 == 0 && slots.length > 0) {
+                reference.applyExpiry(nowMs + index, slots);
+                entries.add(EngineDriver::expireDueSlots);
+            } else {
+                WriteRequest write = generator.nextWrite(statesByIndex.getLast());
+                reference.applyWrite(EngineDriver.EPOCH, index, nowMs + index, write);
+                entries.add(driver -> driver.applyWrite(write));
+            }
             statesByIndex.add(reference.copyNamespaces());
         }
     }
@@ -66,8 +79,12 @@ final class ConcurrencyTest {
     private List<Future<SnapshotCopy>> runWrites(EngineDriver driver, ExecutorService executor) throws Exception {
         List<Future<SnapshotCopy>> snapshots = new ArrayList<>();
         try {
-            for (WriteRequest write : writes) {
-                driver.applyWrite(write);
+            for (Consumer<EngineDriver> entry : entries) {
+                driver.nowMs++;
+                entry.accept(driver);
+                if (driver.getNextIndex() % 10 == 0) {
+                    driver.engine.freeGarbage();
+                }
                 if (driver.getNextIndex() % 50 == 0) {
                     SnapshotCopy copy = new SnapshotCopy(
                             driver.engine,

@@ -48,6 +48,19 @@ final class EngineDriver implements AutoCloseable {
         return engine.applyWrite(EPOCH, getNextIndex(), nowMs, buffer, 3, command.length);
     }
 
+    /** Applies one expiry entry for all due slots, of which there must be one. */
+    void expireDueSlots() {
+        int[] slots = engine.findDueSlots(nowMs);
+        assertThat(slots).isNotEmpty();
+        engine.applyExpiry(getNextIndex(), nowMs, slots);
+    }
+
+    void freeAllGarbage() {
+        while (engine.hasGarbage()) {
+            engine.freeGarbage();
+        }
+    }
+
     RecallResult recall(RecallRequest request) {
         return RecallResult.recall(engine, request);
     }
@@ -76,6 +89,7 @@ final class EngineDriver implements AutoCloseable {
         do {
             before = engine.getStatistics().offHeapBytes();
             engine.applyControl(getNextIndex());
+            freeAllGarbage();
         } while (engine.getStatistics().offHeapBytes() != before);
         return before;
     }

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.relaymem.api.ErrorCode;
+import io.relaymem.api.HashSlots;
 import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.WriteRequest;
@@ -58,10 +59,11 @@ final class MemoryEngineTest {
                     new Operation.Remember(toBytes("m"), toBytes("x"), List.of(), null, null, 5, Operation.ANY_VERSION);
             driver.applyOperations("n", expiring);
             other.applyOperations("n", expiring);
-            other.engine.applyExpiry(2, other.nowMs + 4);
+            int[] slots = {HashSlots.computeSlot(toBytes("n"))};
+            other.engine.applyExpiry(2, other.nowMs + 4, slots);
             assertThat(other.engine.getDigest()).isEqualTo(driver.engine.getDigest());
 
-            other.engine.applyExpiry(3, other.nowMs + 5);
+            other.engine.applyExpiry(3, other.nowMs + 5, slots);
             assertThat(other.engine.getDigest()).isNotEqualTo(driver.engine.getDigest());
         }
     }

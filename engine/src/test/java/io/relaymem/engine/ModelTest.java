@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.WriteRequest;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -31,24 +32,33 @@ final class ModelTest {
     @AutoClose
     private EngineDriver driver;
 
-    @ParameterizedTest(name = "seed {0}, dimension {1}, {2} namespaces, {3} ids, max-memory {4}")
+    @ParameterizedTest(name = "seed {0}, dimension {1}, {2} namespaces, {3} ids, max-memory {4}, mass expiry {5}")
     @CsvSource({
-        "1, 64, 3, 8, 100000000",
-        "2, 1, 2, 60, 100000000",
-        "3, 7, 200, 5, 100000000",
-        "4, 3, 4, 200, 40000",
-        "5, 64, 2, 700, 100000000",
-        "6, 10, 1, 5000, 100000000",
-        "7, 1537, 1, 300, 100000000",
-        "8, 2, 5, 40, 6000"
+        "1, 64, 3, 8, 100000000, false",
+        "2, 1, 2, 60, 100000000, false",
+        "3, 7, 200, 5, 100000000, false",
+        "4, 3, 4, 200, 40000, false",
+        "5, 64, 2, 700, 100000000, false",
+        "6, 10, 1, 5000, 100000000, false",
+        "7, 1537, 1, 300, 100000000, false",
+        "8, 2, 5, 40, 6000, false",
+        "9, 2, 1, 2000, 100000000, true",
+        "10, 2, 7, 400, 100000000, true",
+        "11, 2, 300, 2, 100000000, true",
+        "12, 2, 4, 300, 40000, true"
     })
-    void matchesReferenceEngine(long seed, int dimension, int namespaceCount, int idCount, long maxMemoryBytes) {
+    void matchesReferenceEngine(
+            long seed, int dimension, int namespaceCount, int idCount, long maxMemoryBytes, boolean hasMassExpiry) {
         random = new SplittableRandom(seed);
         options = EngineOptions.of(dimension, maxMemoryBytes).withHashSeed(seed).withMaxExpiriesPerEntry(7);
         driver = new EngineDriver(options);
         reference = new ReferenceEngine(options);
         generator = new RequestGenerator(random, dimension, namespaceCount, idCount);
-        for (int step = 0; step < STEP_COUNT; step++) {
+        if (hasMassExpiry) {
+            generator.enableMassExpiry();
+        }
+        for (int step = 0; step < (hasMassExpiry ? 4 : 1) * STEP_COUNT; step++) {
+            driver.nowMs += hasMassExpiry && random.nextInt(30) == 0 ? random.nextInt(500) : 0;
             applyRandomEntry();
             checkRecalls();
             advanceSnapshot();
@@ -62,15 +72,24 @@ final class ModelTest {
     private void applyRandomEntry() {
         driver.nowMs += random.nextInt(3) * 5L;
         if (random.nextInt(8) == 0) {
-            reference.applyExpiry(driver.nowMs);
-            driver.engine.applyExpiry(driver.getNextIndex(), driver.nowMs);
+            int[] dueSlots = driver.engine.findDueSlots(driver.nowMs);
+            assertThat(dueSlots).isEqualTo(reference.findDueSlots(driver.nowMs));
+            int[] slots =
+                    Arrays.stream(dueSlots).filter(_ -> random.nextInt(4) > 0).toArray();
+            reference.applyExpiry(driver.nowMs, slots);
+            driver.engine.applyExpiry(driver.getNextIndex(), driver.nowMs, slots);
         } else {
             WriteRequest write = generator.nextWrite(reference.copyNamespaces());
             ApplyResult expected = reference.applyWrite(EngineDriver.EPOCH, driver.getNextIndex(), driver.nowMs, write);
             assertThat(driver.applyWrite(write)).isEqualTo(expected);
             seenStatuses.add(WriteStatus.fromCode(expected.status()));
         }
+        freeSomeGarbage();
         List<StoredMemory> memories = reference.getAllMemories();
+        assertThat(driver.engine.getStatistics().namespaceCount())
+                .isEqualTo(reference.copyNamespaces().values().stream()
+                        .filter(namespace -> !namespace.isEmpty())
+                        .count());
         assertThat(driver.engine.getStatistics().memoryCount()).isEqualTo(memories.size());
         assertThat(driver.engine.getStatistics().logicalBytes()).isEqualTo(reference.getLogicalBytes());
         assertThat(driver.engine.getNextExpiryMs())
@@ -78,6 +97,16 @@ final class ModelTest {
                         .mapToLong(StoredMemory::expiresAtMs)
                         .min()
                         .orElse(Long.MAX_VALUE));
+    }
+
+    private void freeSomeGarbage() {
+        long digest = driver.engine.getDigest();
+        if (driver.getNextIndex() % 50 == 0) {
+            driver.freeAllGarbage();
+        } else if (driver.getNextIndex() % 7 == 0) {
+            driver.engine.freeGarbage();
+        }
+        assertThat(driver.engine.getDigest()).isEqualTo(digest);
     }
 
     private void checkRecalls() {

@@ -27,6 +27,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Interleaves writes deterministically with the steps of long scans, which threads do only by chance. */
@@ -42,22 +43,27 @@ final class PinnedScanTest {
     private final EngineState state = new EngineState(DIMENSION, OPTIONS.toSettings(), 1);
 
     private final MemoryStore memories = state.getMemories();
+    private long nowMs;
 
     @ParameterizedTest
-    @ValueSource(strings = {"list", "search", "count"})
-    void scanReturnsStateAtItsFirstStep(String operation) {
+    @CsvSource({"list, false", "search, false", "count, false", "list, true", "search, true", "count, true"})
+    void scanReturnsStateAtItsFirstStep(String operation, boolean hasMassExpiry) {
+        if (hasMassExpiry) {
+            generator.enableMassExpiry();
+        }
         for (int interruptedCount = 0; interruptedCount < 60; ) {
             applyRandomWrites();
-            long namespace = memories.findNamespace(toBytes("n0"));
+            long namespace = memories.findNamespace(toBytes(generator.nextNamespace()));
             if (namespace == NULL) {
                 continue;
             }
             RecallRequest request = createRequest(operation);
             Scan scan = switch (request) {
                 case RecallRequest.Search search -> new SearchScan().begin(search, memories.getVectorIndex());
-                case RecallRequest.Count count -> new CountScan(count);
+                case RecallRequest.Count count -> new CountScan(count, memories);
                 default -> new ListScan().begin((RecallRequest.ListByTags) request);
             };
+            scan.setExpiryTimeMs(memories.getExpiryTimeMs(namespace));
             if (!scan.runStep(namespace, memories.getAppliedIndex())) {
                 checkInterruptedScan(request, scan, namespace);
                 interruptedCount++;
@@ -65,12 +71,16 @@ final class PinnedScanTest {
         }
     }
 
-    @Test
-    void namespaceListingReturnsStateAtItsIndex() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void namespaceListingReturnsStateAtItsIndex(boolean hasMassExpiry) {
         generator = new RequestGenerator(random, DIMENSION, 100, 1);
+        if (hasMassExpiry) {
+            generator.enableMassExpiry();
+        }
         for (int iteration = 0; iteration < 20; iteration++) {
             RecallRequest.ListNamespaces request = generator.nextNamespaceListing();
-            try (NamespaceScan scan = new NamespaceScan(memories.getNamespaces(), request, memories::getAppliedIndex)) {
+            try (NamespaceScan scan = new NamespaceScan(memories, request, memories::getAppliedIndex)) {
                 applyRandomWrites();
                 long index = scan.selectIndex();
                 Map<String, Map<String, StoredMemory>> expectedState = reference.copyNamespaces();
@@ -101,7 +111,7 @@ final class PinnedScanTest {
 
         for (String cursor : List.of("0", "1", "15", names.higher("17"), "1999", "2")) {
             var request = new RecallRequest.ListNamespaces(toBytes("1"), 1_000, toBytes(cursor), 0);
-            try (NamespaceScan scan = new NamespaceScan(memories.getNamespaces(), request, memories::getAppliedIndex)) {
+            try (NamespaceScan scan = new NamespaceScan(memories, request, memories::getAppliedIndex)) {
                 scan.selectIndex();
                 while (!scan.runStep()) {}
                 assertThat(scan.getPage().getNames())
@@ -115,7 +125,7 @@ final class PinnedScanTest {
     }
 
     private RecallRequest createRequest(String operation) {
-        byte[] namespace = toBytes("n0");
+        byte[] namespace = toBytes(generator.nextNamespace());
         Filter filter = generator.nextFilter();
         long minIndex = RecallRequest.LINEARIZABLE;
         return switch (operation) {
@@ -156,12 +166,26 @@ final class PinnedScanTest {
         for (int count = random.nextInt(1, 10); count > 0; count--) {
             long index = memories.getAppliedIndex() + 1;
             WriteRequest write = generator.nextWrite(reference.copyNamespaces());
-            reference.applyWrite(1, index, 0, write);
-            new WriteApplier(state, 1, index, 0)
+            nowMs += random.nextInt(8);
+            reference.applyWrite(1, index, nowMs, write);
+            memories.getExpirer().expireNamespace(write.namespace(), nowMs);
+            new WriteApplier(state, 1, index, nowMs)
                     .applyCommand(Command.decode(new UnsafeBuffer(WriteCodec.encode(write)), state.getDimension()));
             memories.publishIndex(index);
-            memories.reclaimBytes(Long.MAX_VALUE);
+            memories.freeGarbage(random.nextInt(8) == 0 ? 1_000 : 0, Long.MAX_VALUE);
             memories.compactForWrite(Limits.MAX_REQUEST_BYTES);
         }
+        if (random.nextBoolean()) {
+            expireDueSlots();
+        }
+    }
+
+    private void expireDueSlots() {
+        nowMs += random.nextInt(20);
+        int[] slots = reference.findDueSlots(nowMs);
+        long index = memories.getAppliedIndex() + 1;
+        reference.applyExpiry(nowMs, slots);
+        memories.getExpirer().expireSlots(index, nowMs, slots);
+        memories.publishIndex(index);
     }
 }

@@ -3,13 +3,16 @@ package io.relaymem.engine;
 import static io.relaymem.engine.Requests.toText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.relaymem.api.HashSlots;
 import io.relaymem.api.Operation;
 import io.relaymem.api.WriteRequest;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** The data model in its plainest form. Each write copies its namespace, so earlier states stay valid. */
 final class ReferenceEngine {
@@ -40,6 +43,7 @@ final class ReferenceEngine {
     }
 
     ApplyResult applyWrite(long epoch, long index, long timestampMs, WriteRequest request) {
+        removeMemories(toText(request.namespace()), memory -> memory.expiresAtMs() <= timestampMs);
         List<String> key = List.of(toText(request.namespace()), toText(request.requestId()));
         FirstAttempt first = attempts.get(key);
         if (first != null) {
@@ -54,7 +58,28 @@ final class ReferenceEngine {
         return result;
     }
 
-    void applyExpiry(long timestampMs) {
+    int[] findDueSlots(long timestampMs) {
+        return namespaces.entrySet().stream()
+                .filter(entry ->
+                        entry.getValue().values().stream().anyMatch(memory -> memory.expiresAtMs() <= timestampMs))
+                .mapToInt(entry -> HashSlots.computeSlot(entry.getKey().getBytes(UTF_8)))
+                .distinct()
+                .sorted()
+                .toArray();
+    }
+
+    void applyExpiry(long timestampMs, int[] slots) {
+        if (slots.length == 0) {
+            removeEarliestMemories(timestampMs);
+        }
+        for (String name : copyNamespaces().keySet()) {
+            if (Arrays.binarySearch(slots, HashSlots.computeSlot(name.getBytes(UTF_8))) >= 0) {
+                removeMemories(name, memory -> memory.expiresAtMs() <= timestampMs);
+            }
+        }
+    }
+
+    private void removeEarliestMemories(long timestampMs) {
         List<StoredMemory> expired = getAllMemories().stream()
                 .filter(memory -> memory.expiresAtMs() <= timestampMs)
                 .sorted(Comparator.comparingLong(StoredMemory::expiresAtMs)
@@ -62,12 +87,15 @@ final class ReferenceEngine {
                         .thenComparing(StoredMemory::id, StoredMemory.BYTEWISE.reversed()))
                 .limit(options.maxExpiriesPerEntry())
                 .toList();
-        copyNamespaces().forEach((name, stored) -> {
-            Map<String, StoredMemory> memories = new HashMap<>(stored);
-            expired.forEach(memory -> memories.remove(memory.id(), memory));
+        copyNamespaces().keySet().forEach(name -> removeMemories(name, expired::contains));
+    }
+
+    private void removeMemories(String name, Predicate<StoredMemory> isRemoved) {
+        Map<String, StoredMemory> memories = new HashMap<>(namespaces.getOrDefault(name, Map.of()));
+        if (memories.values().removeIf(isRemoved)) {
             namespaces.put(name, memories);
             logicalBytes.put(name, computeLogicalBytes(name, memories));
-        });
+        }
     }
 
     private ApplyResult applyOperations(long epoch, long index, long timestampMs, WriteRequest request) {

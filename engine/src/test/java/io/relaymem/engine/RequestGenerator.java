@@ -21,12 +21,18 @@ final class RequestGenerator {
     private final int idCount;
     private final List<WriteRequest> history = new ArrayList<>();
     private float[] previousVector;
+    private boolean isMassExpiryEnabled;
 
     RequestGenerator(RandomGenerator random, int dimension, int namespaceCount, int idCount) {
         this.random = random;
         this.dimension = dimension;
         this.namespaceCount = namespaceCount;
         this.idCount = idCount;
+    }
+
+    /** Gives nearly every memory a time to live, and puts the namespaces in three hash slots. */
+    void enableMassExpiry() {
+        isMassExpiryEnabled = true;
     }
 
     /** Returns a new write, a retry, or a write that reuses a request id. */
@@ -84,7 +90,8 @@ final class RequestGenerator {
     }
 
     String nextNamespace() {
-        return "n" + random.nextInt(namespaceCount);
+        int number = random.nextInt(namespaceCount);
+        return "n" + number + (isMassExpiryEnabled ? "{" + number % 3 + "}" : "");
     }
 
     /** Returns an independent vector, a duplicate or a near-duplicate. */
@@ -165,6 +172,9 @@ final class RequestGenerator {
     }
 
     private long nextTtlMs() {
+        if (isMassExpiryEnabled) {
+            return random.nextInt(3 * idCount) == 0 ? Operation.NO_TTL : random.nextInt(1, 400);
+        }
         return random.nextInt(4) == 0 ? random.nextInt(1, 5) * 200L : Operation.NO_TTL;
     }
 

@@ -4,6 +4,7 @@ import io.relaymem.consensus.handoff.DigestTable;
 import io.relaymem.consensus.handoff.MigrationRequests;
 import io.relaymem.consensus.log.Entry;
 import io.relaymem.consensus.log.EntryType;
+import io.relaymem.consensus.log.ExpirySlots;
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
@@ -112,7 +113,7 @@ public final class Applier {
                                 entry.buffer(),
                                 entry.getPayloadOffset(),
                                 entry.getPayloadLength()));
-            case EXPIRE -> stateMachine.applyExpiry(index, applied.getTimestampMs());
+            case EXPIRE -> stateMachine.applyExpiry(index, applied.getTimestampMs(), ExpirySlots.decodeSlots(entry));
             case LEADER_START ->
                 stateMachine.applySettings(index, entry.buffer(), entry.getPayloadOffset(), entry.getPayloadLength());
             default -> {

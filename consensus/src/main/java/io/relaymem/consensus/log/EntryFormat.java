@@ -88,6 +88,8 @@ public final class EntryFormat {
             return false;
         }
         int minSize = HEADER_BYTES + (getType(bytes, offset) == EntryType.FENCE ? FENCE_PAYLOAD_BYTES : 0);
-        return getSize(bytes, offset) >= minSize && getSize(bytes, offset) <= remainingBytes;
+        return getSize(bytes, offset) >= minSize
+                && getSize(bytes, offset) <= remainingBytes
+                && (getType(bytes, offset) != EntryType.EXPIRE || ExpirySlots.isWellFormed(new Entry(bytes, offset)));
     }
 }

@@ -171,8 +171,12 @@ public final class EntryLog {
 
     private void indexLastEntry(EntryType type, long key) {
         lastIndex++;
+        if (type == EntryType.EXPIRE) {
+            recentWrites.addExpiry(lastIndex, ExpirySlots.decodeSlots(getEntry(lastIndex)));
+            return;
+        }
         recentWrites.addEntry(lastIndex, type, key);
-        if (type != EntryType.WRITE && type != EntryType.EXPIRE) {
+        if (type != EntryType.WRITE) {
             controlEntries.add(new ControlEntry(lastIndex, type, key));
         }
     }

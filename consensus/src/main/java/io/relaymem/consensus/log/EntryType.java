@@ -6,7 +6,7 @@ public enum EntryType {
     LEADER_START,
     /** A client's write. Its key is the namespace hash. */
     WRITE,
-    /** Removes expired memories. It counts as a write to every namespace. */
+    /** Expires the due memories of its {@link ExpirySlots}. It counts as a write to every namespace in them. */
     EXPIRE,
     /** Makes the process whose incarnation is the key current. */
     REJOIN,

@@ -7,55 +7,73 @@ package io.relaymem.consensus.log;
 final class RecentWrites {
     private static final int RING_SIZE = 2_048;
     private static final int NO_NAMESPACE = 0;
-    private static final int ALL_NAMESPACES = -1;
+    private static final int EXPIRY = -1;
 
     /** For each bucket of namespace hashes, an upper bound on the index of its last write. Truncation keeps it true. */
     private final long[] lastWriteBounds;
 
+    /** The same for each bucket of slots and the expiry entries that name one of them. */
+    private final long[] lastExpiryBounds;
+
     /** The namespace fingerprints of the entries through {@link #highestIndex}, by index. */
     private final int[] fingerprints = new int[RING_SIZE];
 
-    private long lastExpiryBound;
+    /** The bound for expiry entries that name no slot, and can therefore change any namespace. */
+    private long lastGlobalExpiryBound;
+
     private long highestIndex;
 
     /** {@code bucketCount} must be a power of two. */
     RecentWrites(int bucketCount) {
         lastWriteBounds = new long[bucketCount];
+        lastExpiryBounds = new long[Math.min(bucketCount, ExpirySlots.SLOT_COUNT)];
     }
 
-    /** Records the log's new last entry. */
+    /** Records the log's new last entry, which is not an expiry entry. */
     void addEntry(long index, EntryType type, long key) {
-        highestIndex = Math.max(highestIndex, index);
-        fingerprints[(int) index & (RING_SIZE - 1)] = switch (type) {
-            case WRITE -> {
-                lastWriteBounds[getBucket(key)] = index;
-                yield Long.hashCode(key);
-            }
-            case EXPIRE -> {
-                lastExpiryBound = index;
-                yield ALL_NAMESPACES;
-            }
-            default -> NO_NAMESPACE;
-        };
+        if (type == EntryType.WRITE) {
+            lastWriteBounds[getFingerprint(key) & (lastWriteBounds.length - 1)] = index;
+        }
+        addFingerprint(index, type == EntryType.WRITE ? getFingerprint(key) : NO_NAMESPACE);
+    }
+
+    /** Records the log's new last entry, which counts as a write to every namespace in {@code slots}. */
+    void addExpiry(long index, int[] slots) {
+        if (slots.length == 0) {
+            lastGlobalExpiryBound = index;
+        }
+        for (int slot : slots) {
+            lastExpiryBounds[slot & (lastExpiryBounds.length - 1)] = index;
+        }
+        addFingerprint(index, EXPIRY);
     }
 
     /** Returns an index at or after the last write through {@code maxIndex}. The search stops at {@code minIndex}. */
     long findLastWrite(long namespaceHash, long minIndex, long maxIndex) {
-        long index = Math.min(Math.max(lastWriteBounds[getBucket(namespaceHash)], lastExpiryBound), maxIndex);
+        int expected = getFingerprint(namespaceHash);
+        long slotBound = lastExpiryBounds[ExpirySlots.getSlot(namespaceHash) & (lastExpiryBounds.length - 1)];
+        long expiryBound = Math.max(slotBound, lastGlobalExpiryBound);
+        long writeBound = lastWriteBounds[expected & (lastWriteBounds.length - 1)];
+        long index = Math.min(Math.max(writeBound, expiryBound), maxIndex);
         long stopIndex = Math.max(minIndex, highestIndex - RING_SIZE);
-        int expected = Long.hashCode(namespaceHash);
         int[] ring = fingerprints;
         // The loop has no call, because its callers can reach the compiler's limit on the depth of inlining.
         for (; index > stopIndex; index--) {
             int fingerprint = ring[(int) index & (ring.length - 1)];
-            if (fingerprint == ALL_NAMESPACES || fingerprint == expected) {
+            if ((fingerprint == EXPIRY && index <= expiryBound) || fingerprint == expected) {
                 break;
             }
         }
         return index;
     }
 
-    private int getBucket(long namespaceHash) {
-        return Long.hashCode(namespaceHash) & (lastWriteBounds.length - 1);
+    private void addFingerprint(long index, int fingerprint) {
+        highestIndex = Math.max(highestIndex, index);
+        fingerprints[(int) index & (RING_SIZE - 1)] = fingerprint;
+    }
+
+    /** Ignores the bits of the slot, because the keys in the log of an earlier release have other values there. */
+    private static int getFingerprint(long namespaceHash) {
+        return (int) namespaceHash;
     }
 }

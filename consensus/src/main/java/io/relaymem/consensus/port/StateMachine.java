@@ -18,8 +18,11 @@ public interface StateMachine {
     WriteOutcome.Applied applyWrite(
             long epoch, long index, long timestampMs, ByteBuffer buffer, int offset, int length);
 
-    /** Removes a bounded number of the memories that expire at or before {@code timestampMs}. */
-    void applyExpiry(long index, long timestampMs);
+    /**
+     * Expires all memories in {@code slots} up to {@code timestampMs}. An entry without slots stems from an earlier
+     * release, and may expire memories in any slots.
+     */
+    void applyExpiry(long index, long timestampMs, int[] slots);
 
     /** Adopts the settings that a new leader obtained from {@link #encodeSettings}. */
     void applySettings(long index, ByteBuffer buffer, int offset, int length);
@@ -32,6 +35,15 @@ public interface StateMachine {
 
     /** Returns the earliest expiry time of any memory, or {@link Long#MAX_VALUE}. Takes constant time. */
     long getNextExpiryMs();
+
+    /** Returns the hash slots with a memory that expires at or before {@code timestampMs}. */
+    int[] findDueSlots(long timestampMs);
+
+    /** Returns whether {@link #freeGarbage} has work. Takes constant time. */
+    boolean hasGarbage();
+
+    /** Frees a bounded part of the expired and forgotten memories. This changes no result and no digest. */
+    void freeGarbage();
 
     /** Returns a digest of the whole applied state. Takes constant time. */
     long getDigest();

@@ -2,6 +2,7 @@ package io.relaymem.consensus.write;
 
 import io.relaymem.consensus.log.EntryLog;
 import io.relaymem.consensus.log.EntryType;
+import io.relaymem.consensus.log.ExpirySlots;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.Envelope;
@@ -16,6 +17,7 @@ import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.ClusterView;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +30,9 @@ import java.util.function.Function;
 public final class WriteRouter {
     private static final int MAX_WAITING_COUNT = 1 << 18;
     private static final int MAX_FORWARDING_INCARNATIONS = 64;
+
+    /** Bounds the time for which applying one expiry entry holds the engine's locks. */
+    private static final int MAX_SLOTS_PER_EXPIRY = 128;
 
     /** How long new writes wait for the previous batch to commit. Larger batches share messages and fsyncs. */
     private static final long PIPELINE_DELAY_NANOS = 2_000_000;
@@ -131,7 +136,10 @@ public final class WriteRouter {
         return Long.MAX_VALUE;
     }
 
-    /** Appends an expiry entry if a memory is due and the previous such entry has been applied. */
+    /**
+     * Appends expiry entries for all slots with a due memory, once the previous such entries have been applied. A new
+     * leader calls it before {@link #routeWrites}, so that no due memory counts towards {@code max-memory} for its writes.
+     */
     public void proposeExpiry(ClusterView view) {
         if (!view.acceptsWrites() || !state.getApplied().getPosition().isAtLeast(lastExpiry)) {
             return;
@@ -139,7 +147,12 @@ public final class WriteRouter {
         long nextExpiryMs = context.ports().stateMachine().getNextExpiryMs();
         if (nextExpiryMs != Long.MAX_VALUE && nextExpiryMs <= peers.estimateClusterTimeMs()) {
             Layer layer = Layer.ofOwner(view.owner());
-            leaders.apply(layer).appendControlEntry(EntryType.EXPIRE, 0);
+            int[] slots = context.ports().stateMachine().findDueSlots(peers.estimateClusterTimeMs());
+            for (int start = 0; start < slots.length; start += MAX_SLOTS_PER_EXPIRY) {
+                int[] entrySlots =
+                        Arrays.copyOfRange(slots, start, Math.min(slots.length, start + MAX_SLOTS_PER_EXPIRY));
+                leaders.apply(layer).appendControlEntry(EntryType.EXPIRE, 0, ExpirySlots.encodePayload(entrySlots));
+            }
             lastExpiry = state.getLog(layer).getEnd();
         }
     }

@@ -47,11 +47,12 @@ class EntryLogTest {
                 }
                 case 1 -> log.compactThrough(index);
                 default -> {
+                    boolean isExpiry = random.nextInt(10) == 0;
                     Expected entry = new Expected(
-                            random.nextInt(10) == 0 ? EntryType.EXPIRE : EntryType.WRITE,
+                            isExpiry ? EntryType.EXPIRE : EntryType.WRITE,
                             step,
                             random.nextInt(9),
-                            random.nextInt(random.nextInt(1, 400)));
+                            isExpiry ? 0 : random.nextInt(random.nextInt(1, 400)));
                     log.append(entry.type, entry.epoch, 0, entry.key, new byte[entry.payloadLength]);
                     model.add(entry);
                 }

@@ -75,7 +75,7 @@ public final class IndexedHeap {
         putItem(heap, position, item);
     }
 
-    private long getItem(long heap, int position) {
+    public long getItem(long heap, int position) {
         return getLong(items.getElementAddress(heap, position));
     }
 

@@ -4,7 +4,9 @@ import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
 import io.relaymem.api.RecallRequest;
 import io.relaymem.engine.offheap.Prefetcher;
+import io.relaymem.engine.store.Expiry;
 import io.relaymem.engine.store.MemoryRecord;
+import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.Namespace;
 import io.relaymem.engine.store.Pin;
 import io.relaymem.engine.store.Tags;
@@ -24,6 +26,7 @@ public final class CountScan implements Scan {
     /** The records that the writer removed before the scan reached them. */
     private final LongArrayList missedRecords = new LongArrayList();
 
+    private final MemoryStore memories;
     private final List<byte[]> tags;
     private final int signature;
     private final @Nullable RecordFilter filter;
@@ -31,8 +34,10 @@ public final class CountScan implements Scan {
     private long resumeRecord = NULL;
     private int classifiedRemovalCount;
     private long matchCount;
+    private long expiryTimeMs = Expiry.NOTHING_EXPIRED;
 
-    public CountScan(RecallRequest.Count request) {
+    public CountScan(RecallRequest.Count request, MemoryStore memories) {
+        this.memories = memories;
         tags = request.tags();
         signature = Tags.computeSignature(tags);
         filter = RecordFilter.compile(request.filter());
@@ -50,9 +55,14 @@ public final class CountScan implements Scan {
     }
 
     @Override
+    public void setExpiryTimeMs(long timeMs) {
+        expiryTimeMs = timeMs;
+    }
+
+    @Override
     public boolean runStep(long namespace, long index) {
         if (tags.isEmpty() && filter == null) {
-            matchCount = Namespace.getMemoryCount(namespace);
+            matchCount = memories.countMemories(namespace);
             return true;
         }
         long position = resumeRecord == NULL
@@ -97,7 +107,9 @@ public final class CountScan implements Scan {
         MemoryRecord.prefetchReplyFields(records, prefetcher);
         for (int i = 0; i < records.size(); i++) {
             long record = records.getLong(i);
-            if (Tags.containsAll(record, tags) && (filter == null || filter.matchesRecord(record))) {
+            if (!Expiry.isRecordExpired(record, expiryTimeMs)
+                    && Tags.containsAll(record, tags)
+                    && (filter == null || filter.matchesRecord(record))) {
                 matchCount++;
             }
         }

@@ -22,6 +22,11 @@ public final class GetScan implements Scan {
     }
 
     @Override
+    public void setExpiryTimeMs(long timeMs) {
+        // MemoryStore.findRecord omits an expired record.
+    }
+
+    @Override
     public boolean runStep(long namespace, long index) {
         long record = Objects.requireNonNull(store).findRecord(namespace, id);
         if (record != NULL) {

@@ -4,6 +4,7 @@ import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
 import io.relaymem.api.RecallRequest;
 import io.relaymem.engine.offheap.Prefetcher;
+import io.relaymem.engine.store.Expiry;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.Namespace;
 import io.relaymem.engine.store.Tags;
@@ -33,6 +34,7 @@ public final class ListScan implements Scan {
     private @Nullable ListCursor cursor;
     private int readCount;
     private long resumeRecord;
+    private long expiryTimeMs = Expiry.NOTHING_EXPIRED;
     private boolean hasNextPage;
 
     /** Returns a rough upper estimate of the time to list by a tag that no memory has. */
@@ -53,6 +55,11 @@ public final class ListScan implements Scan {
         hasNextPage = false;
         results.clear();
         return this;
+    }
+
+    @Override
+    public void setExpiryTimeMs(long timeMs) {
+        expiryTimeMs = timeMs;
     }
 
     @Override
@@ -130,7 +137,8 @@ public final class ListScan implements Scan {
         MemoryRecord.prefetchReplyFields(records, prefetcher);
         for (int i = 0; i < records.size(); i++) {
             long record = records.getLong(i);
-            if (Tags.containsAll(record, tags)
+            if (!Expiry.isRecordExpired(record, expiryTimeMs)
+                    && Tags.containsAll(record, tags)
                     && (cursor == null || cursor.precedesRecord(record))
                     && (filter == null || filter.matchesRecord(record))) {
                 results.add(record);

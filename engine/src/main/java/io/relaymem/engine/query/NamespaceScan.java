@@ -1,9 +1,13 @@
 package io.relaymem.engine.query;
 
 import io.relaymem.api.RecallRequest;
+import io.relaymem.engine.store.Expirer;
+import io.relaymem.engine.store.Expiry;
+import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.NamespaceChanges.Change;
 import io.relaymem.engine.store.NamespaceTable;
 import io.relaymem.engine.store.Shard;
+import io.relaymem.engine.store.SlotTimes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -21,6 +25,7 @@ public final class NamespaceScan implements AutoCloseable {
     private static final int MAX_NAMES_PER_STEP = 32;
 
     private final NamespaceTable table;
+    private final Expirer expirer;
     private final NamespacePage page;
     private final LongSupplier readableIndex;
     private final Queue<Change> changes = new ConcurrentLinkedQueue<>();
@@ -29,12 +34,15 @@ public final class NamespaceScan implements AutoCloseable {
     private final byte[] firstName;
     private byte[] nextName;
     private long index;
+    private SlotTimes slotTimes;
     private int shardIndex;
     private int stepNameCount;
 
     /** {@code readableIndex} returns the applied index, or throws if the store must not be read. */
-    public NamespaceScan(NamespaceTable table, RecallRequest.ListNamespaces request, LongSupplier readableIndex) {
-        this.table = table;
+    public NamespaceScan(MemoryStore memories, RecallRequest.ListNamespaces request, LongSupplier readableIndex) {
+        this.table = memories.getNamespaces();
+        this.expirer = memories.getExpirer();
+        this.slotTimes = expirer.getSlotTimes();
         this.page = new NamespacePage(request);
         this.readableIndex = readableIndex;
         firstName = computeFirstName(request);
@@ -49,7 +57,13 @@ public final class NamespaceScan implements AutoCloseable {
             table.getShard(i).lockRead();
             table.getShard(i).unlockRead();
         }
-        index = readableIndex.getAsLong();
+        // An expiry entry publishes its times directly before its index.
+        do {
+            Thread.onSpinWait();
+            slotTimes = expirer.getSlotTimes();
+            index = readableIndex.getAsLong();
+        } while (slotTimes.getIndex() > index
+                || slotTimes.getIndex() != expirer.getSlotTimes().getIndex());
         return index;
     }
 
@@ -85,7 +99,7 @@ public final class NamespaceScan implements AutoCloseable {
         for (Change change = changes.poll(); change != null; change = changes.poll()) {
             if (change.previousIndex() >= index
                     && changedNames.add(ByteBuffer.wrap(change.name()))
-                    && !change.isCreation()
+                    && change.existedAt(slotTimes)
                     && page.acceptsName(change.name())) {
                 page.addName(change.name());
             }
@@ -93,11 +107,11 @@ public final class NamespaceScan implements AutoCloseable {
     }
 
     /** Returns whether the step continues. */
-    private boolean visitName(byte[] name) {
+    private boolean visitName(long namespace, byte[] name) {
         if (!page.acceptsName(name)) {
             return false;
         }
-        if (!changedNames.contains(ByteBuffer.wrap(name))) {
+        if (!Expiry.isNamespaceExpired(namespace, slotTimes) && !changedNames.contains(ByteBuffer.wrap(name))) {
             page.addName(name);
         }
         nextName = computeSuccessor(name);

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * than one, the namespace is pinned and the writer may change it between them.
  */
 public interface Scan {
+    /** Precedes the first step. The scan skips the records that expire at or before {@code timeMs}. */
+    void setExpiryTimeMs(long timeMs);
+
     /** Continues the scan of the state at {@code index}, and returns whether it is complete. */
     boolean runStep(long namespace, long index);
 

@@ -4,6 +4,7 @@ import static io.relaymem.engine.vector.VectorBlock.LANE_COUNT;
 
 import io.relaymem.api.RecallRequest;
 import io.relaymem.engine.offheap.Prefetcher;
+import io.relaymem.engine.store.Expiry;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.Namespace;
 import io.relaymem.engine.store.Tags;
@@ -41,6 +42,7 @@ public final class SearchScan implements Scan {
     private int slotsPerStep;
     private int endSlot;
     private long maxVersion;
+    private long expiryTimeMs = Expiry.NOTHING_EXPIRED;
     private boolean isSorted;
 
     /** Whether the writer may have moved or removed records, so that one can be seen twice. */
@@ -71,6 +73,11 @@ public final class SearchScan implements Scan {
         mayRepeat = false;
         isSorted = false;
         return this;
+    }
+
+    @Override
+    public void setExpiryTimeMs(long timeMs) {
+        expiryTimeMs = timeMs;
     }
 
     @Override
@@ -148,6 +155,7 @@ public final class SearchScan implements Scan {
         for (int i = 0; i < batch.size(); i++) {
             long record = batch.getLong(i);
             if (MemoryRecord.getVersion(record) <= maxVersion
+                    && !Expiry.isRecordExpired(record, expiryTimeMs)
                     && MemoryRecord.hasVector(record)
                     && Tags.containsAll(record, tags)
                     && (filter == null || filter.matchesRecord(record))) {

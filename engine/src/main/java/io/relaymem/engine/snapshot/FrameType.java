@@ -16,7 +16,9 @@ enum FrameType {
     /** The image of a record, which replaces any record with its id. Records are in the version index's order. */
     RECORD,
     /** An offset in the request-id table's log, then the entries from that offset. */
-    REQUEST_IDS;
+    REQUEST_IDS,
+    /** A time up to which the namespace's records have expired. In a delta, it follows the namespace's records. */
+    EXPIRY;
 
     static final int HEADER_BYTES = Integer.BYTES + 1;
     static final int MAX_PAYLOAD_BYTES = 4 << 20;

@@ -2,7 +2,9 @@ package io.relaymem.engine.snapshot;
 
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
+import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.offheap.ByteLog;
+import io.relaymem.engine.store.Expiry;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.Namespace;
 import io.relaymem.engine.store.Pin;
@@ -54,15 +56,36 @@ final class MemoryPartEncoder implements PartEncoder {
         }
         long record = records.nextRecord();
         if (record == NULL) {
+            if (isDelta() && pin.getExpiryTimeMs() != Expiry.NOTHING_EXPIRED) {
+                startNamespace(pin, output);
+                output.addFrame(
+                        FrameType.EXPIRY,
+                        Buffers.allocate(Long.BYTES)
+                                .putLong(pin.getExpiryTimeMs())
+                                .array());
+            }
             records = null;
             capture.releaseCurrentPin();
-            return;
+        } else if (isDelta() || !Expiry.isRecordExpired(record, pin.getExpiryTimeMs())) {
+            // A delta includes an expired record, because that may replace an earlier part's record that does not
+            // expire.
+            startNamespace(pin, output);
+            output.addFrame(
+                    FrameType.RECORD,
+                    NO_PREFIX,
+                    MemoryRecord.getImageAddress(record),
+                    MemoryRecord.getImageLength(record));
         }
+    }
+
+    private boolean isDelta() {
+        return baseIndex != Long.MIN_VALUE;
+    }
+
+    private void startNamespace(Pin pin, FrameQueue output) {
         if (!isNamespaceStarted) {
             output.addFrame(FrameType.NAMESPACE, Namespace.copyName(pin.getNamespace()));
             isNamespaceStarted = true;
         }
-        output.addFrame(
-                FrameType.RECORD, NO_PREFIX, MemoryRecord.getImageAddress(record), MemoryRecord.getImageLength(record));
     }
 }

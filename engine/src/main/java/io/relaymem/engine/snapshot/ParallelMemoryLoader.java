@@ -1,7 +1,7 @@
 package io.relaymem.engine.snapshot;
 
+import io.relaymem.api.HashSlots;
 import io.relaymem.engine.format.Buffers;
-import io.relaymem.engine.format.StableHash;
 import io.relaymem.engine.store.EngineState;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Distributes the namespaces over partitions by the hash of their names. Each partition builds its own state, with its
+ * Distributes the namespaces over partitions by their hash slots. Each partition builds its own state, with its
  * own allocators, so the threads share nothing. At the end the target takes over that memory without copying it.
  */
 final class ParallelMemoryLoader implements MemoryLoader {
@@ -35,10 +35,10 @@ final class ParallelMemoryLoader implements MemoryLoader {
     @Override
     public void loadFrame(FrameType type, ByteBuffer payload) {
         if (type == FrameType.NAMESPACE) {
-            long hash = StableHash.HASHER.hashBytesToLong(Buffers.readArray(payload.duplicate(), payload.remaining()));
-            current = partitions.get(Math.floorMod(hash, partitions.size()));
+            int slot = HashSlots.computeSlot(Buffers.readArray(payload.duplicate(), payload.remaining()));
+            current = partitions.get(slot % partitions.size());
         }
-        if (type == FrameType.NAMESPACE || type == FrameType.RECORD) {
+        if (type == FrameType.NAMESPACE || type == FrameType.RECORD || type == FrameType.EXPIRY) {
             current.addFrame(type, payload);
         } else {
             // A deletion has no effect in the partitions that lack its namespace.

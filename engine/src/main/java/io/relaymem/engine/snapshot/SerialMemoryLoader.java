@@ -27,6 +27,11 @@ final class SerialMemoryLoader implements MemoryLoader {
             applyRecord(payload);
             return;
         }
+        if (type == FrameType.EXPIRY) {
+            requireNamespace(type);
+            memories.getExpirer().deleteRecordsThrough(namespace, payload.getLong());
+            return;
+        }
         closeNamespace();
         if (type == FrameType.NAMESPACE) {
             openNamespace(Buffers.readArray(payload, payload.remaining()));
@@ -55,10 +60,14 @@ final class SerialMemoryLoader implements MemoryLoader {
         }
     }
 
-    private void applyRecord(ByteBuffer image) {
+    private void requireNamespace(FrameType type) {
         if (namespace == NULL) {
-            throw new IllegalArgumentException("a RECORD frame of the snapshot has no NAMESPACE frame");
+            throw new IllegalArgumentException("a frame of type " + type + " in the snapshot has no NAMESPACE frame");
         }
+    }
+
+    private void applyRecord(ByteBuffer image) {
+        requireNamespace(FrameType.RECORD);
         memories.compactForWrite(image.remaining());
         long record = MemoryRecord.createFromImage(state.getRecordAllocator(), image, state.getDimension());
         long lastPosition = VersionIndex.getLastPosition(namespace);

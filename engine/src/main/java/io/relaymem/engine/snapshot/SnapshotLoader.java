@@ -96,7 +96,7 @@ public final class SnapshotLoader {
                 }
                 memoryPartIds.add(partId);
             }
-            case DELETIONS, NAMESPACE, RECORD -> memoryLoader.loadFrame(type, payload);
+            case DELETIONS, NAMESPACE, RECORD, EXPIRY -> memoryLoader.loadFrame(type, payload);
             case REQUEST_IDS -> {
                 RequestIdTable requestIds = state.getRequestIds();
                 requestIds.restoreEntries(payload.getLong(), payload);

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * All memories of a node, for one writer thread and any number of readers.
  *
  * <p>Each change takes its shard's write lock and keeps it until {@link #publishIndex}. A reader that holds a shard's
- * read lock therefore sees the shard's namespaces exactly as they are at {@link #getAppliedIndex}.
+ * read lock therefore sees the shard's namespaces exactly as they are at {@link #getAppliedIndex}. The store's
+ * totals exclude what has expired, although that stays in the indexes until {@link #freeGarbage} removes it.
  */
 public final class MemoryStore {
     /** The deletion log may reach this size plus a 32nd of the logical bytes. Beyond that, a full snapshot follows. */
@@ -23,6 +24,8 @@ public final class MemoryStore {
     private final NamespaceTable namespaces;
     private final RecordIndexes indexes;
     private final Reclaimer reclaimer;
+    private final ExpiryAccounting expiryAccounting;
+    private final Expirer expirer;
     private final ByteLog deletions;
     private final AtomicLong appliedIndex = new AtomicLong();
     private volatile boolean closed;
@@ -30,6 +33,7 @@ public final class MemoryStore {
     private int captureId;
     private long namespaceCount;
     private long memoryCount;
+    private long expiredRecordCount;
     private long logicalBytes;
     private long insertedBytes;
     private long digest;
@@ -40,11 +44,17 @@ public final class MemoryStore {
         this.indexes = RecordIndexes.create(indexAllocator, tableHasher, dimension);
         this.reclaimer = new Reclaimer(indexAllocator, recordAllocator, indexes);
         this.compactor = new Compactor(recordAllocator, namespaces, indexes);
+        this.expiryAccounting = new ExpiryAccounting(indexes.expiries(), new SlotSchedule(indexAllocator));
+        this.expirer = new Expirer(this, expiryAccounting);
         this.deletions = new ByteLog(indexAllocator);
     }
 
     public NamespaceTable getNamespaces() {
         return namespaces;
+    }
+
+    public Expirer getExpirer() {
+        return expirer;
     }
 
     public VectorIndex getVectorIndex() {
@@ -73,6 +83,11 @@ public final class MemoryStore {
         return memoryCount;
     }
 
+    /** Returns how many expired records the namespaces still store. It differs between replicas. */
+    public long getExpiredRecordCount() {
+        return expiredRecordCount;
+    }
+
     public long getLogicalBytes() {
         return logicalBytes;
     }
@@ -82,19 +97,49 @@ public final class MemoryStore {
         return insertedBytes;
     }
 
-    /** Returns the namespace, or null. Only for the writer thread. */
+    /** Returns the namespace, even if it has expired, or null. Only for the writer thread. */
     public long findNamespace(byte[] name) {
         return namespaces.findNamespace(name, namespaces.hashName(name));
     }
 
-    /** Returns the record, or null if it is absent or {@code namespace} is null. */
+    /** Returns the namespace, or null if it has no memory. The caller holds the shard's lock. */
+    public long findUnexpiredNamespace(byte[] name, long nameHash) {
+        long namespace = namespaces.findNamespace(name, nameHash);
+        return namespace == NULL || Expiry.isNamespaceExpired(namespace, expirer.getSlotTimes()) ? NULL : namespace;
+    }
+
+    /** Returns the record, or null if it is absent or expired, or if {@code namespace} is null. */
     public long findRecord(long namespace, byte[] id) {
-        return namespace == NULL ? NULL : indexes.ids().findItem(Namespace.getIdTable(namespace), id);
+        long record = namespace == NULL ? NULL : indexes.ids().findItem(Namespace.getIdTable(namespace), id);
+        return record == NULL || isExpired(namespace, record) ? NULL : record;
+    }
+
+    /** Returns the time up to which the namespace's records have expired, or {@link Expiry#NOTHING_EXPIRED}. */
+    public long getExpiryTimeMs(long namespace) {
+        return Expiry.getExpiryTimeMs(namespace, expirer.getSlotTimes());
+    }
+
+    public boolean isExpired(long namespace, long record) {
+        return Expiry.isRecordExpired(record, getExpiryTimeMs(namespace));
+    }
+
+    public int countExpiredRecords(long namespace) {
+        return expiryAccounting.countExpiredRecords(namespace, getExpiryTimeMs(namespace));
+    }
+
+    /** Returns the number of the namespace's records that have not expired. */
+    public int countMemories(long namespace) {
+        return Namespace.getMemoryCount(namespace) - countExpiredRecords(namespace);
     }
 
     /** Pins a namespace that has not changed since {@code index}. The caller holds the shard's lock. */
     public Pin pinNamespace(long namespace, long index) {
-        Pin pin = new Pin(namespaces.getShardOf(namespace), namespace, index);
+        return pinNamespace(namespace, index, expirer.getSlotTimes());
+    }
+
+    /** Pins a namespace that only expiry entries have changed since {@code index}, at which {@code times} held. */
+    Pin pinNamespace(long namespace, long index, SlotTimes times) {
+        Pin pin = new Pin(namespaces.getShardOf(namespace), namespace, index, Expiry.getExpiryTimeMs(namespace, times));
         pin.getShard().addPin(pin);
         return pin;
     }
@@ -120,9 +165,12 @@ public final class MemoryStore {
         return namespace;
     }
 
-    /** Inserts a record that sorts last in its namespace, in place of {@code replacedRecord} unless that is null. */
+    /** Inserts a record that sorts last in its namespace, in place of {@code replacedRecord} from {@link #findRecord}. */
     public void putRecord(long namespace, long record, long replacedRecord) {
-        changeRecord(namespace, replacedRecord, record);
+        long storedRecord = replacedRecord == NULL && getExpiryTimeMs(namespace) != Expiry.NOTHING_EXPIRED
+                ? indexes.ids().findItem(Namespace.getIdTable(namespace), MemoryRecord.copyId(record))
+                : replacedRecord;
+        changeRecord(namespace, storedRecord, record);
         insertedBytes += MemoryRecord.getLogicalBytes(record);
     }
 
@@ -138,28 +186,14 @@ public final class MemoryStore {
         dropNamespace(namespace);
     }
 
+    /** Ends a series of changes: drops the namespace if it has no memory, and otherwise schedules its expiry. */
     public void dropIfEmpty(long namespace) {
         if (Namespace.getMemoryCount(namespace) == 0) {
             dropNamespace(namespace);
-        }
-    }
-
-    public long getNextExpiryMs() {
-        long namespace = indexes.expiries().getFirstNamespace();
-        return namespace == NULL
-                ? MemoryRecord.NO_EXPIRY
-                : MemoryRecord.getExpiresAtMs(indexes.expiries().getFirstRecord(namespace));
-    }
-
-    /** Deletes up to {@code maxCount} memories that expire at or before {@code timestampMs}, earliest first. */
-    public void deleteExpired(long timestampMs, int maxCount) {
-        for (int count = 0; count < maxCount; count++) {
-            long namespace = indexes.expiries().getFirstNamespace();
-            if (namespace == NULL || getNextExpiryMs() > timestampMs) {
-                return;
-            }
-            deleteRecord(namespace, indexes.expiries().getFirstRecord(namespace));
-            dropIfEmpty(namespace);
+        } else if (countMemories(namespace) == 0) {
+            deleteNamespace(namespace);
+        } else if (Namespace.getExpiryHeader(namespace) != NULL) {
+            expiryAccounting.finishChanges(namespace, getExpiryTimeMs(namespace));
         }
     }
 
@@ -173,6 +207,17 @@ public final class MemoryStore {
     public void reclaimBytes(long byteCount) {
         reclaimer.reclaimBytes(byteCount);
         deletions.freeDiscardedPages(byteCount);
+    }
+
+    /** Returns whether {@link #freeGarbage} has work. */
+    public boolean hasGarbage() {
+        return expirer.hasGarbage() || reclaimer.hasGarbage();
+    }
+
+    /** Frees about {@code expiredBytes} of expired memories, then calls {@link #reclaimBytes}. It precedes an entry's changes. */
+    public void freeGarbage(long expiredBytes, long reclaimedBytes) {
+        expirer.freeExpired(expiredBytes);
+        reclaimBytes(reclaimedBytes);
     }
 
     /** Defragments memory if a write of {@code byteCount} bytes calls for it. Records that are not pinned may move. */
@@ -202,7 +247,7 @@ public final class MemoryStore {
         return digest;
     }
 
-    /** Takes over the namespaces of {@code other}, which this store lacks. Neither store has had a reader. */
+    /** Takes over the namespaces of {@code other}, whose slots this store lacks. Neither store has had a reader. */
     void adoptNamespaces(MemoryStore other) {
         other.deletions.discardBefore(other.deletions.getTailOffset());
         other.reclaimBytes(Long.MAX_VALUE);
@@ -210,6 +255,7 @@ public final class MemoryStore {
             namespaces.insertNamespace(namespace);
             indexes.expiries().addNamespace(namespace);
         });
+        expiryAccounting.schedule().adoptSlots(other.expiryAccounting.schedule());
         namespaceCount += other.namespaceCount;
         memoryCount += other.memoryCount;
         logicalBytes += other.logicalBytes;
@@ -225,24 +271,64 @@ public final class MemoryStore {
         namespaces.waitUntilUnused();
     }
 
+    /** Precedes every change to a namespace. */
+    void prepareChange(long namespace) {
+        namespaces.lockShardOf(namespace);
+        if (capture != null) {
+            capture.pinIfNeeded(namespace);
+        }
+    }
+
+    /** Removes memories and namespaces from the totals that have just expired and are still stored. */
+    void subtractExpired(Totals expired) {
+        expiredRecordCount += expired.memoryCount();
+        addTotals(expired.negate());
+    }
+
+    private void addTotals(Totals change) {
+        memoryCount += change.memoryCount();
+        namespaceCount += change.namespaceCount();
+        logicalBytes += change.logicalBytes();
+        digest += change.digest();
+    }
+
     private void changeRecord(long namespace, long removedRecord, long addedRecord) {
         prepareChange(namespace);
-        long previousDigest = Namespace.getDigest(namespace);
-        long previousBytes = Namespace.getLogicalBytes(namespace);
-        int previousCount = Namespace.getMemoryCount(namespace);
         if (removedRecord != NULL) {
-            indexes.removeRecord(namespace, removedRecord);
-            for (Pin pin : namespaces.getShardOf(namespace).getPins(namespace)) {
-                pin.retainIfVisible(removedRecord);
-            }
-            MemoryRecord.release(recordAllocator, removedRecord);
+            removeRecord(namespace, removedRecord);
         }
         if (addedRecord != NULL) {
-            indexes.addRecord(namespace, addedRecord);
+            addRecord(namespace, addedRecord);
         }
-        digest += Namespace.getDigest(namespace) - previousDigest;
-        logicalBytes += Namespace.getLogicalBytes(namespace) - previousBytes;
-        memoryCount += Namespace.getMemoryCount(namespace) - previousCount;
+    }
+
+    private void addRecord(long namespace, long record) {
+        Totals previous = Totals.ofNamespace(namespace);
+        indexes.addRecord(namespace, record);
+        Totals change = Totals.ofNamespace(namespace).minus(previous);
+        addTotals(change);
+        if (MemoryRecord.hasExpiry(record)) {
+            expiryAccounting.addRecord(namespace, MemoryRecord.getExpiresAtMs(record), change, expirer.getSlotTimes());
+        }
+    }
+
+    private void removeRecord(long namespace, long record) {
+        boolean isExpired = isExpired(namespace, record);
+        Totals previous = Totals.ofNamespace(namespace);
+        indexes.removeRecord(namespace, record);
+        Totals change = Totals.ofNamespace(namespace).minus(previous);
+        if (isExpired) {
+            expiredRecordCount--;
+        } else {
+            addTotals(change);
+        }
+        if (MemoryRecord.hasExpiry(record)) {
+            expiryAccounting.removeRecord(namespace, MemoryRecord.getExpiresAtMs(record), change, isExpired);
+        }
+        for (Pin pin : namespaces.getShardOf(namespace).getPins(namespace)) {
+            pin.retainIfVisible(record);
+        }
+        MemoryRecord.release(recordAllocator, record);
     }
 
     private void dropNamespace(long namespace) {
@@ -251,19 +337,13 @@ public final class MemoryStore {
         indexes.expiries().removeNamespace(namespace);
         Namespace.markDropped(namespace);
         namespaces.getChanges().publishChange(namespace, /* isCreation= */ false, getAppliedIndex());
-        namespaceCount--;
-        digest -= Namespace.getDigest(namespace);
-        logicalBytes -= Namespace.getLogicalBytes(namespace);
-        memoryCount -= Namespace.getMemoryCount(namespace);
+        Totals expired = Namespace.getExpiryHeader(namespace) == NULL
+                ? Totals.ZERO
+                : expiryAccounting.removeNamespace(namespace, expirer.getSlotTimes());
+        expiredRecordCount -= expired.memoryCount();
+        addTotals(expired.minus(Totals.ofNamespace(namespace)));
         if (namespaces.getShardOf(namespace).getPins(namespace).isEmpty()) {
             reclaimer.addNamespace(namespace);
-        }
-    }
-
-    private void prepareChange(long namespace) {
-        namespaces.lockShardOf(namespace);
-        if (capture != null) {
-            capture.pinIfNeeded(namespace);
         }
     }
 

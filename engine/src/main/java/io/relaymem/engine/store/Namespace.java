@@ -15,7 +15,6 @@ import static io.relaymem.engine.offheap.NativeMemory.readBytes;
 import io.relaymem.engine.format.StableHash;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.HashIndex;
-import io.relaymem.engine.offheap.PagedArray;
 import io.relaymem.engine.offheap.Prefetcher;
 
 /** The off-heap layout of a namespace: its totals, the headers of its indexes, and its name. It is its address. */
@@ -25,14 +24,13 @@ public final class Namespace {
     private static final int DIGEST = NAME_HASH + Long.BYTES;
     private static final int LOGICAL_BYTES = DIGEST + Long.BYTES;
     private static final int TAG_COUNT = LOGICAL_BYTES + Long.BYTES;
-    private static final int EXPIRY_HEAP = TAG_COUNT + Long.BYTES;
-    private static final int EXPIRY_POSITION = EXPIRY_HEAP + PagedArray.HEADER_BYTES;
-    private static final int CAPTURE_ID = EXPIRY_POSITION + Integer.BYTES;
-    private static final int VECTOR_INDEX = CAPTURE_ID + Integer.BYTES;
+    private static final int EXPIRY_HEADER = TAG_COUNT + Long.BYTES;
+    private static final int VECTOR_INDEX = EXPIRY_HEADER + Long.BYTES;
     private static final int ID_TABLE = VECTOR_INDEX + VectorIndex.HEADER_BYTES;
     private static final int MEMORY_COUNT = ID_TABLE + HashIndex.HEADER_BYTES;
     private static final int VERSION_INDEX = MEMORY_COUNT + Integer.BYTES;
-    private static final int SHARD_INDEX = VERSION_INDEX + VersionIndex.HEADER_BYTES;
+    private static final int CAPTURE_ID = VERSION_INDEX + VersionIndex.HEADER_BYTES;
+    private static final int SHARD_INDEX = CAPTURE_ID + Integer.BYTES;
     private static final int DROPPED = SHARD_INDEX + 1;
     private static final int NAME_LENGTH = DROPPED + 1;
 
@@ -59,6 +57,7 @@ public final class Namespace {
         return namespace + NAME;
     }
 
+    /** Returns the number of stored records. Like the other totals, it includes those that have expired. */
     public static int getMemoryCount(long namespace) {
         return getInt(namespace + MEMORY_COUNT);
     }
@@ -86,12 +85,15 @@ public final class Namespace {
         return getLong(namespace + LOGICAL_BYTES);
     }
 
-    /** Adds a record to the totals if {@code sign} is 1, and subtracts it if {@code sign} is -1. */
-    static void updateTotals(long namespace, long record, long sign) {
+    static long computeRecordDigest(long namespace, long record) {
         long imageHash =
                 hashBytes(StableHash.HASHER, MemoryRecord.getImageAddress(record), MemoryRecord.getImageLength(record));
-        long recordDigest = StableHash.HASHER.hashLongLongToLong(getLong(namespace + NAME_HASH), imageHash);
-        putLong(namespace + DIGEST, getDigest(namespace) + sign * recordDigest);
+        return StableHash.HASHER.hashLongLongToLong(getLong(namespace + NAME_HASH), imageHash);
+    }
+
+    /** Adds a record to the totals if {@code sign} is 1, and subtracts it if {@code sign} is -1. */
+    static void updateTotals(long namespace, long record, long sign) {
+        putLong(namespace + DIGEST, getDigest(namespace) + sign * computeRecordDigest(namespace, record));
         putLong(namespace + LOGICAL_BYTES, getLogicalBytes(namespace) + sign * MemoryRecord.getLogicalBytes(record));
         putLong(namespace + TAG_COUNT, getTagCount(namespace) + sign * MemoryRecord.getTagCount(record));
         putInt(namespace + MEMORY_COUNT, getMemoryCount(namespace) + (int) sign);
@@ -114,12 +116,13 @@ public final class Namespace {
         return namespace + VECTOR_INDEX;
     }
 
-    static long getExpiryHeap(long namespace) {
-        return namespace + EXPIRY_HEAP;
+    /** Returns the {@link ExpiryHeader}, or null if no record has an expiry time. */
+    static long getExpiryHeader(long namespace) {
+        return getLong(namespace + EXPIRY_HEADER);
     }
 
-    static long getExpiryPositionField(long namespace) {
-        return namespace + EXPIRY_POSITION;
+    static void setExpiryHeader(long namespace, long header) {
+        putLong(namespace + EXPIRY_HEADER, header);
     }
 
     static int getShardIndex(long namespace) {

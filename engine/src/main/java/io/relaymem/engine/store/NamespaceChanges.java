@@ -1,13 +1,21 @@
 package io.relaymem.engine.store;
 
+import static io.relaymem.engine.offheap.NativeMemory.NULL;
+
+import io.relaymem.api.HashSlots;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
 /** Tells each running namespace listing which namespaces the writer creates and drops, so that it can undo that. */
 public final class NamespaceChanges {
-    /** The entry after {@code previousIndex} created or dropped the namespace {@code name}. */
-    public record Change(byte[] name, boolean isCreation, long previousIndex) {}
+    /** The entry after {@code previousIndex} created or dropped the namespace {@code name}, or it was freed. */
+    public record Change(byte[] name, boolean isCreation, long previousIndex, long expiresAtMs) {
+        /** Returns whether the namespace existed under {@code times}, if this is its first change since their index. */
+        public boolean existedAt(SlotTimes times) {
+            return !isCreation && expiresAtMs > times.getTimeMs(HashSlots.computeSlot(name));
+        }
+    }
 
     private final List<Consumer<Change>> listeners = new CopyOnWriteArrayList<>();
 
@@ -23,7 +31,9 @@ public final class NamespaceChanges {
     /** Requires the write lock of the namespace's shard. */
     void publishChange(long namespace, boolean isCreation, long previousIndex) {
         if (!listeners.isEmpty()) {
-            Change change = new Change(Namespace.copyName(namespace), isCreation, previousIndex);
+            long header = Namespace.getExpiryHeader(namespace);
+            long expiresAtMs = header == NULL ? MemoryRecord.NO_EXPIRY : ExpiryHeader.getNamespaceExpiryMs(header);
+            Change change = new Change(Namespace.copyName(namespace), isCreation, previousIndex, expiresAtMs);
             listeners.forEach(listener -> listener.accept(change));
         }
     }

@@ -98,11 +98,15 @@ public final class NamespaceTable {
 
     /** Takes the write lock, unless it is held already, until {@link #unlockShards}. */
     void lockShardOf(long namespace) {
-        long shardBit = 1L << Namespace.getShardIndex(namespace);
-        if ((lockedShards & shardBit) == 0) {
-            getShardOf(namespace).lockWrite();
-            lockedShards |= shardBit;
+        lockShards(1L << Namespace.getShardIndex(namespace));
+    }
+
+    /** Like {@link #lockShardOf}, for each shard that has a bit in {@code shardMask}. */
+    void lockShards(long shardMask) {
+        for (long missing = shardMask & ~lockedShards; missing != 0; missing &= missing - 1) {
+            shards[Long.numberOfTrailingZeros(missing)].lockWrite();
         }
+        lockedShards |= shardMask;
     }
 
     void unlockShards() {

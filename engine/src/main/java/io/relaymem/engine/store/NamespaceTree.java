@@ -7,7 +7,6 @@ import static io.relaymem.engine.offheap.NativeMemory.putLong;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
-import java.util.function.Predicate;
 
 /**
  * The namespaces of one shard in the order of their names, as a treap whose links are in the namespaces. A priority is a
@@ -19,8 +18,13 @@ public final class NamespaceTree {
 
     private long root = NULL;
 
+    /** Receives a namespace and a copy of its name, and returns whether the traversal continues. */
+    public interface Visitor {
+        boolean visitNamespace(long namespace, byte[] name);
+    }
+
     /** Passes the names from {@code firstName} on to {@code visitor}, in order, until that returns false. */
-    public void visitNames(byte[] firstName, Predicate<byte[]> visitor) {
+    public void visitNames(byte[] firstName, Visitor visitor) {
         visitSubtree(root, firstName, visitor);
     }
 
@@ -34,13 +38,13 @@ public final class NamespaceTree {
         root = removeNode(root, namespace);
     }
 
-    private static boolean visitSubtree(long node, byte[] firstName, Predicate<byte[]> visitor) {
+    private static boolean visitSubtree(long node, byte[] firstName, Visitor visitor) {
         if (node == NULL) {
             return true;
         }
         byte[] name = Namespace.copyName(node);
         boolean continues = Arrays.compareUnsigned(name, firstName) < 0
-                || (visitSubtree(getChild(node, LEFT), firstName, visitor) && visitor.test(name));
+                || (visitSubtree(getChild(node, LEFT), firstName, visitor) && visitor.visitNamespace(node, name));
         return continues && visitSubtree(getChild(node, RIGHT), firstName, visitor);
     }
 

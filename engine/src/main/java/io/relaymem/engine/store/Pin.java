@@ -11,12 +11,14 @@ public final class Pin {
     private final Shard shard;
     private final long namespace;
     private final long index;
+    private final long expiryTimeMs;
     private final LongArrayList removedRecords = new LongArrayList();
 
-    Pin(Shard shard, long namespace, long index) {
+    Pin(Shard shard, long namespace, long index, long expiryTimeMs) {
         this.shard = shard;
         this.namespace = namespace;
         this.index = index;
+        this.expiryTimeMs = expiryTimeMs;
     }
 
     public Shard getShard() {
@@ -29,6 +31,11 @@ public final class Pin {
 
     public long getIndex() {
         return index;
+    }
+
+    /** Returns the namespace's {@link MemoryStore#getExpiryTimeMs} at the index. The pin retains expired records too. */
+    public long getExpiryTimeMs() {
+        return expiryTimeMs;
     }
 
     /** Returns the removed records, in order of removal. Reading the list requires the shard's lock. */

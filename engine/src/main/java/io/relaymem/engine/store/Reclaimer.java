@@ -34,6 +34,10 @@ final class Reclaimer {
         namespaces.add(namespace);
     }
 
+    boolean hasGarbage() {
+        return !recordLists.isEmpty() || !namespaces.isEmpty();
+    }
+
     /** Releases records of about {@code byteCount} logical bytes, or all if there are fewer. */
     void reclaimBytes(long byteCount) {
         long remaining = byteCount;
@@ -56,6 +60,7 @@ final class Reclaimer {
             return releaseRecord(record);
         }
         indexes.ids().freeTable(Namespace.getIdTable(namespace));
+        indexes.expiries().freeHeaderIfEmpty(namespace);
         indexAllocator.free(namespace);
         namespaces.remove();
         return Namespace.NAME;

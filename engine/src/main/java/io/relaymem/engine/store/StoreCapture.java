@@ -13,6 +13,7 @@ public final class StoreCapture {
     private final MemoryStore store;
     private final int captureId;
     private final long index;
+    private final SlotTimes slotTimes;
     private final Queue<Pin> pendingPins = new ConcurrentLinkedQueue<>();
     private int shardIndex;
     private long tableCursor;
@@ -21,6 +22,7 @@ public final class StoreCapture {
         this.store = store;
         this.captureId = captureId;
         this.index = index;
+        this.slotTimes = store.getExpirer().getSlotTimes();
     }
 
     /** Returns the current namespace's pin, or null after the last namespace. One thread at a time may iterate. */
@@ -40,7 +42,7 @@ public final class StoreCapture {
     void pinIfNeeded(long namespace) {
         if (Namespace.getCaptureId(namespace) != captureId) {
             Namespace.setCaptureId(namespace, captureId);
-            pendingPins.add(store.pinNamespace(namespace, index));
+            pendingPins.add(store.pinNamespace(namespace, index, slotTimes));
         }
     }
 

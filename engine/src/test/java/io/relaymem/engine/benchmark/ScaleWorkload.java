@@ -28,6 +28,7 @@ final class ScaleWorkload implements AutoCloseable {
     private final int namespaceCount;
     private final int memoryCount;
     private final Executor stepObserver;
+    private long timestampMs;
 
     /** {@code stepObserver} runs each call that the writer makes to the engine, on the calling thread. */
     ScaleWorkload(int namespaceCount, int memoryCount, Executor stepObserver) {
@@ -76,8 +77,12 @@ final class ScaleWorkload implements AutoCloseable {
     }
 
     void expireMemories() {
-        while (engine.getNextExpiryMs() != Long.MAX_VALUE) {
-            stepObserver.execute(() -> engine.applyExpiry(engine.getAppliedIndex() + 1, Integer.MAX_VALUE));
+        timestampMs = Integer.MAX_VALUE;
+        for (int slot : engine.findDueSlots(timestampMs)) {
+            stepObserver.execute(() -> engine.applyExpiry(engine.getAppliedIndex() + 1, timestampMs, new int[] {slot}));
+        }
+        while (engine.hasGarbage()) {
+            stepObserver.execute(engine::freeGarbage);
         }
     }
 
@@ -123,7 +128,7 @@ final class ScaleWorkload implements AutoCloseable {
                 new WriteRequest(createName("user-", namespace), createName("r", index), operations)));
         stepObserver.execute(() -> {
             engine.prefetchWrite(command, 0, command.limit());
-            engine.applyWrite(1, index, 0, command, 0, command.limit());
+            engine.applyWrite(1, index, timestampMs, command, 0, command.limit());
         });
     }
 

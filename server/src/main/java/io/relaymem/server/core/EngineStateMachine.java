@@ -21,8 +21,8 @@ public record EngineStateMachine(MemoryEngine engine) implements StateMachine {
     }
 
     @Override
-    public void applyExpiry(long index, long timestampMs) {
-        engine.applyExpiry(index, timestampMs);
+    public void applyExpiry(long index, long timestampMs, int[] slots) {
+        engine.applyExpiry(index, timestampMs, slots);
     }
 
     @Override
@@ -43,6 +43,21 @@ public record EngineStateMachine(MemoryEngine engine) implements StateMachine {
     @Override
     public long getNextExpiryMs() {
         return engine.getNextExpiryMs();
+    }
+
+    @Override
+    public int[] findDueSlots(long timestampMs) {
+        return engine.findDueSlots(timestampMs);
+    }
+
+    @Override
+    public boolean hasGarbage() {
+        return engine.hasGarbage();
+    }
+
+    @Override
+    public void freeGarbage() {
+        engine.freeGarbage();
     }
 
     @Override

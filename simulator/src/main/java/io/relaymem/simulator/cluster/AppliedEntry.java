@@ -4,6 +4,7 @@ import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.engine.WriteStatus;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key the namespace hash of a write, or the token of a control entry
  * @param write null unless {@code type} is {@code WRITE}
+ * @param expirySlots empty unless {@code type} is {@code EXPIRE}
  * @param digest the engine's digest after the entry
  */
 public record AppliedEntry(
@@ -21,6 +23,7 @@ public record AppliedEntry(
         long key,
         long timestampMs,
         @Nullable Write write,
+        List<Integer> expirySlots,
         long digest) {
     /** The attempt that created a write entry, and the engine's result. */
     public record Write(WriteAttempt attempt, WriteOutcome.Applied result) {

@@ -1,11 +1,15 @@
 package io.relaymem.simulator.cluster;
 
 import io.relaymem.consensus.log.Entry;
+import io.relaymem.consensus.log.EntryType;
+import io.relaymem.consensus.log.ExpirySlots;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.StateMachine;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.consensus.state.AppliedState;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Passes every entry to the engine and reports it to the cluster. */
@@ -26,8 +30,8 @@ record ObservedStateMachine(SimulatedNode node, StateMachine engine) implements 
     }
 
     @Override
-    public void applyExpiry(long index, long timestampMs) {
-        engine.applyExpiry(index, timestampMs);
+    public void applyExpiry(long index, long timestampMs, int[] slots) {
+        engine.applyExpiry(index, timestampMs, slots);
         reportEntry(index, null);
     }
 
@@ -54,6 +58,22 @@ record ObservedStateMachine(SimulatedNode node, StateMachine engine) implements 
     }
 
     @Override
+    public int[] findDueSlots(long timestampMs) {
+        return engine.findDueSlots(timestampMs);
+    }
+
+    /** Nodes with an even id free only as part of entries, so that the replicas store different expired records. */
+    @Override
+    public boolean hasGarbage() {
+        return node.getId() % 2 == 1 && engine.hasGarbage();
+    }
+
+    @Override
+    public void freeGarbage() {
+        engine.freeGarbage();
+    }
+
+    @Override
     public long getDigest() {
         return engine.getDigest();
     }
@@ -73,6 +93,11 @@ record ObservedStateMachine(SimulatedNode node, StateMachine engine) implements 
                                 entry.getKey(),
                                 applied.getTimestampMs(),
                                 write,
+                                entry.getType() == EntryType.EXPIRE
+                                        ? Arrays.stream(ExpirySlots.decodeSlots(entry))
+                                                .boxed()
+                                                .toList()
+                                        : List.of(),
                                 engine.getDigest()));
     }
 }

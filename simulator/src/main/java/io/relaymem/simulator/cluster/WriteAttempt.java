@@ -1,11 +1,11 @@
 package io.relaymem.simulator.cluster;
 
-import io.relaymem.api.NamespaceHash;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.consensus.request.WriteSubmission;
 import io.relaymem.engine.WriteCodec;
+import io.relaymem.server.request.BarrierKeys;
 import io.relaymem.simulator.model.Memory;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -53,7 +53,7 @@ public final class WriteAttempt extends Attempt<WriteOutcome> implements WriteSu
 
     @Override
     public long getNamespaceHash() {
-        return NamespaceHash.computeHash(request.namespace());
+        return BarrierKeys.computeNamespaceHash(request);
     }
 
     @Override

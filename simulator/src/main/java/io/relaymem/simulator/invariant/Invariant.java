@@ -18,7 +18,7 @@ public abstract class Invariant implements ClusterObserver {
                         new TruthfulWriteOutcomes(),
                         new SubmissionOrder(),
                         new ExactlyOnce(cluster),
-                        new WritesMatchModel(cluster, model),
+                        new WritesMatchModel(model),
                         new FreshExactRecalls(model),
                         new ConsistentViews(cluster),
                         new ReplacedLeaderYields(cluster),

@@ -2,26 +2,28 @@ package io.relaymem.simulator.invariant;
 
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.simulator.cluster.AppliedEntry;
-import io.relaymem.simulator.cluster.SimulatedCluster;
+import io.relaymem.simulator.model.Memory;
 import io.relaymem.simulator.model.MemoryModel;
 
 /** Feeds the history to the model. Each executed write has the status and count that the model computes. */
 final class WritesMatchModel extends Invariant {
     private final MemoryModel model;
-    private final int maxExpiriesPerEntry;
 
-    WritesMatchModel(SimulatedCluster cluster, MemoryModel model) {
+    WritesMatchModel(MemoryModel model) {
         this.model = model;
-        this.maxExpiriesPerEntry = cluster.getSettings().engine().maxExpiriesPerEntry();
     }
 
     @Override
     public void onCommitted(AppliedEntry entry) {
         if (entry.type() == EntryType.EXPIRE) {
-            model.applyExpiry(entry.index(), entry.timestampMs(), maxExpiriesPerEntry);
+            model.expireSlots(entry.index(), entry.timestampMs(), entry.expirySlots());
+        }
+        AppliedEntry.Write write = entry.write();
+        if (write != null) {
+            String namespace = Memory.toText(write.attempt().getRequest().namespace());
+            model.expireNamespace(entry.index(), entry.timestampMs(), namespace);
         }
         // The model skips repeats and capacity refusals, so a later recall shows if one of them had an effect.
-        AppliedEntry.Write write = entry.write();
         if (write == null || write.result().index() != entry.index() || !ExactlyOnce.isExecuted(write.getStatus())) {
             return;
         }

@@ -1,9 +1,11 @@
 package io.relaymem.simulator.model;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.relaymem.api.HashSlots;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.engine.WriteStatus;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +19,6 @@ import java.util.stream.Stream;
 public final class MemoryModel {
     /** The result of a write. For a failed condition, {@code count} is the index of the failing operation. */
     public record Result(WriteStatus status, int count) {}
-
-    private record DueMemory(String namespace, Memory memory) {}
 
     /** Namespace to the index of a change to the memories, by id, after that change. */
     private final Map<String, NavigableMap<Long, Map<String, Memory>>> states = new TreeMap<>();
@@ -34,25 +34,20 @@ public final class MemoryModel {
         return result;
     }
 
-    /** Removes the {@code maxCount} memories that expired first. Ties leave in the reverse of list order. */
-    public void applyExpiry(long index, long timestampMs, int maxCount) {
-        List<DueMemory> dueMemories = new ArrayList<>();
+    /** Removes the memories of {@code slots} that expire at or before {@code timestampMs}. */
+    public void expireSlots(long index, long timestampMs, List<Integer> slots) {
         for (String namespace : states.keySet()) {
-            for (Memory memory : getMemories(namespace, index).values()) {
-                if (memory.expiresAtMs() <= timestampMs) {
-                    dueMemories.add(new DueMemory(namespace, memory));
-                }
+            if (slots.contains(HashSlots.computeSlot(namespace.getBytes(UTF_8)))) {
+                expireNamespace(index, timestampMs, namespace);
             }
         }
-        dueMemories.sort(Comparator.comparing(
-                DueMemory::memory,
-                Comparator.comparingLong(Memory::expiresAtMs)
-                        .thenComparingLong(Memory::version)
-                        .thenComparing(Memory::id, Comparator.reverseOrder())));
-        for (DueMemory due : dueMemories.subList(0, Math.min(maxCount, dueMemories.size()))) {
-            Map<String, Memory> memories = new TreeMap<>(getMemories(due.namespace, index));
-            memories.remove(due.memory.id());
-            getStates(due.namespace).put(index, memories);
+    }
+
+    /** Removes the memories of {@code namespace} that expire at or before {@code timestampMs}. */
+    public void expireNamespace(long index, long timestampMs, String namespace) {
+        Map<String, Memory> memories = new TreeMap<>(getMemories(namespace, index));
+        if (memories.values().removeIf(memory -> memory.expiresAtMs() <= timestampMs)) {
+            getStates(namespace).put(index, memories);
         }
     }
 

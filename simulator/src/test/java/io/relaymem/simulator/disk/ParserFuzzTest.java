@@ -9,6 +9,7 @@ import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.EntryFormat;
 import io.relaymem.consensus.log.EntryLog;
 import io.relaymem.consensus.log.EntryType;
+import io.relaymem.consensus.log.ExpirySlots;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.SnapshotDescriptor;
@@ -146,7 +147,14 @@ class ParserFuzzTest {
     private static EntryBatch createEntries() {
         EntryLog log = new EntryLog(Layer.LEGACY, new ChunkPool(512, ByteBuffer::allocate));
         for (EntryType type : EntryType.values()) {
-            log.append(type, 1, 2, 3, EntryFormat.encodeFencePayload(4, Position.ORIGIN));
+            log.append(
+                    type,
+                    1,
+                    2,
+                    3,
+                    type == EntryType.EXPIRE
+                            ? ExpirySlots.encodePayload(new int[] {5, 6})
+                            : EntryFormat.encodeFencePayload(4, Position.ORIGIN));
         }
         return log.copyEntries();
     }

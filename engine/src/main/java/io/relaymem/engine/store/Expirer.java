@@ -1,0 +1,125 @@
+package io.relaymem.engine.store;
+
+import static io.relaymem.engine.offheap.NativeMemory.NULL;
+
+/**
+ * The writer's operations that expire the memories of a {@link MemoryStore}, and those that free them afterwards.
+ * Expiring changes the state, as part of an entry. Freeing changes no result, so each node does it at its own rate.
+ */
+public final class Expirer {
+    /** The least that freeing one record or namespace counts towards a budget, for the work on the indexes. */
+    private static final int MIN_FREEING_COST_BYTES = 128;
+
+    private final MemoryStore store;
+    private final ExpiryAccounting accounting;
+    private final ExpiryIndex index;
+    private final SlotSchedule schedule;
+
+    /** It changes under the write lock of every shard in which the change expires a memory. */
+    private volatile SlotTimes slotTimes = SlotTimes.INITIAL;
+
+    Expirer(MemoryStore store, ExpiryAccounting accounting) {
+        this.store = store;
+        this.accounting = accounting;
+        this.index = accounting.index();
+        this.schedule = accounting.schedule();
+    }
+
+    /** Any thread may call this. The result may stem from the entry that is being applied. */
+    public SlotTimes getSlotTimes() {
+        return slotTimes;
+    }
+
+    /** Returns the earliest expiry time of a memory that has not expired, or {@link MemoryRecord#NO_EXPIRY}. */
+    public long getNextExpiryMs() {
+        return schedule.getNextExpiryMs();
+    }
+
+    /** Returns the slots in which {@link #expireSlots} would expire a memory, in ascending order. */
+    public int[] findDueSlots(long timestampMs) {
+        return schedule.findDueSlots(timestampMs);
+    }
+
+    /** Expires all memories of {@code slots} up to {@code timestampMs}, without visiting them. */
+    public void expireSlots(long entryIndex, long timestampMs, int[] slots) {
+        for (int slot : slots) {
+            store.getNamespaces().lockShards(schedule.getShardMask(slot));
+            store.subtractExpired(schedule.expireSlot(slot, timestampMs));
+        }
+        slotTimes = getSlotTimes().advanceSlots(entryIndex, slots, timestampMs);
+    }
+
+    /** Expires one namespace up to the timestamp of a write to it. The others in its slot do not change. */
+    public void expireNamespace(byte[] name, long timestampMs) {
+        if (index.getFirstExpiryMs() > timestampMs) {
+            return;
+        }
+        long namespace = store.findNamespace(name);
+        long header = namespace == NULL ? NULL : Namespace.getExpiryHeader(namespace);
+        if (header == NULL || ExpiryHeader.getFirstExpiryMs(header) > timestampMs) {
+            return;
+        }
+        if (ExpiryHeader.getNamespaceExpiryMs(header) <= timestampMs) {
+            store.deleteNamespace(namespace);
+        } else if (ExpiryAccounting.isDedicated(header)) {
+            store.prepareChange(namespace);
+            store.subtractExpired(accounting.expireDedicatedGroup(header, timestampMs));
+        } else {
+            deleteRecordsThrough(namespace, timestampMs);
+            store.dropIfEmpty(namespace);
+        }
+    }
+
+    /** Deletes each record that expires at or before {@code timeMs}. {@link MemoryStore#dropIfEmpty} must follow. */
+    public void deleteRecordsThrough(long namespace, long timeMs) {
+        long header = Namespace.getExpiryHeader(namespace);
+        while (header != NULL
+                && ExpiryHeader.getRecordCount(header) > 0
+                && ExpiryHeader.getFirstExpiryMs(header) <= timeMs) {
+            store.deleteRecord(namespace, index.getRecord(header, 0));
+        }
+    }
+
+    /** Deletes up to {@code maxCount} memories that expire at or before {@code timestampMs}, earliest first. */
+    public void deleteEarliest(long timestampMs, int maxCount) {
+        long minMemoryCount = store.getMemoryCount() - maxCount;
+        while (store.getMemoryCount() > minMemoryCount && index.getFirstExpiryMs() <= timestampMs) {
+            var _ = deleteFirstRecord();
+        }
+    }
+
+    boolean hasGarbage() {
+        return isFirstRecordExpired() || schedule.getTrees().hasDetachedNodes();
+    }
+
+    /** Frees expired records of about {@code byteCount} logical bytes. No entry has an unpublished change. */
+    void freeExpired(long byteCount) {
+        long remaining = byteCount;
+        while (remaining > 0 && isFirstRecordExpired()) {
+            remaining -= Math.max(MIN_FREEING_COST_BYTES, deleteFirstRecord());
+        }
+        store.getNamespaces().unlockShards();
+        schedule.getTrees().freeDetachedNodes(4 * byteCount / MIN_FREEING_COST_BYTES);
+    }
+
+    /** If it has not expired but a later record has, its slot is due, so freeing continues after the next entry. */
+    private boolean isFirstRecordExpired() {
+        long header = index.getFirstHeader();
+        return header != NULL && store.getExpiryTimeMs(ExpiryHeader.getNamespace(header)) != Expiry.NOTHING_EXPIRED;
+    }
+
+    /** Deletes the earliest record, or its namespace if all of that has expired. Returns the logical size. */
+    private long deleteFirstRecord() {
+        long header = index.getFirstHeader();
+        long namespace = ExpiryHeader.getNamespace(header);
+        if (Expiry.isNamespaceExpired(namespace, slotTimes)) {
+            store.deleteNamespace(namespace);
+            return Namespace.getLogicalBytes(namespace);
+        }
+        long record = index.getRecord(header, 0);
+        int logicalBytes = MemoryRecord.getLogicalBytes(record);
+        store.deleteRecord(namespace, record);
+        store.dropIfEmpty(namespace);
+        return logicalBytes;
+    }
+}

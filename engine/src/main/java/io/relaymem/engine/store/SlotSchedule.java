@@ -1,0 +1,158 @@
+package io.relaymem.engine.store;
+
+import io.relaymem.engine.offheap.Allocator;
+import io.relaymem.engine.offheap.IndexedHeap;
+import io.relaymem.engine.offheap.PagedArray;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/** Holds the {@link ExpiryGroup}s of each hash slot, and orders groups and slots by their next expiry. */
+final class SlotSchedule {
+    private static final class Slot {
+        final int number;
+        final long sharedGroup;
+
+        /** The shared group and the dedicated ones. */
+        final long groupHeap;
+
+        long nextExpiryMs = MemoryRecord.NO_EXPIRY;
+
+        /** Has the bit of each shard that holds a memory of this slot that will expire, and possibly more bits. */
+        long shardMask;
+
+        Slot(int number, long sharedGroup, long groupHeap) {
+            this.number = number;
+            this.sharedGroup = sharedGroup;
+            this.groupHeap = groupHeap;
+        }
+    }
+
+    private final Allocator allocator;
+    private final TotalsTree trees;
+    private final IndexedHeap groups;
+    private final Int2ObjectMap<Slot> slots = new Int2ObjectOpenHashMap<>();
+
+    /** The slots in which something will expire. */
+    private final NavigableSet<Slot> pendingSlots = new TreeSet<>(
+            Comparator.comparingLong((Slot slot) -> slot.nextExpiryMs).thenComparingInt(slot -> slot.number));
+
+    private long nextExpiryMs = MemoryRecord.NO_EXPIRY;
+
+    SlotSchedule(Allocator allocator) {
+        this.allocator = allocator;
+        this.trees = new TotalsTree(allocator);
+        this.groups = new IndexedHeap(
+                allocator,
+                (left, right) -> Long.compare(ExpiryGroup.getNextExpiryMs(left), ExpiryGroup.getNextExpiryMs(right)),
+                ExpiryGroup::getPositionField);
+    }
+
+    TotalsTree getTrees() {
+        return trees;
+    }
+
+    long getNextExpiryMs() {
+        return nextExpiryMs;
+    }
+
+    /** Returns the slots in which something expires at or before {@code timeMs}, in ascending order. */
+    int[] findDueSlots(long timeMs) {
+        return pendingSlots.stream()
+                .takeWhile(slot -> slot.nextExpiryMs <= timeMs)
+                .mapToInt(slot -> slot.number)
+                .sorted()
+                .toArray();
+    }
+
+    long getShardMask(int slotNumber) {
+        return getSlot(slotNumber).shardMask;
+    }
+
+    void addShard(int slotNumber, int shardIndex) {
+        getSlot(slotNumber).shardMask |= 1L << shardIndex;
+    }
+
+    long getSharedGroup(int slotNumber) {
+        return getSlot(slotNumber).sharedGroup;
+    }
+
+    long createDedicatedGroup(int slotNumber) {
+        long group = ExpiryGroup.create(allocator, /* isDedicated= */ true);
+        groups.addItem(getSlot(slotNumber).groupHeap, group);
+        return group;
+    }
+
+    /** Frees the group and discards the totals in its tree. */
+    void freeDedicatedGroup(int slotNumber, long group) {
+        var _ = expireGroup(slotNumber, group, MemoryRecord.NO_EXPIRY);
+        groups.removeItem(getSlot(slotNumber).groupHeap, group);
+        allocator.free(group);
+    }
+
+    /** Schedules {@code change} to expire at {@code timeMs}. A negative change cancels an earlier one. */
+    void addTotals(int slotNumber, long group, long timeMs, Totals change) {
+        ExpiryGroup.setTree(group, trees.addTotals(ExpiryGroup.getTree(group), timeMs, change));
+        if (timeMs <= ExpiryGroup.getNextExpiryMs(group)) {
+            reorderGroup(getSlot(slotNumber), group);
+        }
+    }
+
+    /** Removes and returns the slot's totals up to {@code timeMs}. It visits only the groups that have any. */
+    Totals expireSlot(int slotNumber, long timeMs) {
+        Slot slot = getSlot(slotNumber);
+        Totals expired = Totals.ZERO;
+        while (slot.nextExpiryMs <= timeMs) {
+            expired = expired.plus(expireGroup(slotNumber, groups.getFirst(slot.groupHeap), timeMs));
+        }
+        if (slot.nextExpiryMs == MemoryRecord.NO_EXPIRY) {
+            slot.shardMask = 0;
+        }
+        return expired;
+    }
+
+    /** Removes and returns the group's totals up to {@code timeMs}, in logarithmic time. */
+    Totals expireGroup(int slotNumber, long group, long timeMs) {
+        Totals previousSum = TotalsTree.getSum(ExpiryGroup.getTree(group));
+        long tree = trees.removeThrough(ExpiryGroup.getTree(group), timeMs);
+        Totals expired = previousSum.minus(TotalsTree.getSum(tree));
+        ExpiryGroup.setTree(group, tree);
+        ExpiryGroup.addExpiredTotals(group, expired);
+        reorderGroup(getSlot(slotNumber), group);
+        return expired;
+    }
+
+    /** Takes over the slots of {@code other}, none of which this schedule has. */
+    void adoptSlots(SlotSchedule other) {
+        slots.putAll(other.slots);
+        pendingSlots.addAll(other.pendingSlots);
+        nextExpiryMs = Math.min(nextExpiryMs, other.nextExpiryMs);
+    }
+
+    private void reorderGroup(Slot slot, long group) {
+        ExpiryGroup.setNextExpiryMs(group, TotalsTree.findFirstTimeMs(ExpiryGroup.getTree(group)));
+        groups.updateItem(slot.groupHeap, group);
+        long slotExpiryMs = ExpiryGroup.getNextExpiryMs(groups.getFirst(slot.groupHeap));
+        if (slotExpiryMs != slot.nextExpiryMs) {
+            pendingSlots.remove(slot);
+            slot.nextExpiryMs = slotExpiryMs;
+            if (slotExpiryMs != MemoryRecord.NO_EXPIRY) {
+                pendingSlots.add(slot);
+            }
+            nextExpiryMs = pendingSlots.isEmpty() ? MemoryRecord.NO_EXPIRY : pendingSlots.first().nextExpiryMs;
+        }
+    }
+
+    private Slot getSlot(int number) {
+        Slot slot = slots.get(number);
+        if (slot == null) {
+            long sharedGroup = ExpiryGroup.create(allocator, /* isDedicated= */ false);
+            slot = new Slot(number, sharedGroup, allocator.allocateZeroed(PagedArray.HEADER_BYTES));
+            groups.addItem(slot.groupHeap, sharedGroup);
+            slots.put(number, slot);
+        }
+        return slot;
+    }
+}

@@ -1,0 +1,68 @@
+package io.relaymem.engine.store;
+
+import static io.relaymem.engine.offheap.NativeMemory.getInt;
+import static io.relaymem.engine.offheap.NativeMemory.getLong;
+import static io.relaymem.engine.offheap.NativeMemory.putInt;
+import static io.relaymem.engine.offheap.NativeMemory.putLong;
+
+/** The sums over a set of memories and namespaces. {@code digest} wraps around. */
+record Totals(long memoryCount, long namespaceCount, long logicalBytes, long digest) {
+    static final Totals ZERO = new Totals(0, 0, 0, 0);
+
+    /** The size of the off-heap form, whose counts have 32 bits. */
+    static final int BYTES = 2 * Long.BYTES + 2 * Integer.BYTES;
+
+    private static final int LOGICAL_BYTES = 0;
+    private static final int DIGEST = LOGICAL_BYTES + Long.BYTES;
+    private static final int MEMORY_COUNT = DIGEST + Long.BYTES;
+    private static final int NAMESPACE_COUNT = MEMORY_COUNT + Integer.BYTES;
+
+    /** Returns the totals of a namespace without its memories. */
+    static Totals ofName(long namespace) {
+        return new Totals(0, 1, Namespace.getNameLength(namespace), 0);
+    }
+
+    /** Returns the totals of a namespace and all its stored records, expired ones included. */
+    static Totals ofNamespace(long namespace) {
+        return new Totals(
+                Namespace.getMemoryCount(namespace),
+                1,
+                Namespace.getLogicalBytes(namespace),
+                Namespace.getDigest(namespace));
+    }
+
+    static Totals readFrom(long address) {
+        return new Totals(
+                getInt(address + MEMORY_COUNT),
+                getInt(address + NAMESPACE_COUNT),
+                getLong(address + LOGICAL_BYTES),
+                getLong(address + DIGEST));
+    }
+
+    void writeTo(long address) {
+        putInt(address + MEMORY_COUNT, (int) memoryCount);
+        putInt(address + NAMESPACE_COUNT, (int) namespaceCount);
+        putLong(address + LOGICAL_BYTES, logicalBytes);
+        putLong(address + DIGEST, digest);
+    }
+
+    Totals plus(Totals other) {
+        return new Totals(
+                memoryCount + other.memoryCount,
+                namespaceCount + other.namespaceCount,
+                logicalBytes + other.logicalBytes,
+                digest + other.digest);
+    }
+
+    Totals minus(Totals other) {
+        return plus(other.negate());
+    }
+
+    Totals negate() {
+        return new Totals(-memoryCount, -namespaceCount, -logicalBytes, -digest);
+    }
+
+    boolean isEmpty() {
+        return memoryCount == 0 && namespaceCount == 0;
+    }
+}
