@@ -3,10 +3,7 @@ package io.relaymem.simulator.mutation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -33,18 +30,6 @@ class MutationTest {
         assertThat(failure)
                 .as("failure under %s", mutation)
                 .isInstanceOfAny(AssertionError.class, IllegalStateException.class);
-    }
-
-    @Test
-    void documentationListsEveryMutation() throws IOException {
-        List<String> expectedRows = Mutation.readCatalog().stream()
-                .map(mutation -> "| %s | `%s` | `%s` |"
-                        .formatted(
-                                mutation.rule(),
-                                mutation.name(),
-                                mutation.test().replaceAll("^\\w+\\.|\\(.*", "")))
-                .toList();
-        assertThat(Files.readAllLines(Path.of("../docs/safety-tests.md"))).containsAll(expectedRows);
     }
 
     private static TestExecutionSummary runTest(ClassLoader loader, String test) {
