@@ -3,14 +3,18 @@ package io.relaymem.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.Credentials;
+import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.ProgramResult;
 import io.relaymem.client.Change;
 import io.relaymem.client.ClientOptions;
 import io.relaymem.client.RelaymemClient;
 import io.relaymem.cluster.FreePorts;
+import io.relaymem.cluster.admin.AdminClient;
+import io.relaymem.cluster.support.Polling;
 import io.relaymem.server.Node;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.server.config.PrivateFiles;
 import io.relaymem.verification.FileSearch;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,14 +48,7 @@ class FleetConfigureCommandTest {
 
     @Test
     void theGeneratedFilesRunAFleetWithTokensAndTls() throws IOException {
-        int basePort = FreePorts.findBasePort();
-        runConfigure(String.join("\n", HOSTS), "out", basePort).requireOutput();
-        for (String host : HOSTS) {
-            redirectStorage(host);
-            Commands.runCommand("fleet", "init-node", "--config", getConfigFile(host))
-                    .requireOutput();
-        }
-        HOSTS.forEach(this::startNode);
+        int basePort = startFleet();
         Path fleetFile = directory.resolve("out/fleet.json");
         Path tokenFile = directory.resolve("out/security/operator.token");
         Path caFile = directory.resolve("out/security/ca.pem");
@@ -81,6 +78,54 @@ class FleetConfigureCommandTest {
                 Commands.runCommand("fleet", "init-node", "--config", getConfigFile(HOSTS.getFirst())),
                 "node 2 of cluster c1 is running");
         Commands.assertOneLineError(Commands.runCommand("fleet", "down", "--fleet", fleetFile), "systemctl stop");
+    }
+
+    @Test
+    void revocationReachesEveryClusterWithoutACopyOfTheFile() throws IOException {
+        int httpPort = startFleet() + 11;
+        Path output = directory.resolve("out");
+        Path tokensFile = output.resolve("security/tokens.json");
+        String token = Commands.runCommand("token", "add", "--dir", output, "--name=agent")
+                .requireOutput()
+                .strip();
+        Credentials credentials = Credentials.NONE.withToken(token).withCaFile(output.resolve("security/ca.pem"));
+        List<AdminClient> agents = HOSTS.stream()
+                .map(host -> new AdminClient(host, httpPort, credentials))
+                .toList();
+        for (String host : HOSTS) {
+            PrivateFiles.writeText(getConfigFile(host).resolveSibling("tokens.json"), Files.readString(tokensFile));
+        }
+        Polling.waitUntil(
+                "the new token",
+                ClusterFixture.TIMEOUT,
+                () -> agents.stream().allMatch(agent -> agent.get("/v1/status").statusCode() == 200));
+        Files.writeString(getConfigFile(HOSTS.get(4)).resolveSibling("tokens.json"), "");
+
+        Commands.assertOneLineError(
+                Commands.runCommand(
+                        "token",
+                        "revoke",
+                        "--dir",
+                        output,
+                        "--name=agent",
+                        "--endpoint",
+                        HOSTS.getFirst() + ":" + httpPort),
+                "use --fleet");
+        Commands.runCommand("token", "revoke", "--file", tokensFile, "--name=agent")
+                .requireOutput();
+
+        assertThat(agents).allMatch(agent -> agent.get("/v1/status").statusCode() == 401);
+        Polling.waitUntil(
+                "the problem in fleet status",
+                ClusterFixture.TIMEOUT,
+                () -> runAsOperator("status", "--json")
+                        .requireJson()
+                        .at("/clusters/1/problems")
+                        .toString()
+                        .contains("node 2 cannot read or parse its tokens_file"));
+        nodes.removeLast().close();
+        Commands.assertOneLineError(
+                Commands.runCommand("token", "revoke", "--dir", output, "--name=agent"), "c2 node 3");
     }
 
     @Test
@@ -124,6 +169,19 @@ class FleetConfigureCommandTest {
     void namesTheBadLineAndWritesNothing(String commaSeparatedLines, String expectedMessage) throws IOException {
         Commands.assertOneLineError(runConfigure(commaSeparatedLines.replace(',', '\n'), "out", 7400), expectedMessage);
         assertThat(directory.resolve("out")).doesNotExist();
+    }
+
+    /** Returns the base port. */
+    private int startFleet() throws IOException {
+        int basePort = FreePorts.findBasePort();
+        runConfigure(String.join("\n", HOSTS), "out", basePort).requireOutput();
+        for (String host : HOSTS) {
+            redirectStorage(host);
+            Commands.runCommand("fleet", "init-node", "--config", getConfigFile(host))
+                    .requireOutput();
+        }
+        HOSTS.forEach(this::startNode);
+        return basePort;
     }
 
     private ProgramResult runAsOperator(String subcommand, String option) {

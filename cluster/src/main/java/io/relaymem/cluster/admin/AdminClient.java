@@ -1,5 +1,6 @@
 package io.relaymem.cluster.admin;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 /** A blocking client for the HTTP port of one node. It never retries a POST request. */
 public final class AdminClient implements MigrationTarget {
     private static final Duration GET_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final Duration REVOCATION_TIMEOUT = Duration.ofSeconds(5);
 
     /** Longer than the time that a node gives a migration step. */
     private static final Duration POST_TIMEOUT = Duration.ofSeconds(20);
@@ -83,6 +86,12 @@ public final class AdminClient implements MigrationTarget {
     public NodeStatus transferLeadership(@Nullable Integer targetId) {
         return NodeStatus.fromJson(post("/v1/leader/transfer", targetId == null ? "{}" : "{\"to\":" + targetId + "}")
                 .requireSuccess());
+    }
+
+    /** Returns the node's confirmation once it has stored the revocation. */
+    public JsonNode revokeToken(String tokenHash) {
+        return sendRequest(createPost("/v1/tokens/revoke", "{\"sha256\":\"" + tokenHash + "\"}", REVOCATION_TIMEOUT))
+                .requireSuccess();
     }
 
     public AdminResponse get(String path) {

@@ -109,12 +109,7 @@ public final class TokenRevoker {
     }
 
     private static JsonNode requestRevocation(AdminClient admin, String tokenHash) {
-        return Polling.retryCall(
-                RETRY_TIMEOUT,
-                RETRY_INTERVAL,
-                _ -> true,
-                () -> admin.post("/v1/tokens/revoke", "{\"sha256\":\"" + tokenHash + "\"}")
-                        .requireSuccess());
+        return Polling.retryCall(RETRY_TIMEOUT, RETRY_INTERVAL, _ -> true, () -> admin.revokeToken(tokenHash));
     }
 
     private static Stream<TokenScope.Member> listPeers(JsonNode confirmation) {
