@@ -136,3 +136,35 @@ def test_invalid_input_is_rejected_and_the_client_remains_usable(client, namespa
         client.remember(namespace, "m1", **{"text": "text", **fields})
 
     assert client.forget(namespace, "m1").count == 0
+
+
+def test_forget_matching_deletes_only_its_matches(client, namespace):
+    client.write_batch(namespace, [Remember(f"m{n}", "", tags=f"t{n % 2}", metadata={"n": n}) for n in range(6)])
+
+    assert client.forget_matching(namespace, tags="t0", where={"metadata": {"n": {"gt": 0}}}).count == 2
+    assert client.forget_matching(namespace, tags=["t1"]).count == 3
+    assert list_ids(client.list_memories(namespace)) == ["m0"]
+
+
+@pytest.mark.parametrize(
+    "conditions",
+    [{}, {"tags": []}, {"tags": ""}, {"where": {}}, {"tags": [], "where": {"tags": {"none": ["a"]}}}],
+)
+def test_forget_matching_refuses_an_empty_condition(client, namespace, conditions):
+    client.remember(namespace, "m1", "text")
+
+    with pytest.raises(RequestError, match="empty"):
+        client.forget_matching(namespace, **conditions)
+
+    assert client.count_memories(namespace) == 1
+
+
+def test_times_are_stored_as_given(client, namespace):
+    times = {"created_at_ms": 0, "updated_at_ms": 1_577_836_800_000, "expires_at_ms": 32_503_680_000_000}
+    client.remember(namespace, "m1", "", **times)
+    client.write_batch(namespace, [Remember("m2", "", **{**times, "updated_at_ms": None})])
+    client.update(namespace, "m2", updated_at_ms=times["updated_at_ms"])
+
+    for memory_id in ("m1", "m2"):
+        memory = client.get(namespace, memory_id, with_all_fields=True)
+        assert {name: getattr(memory, name) for name in times} == times

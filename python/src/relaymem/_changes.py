@@ -41,6 +41,9 @@ class Remember(_Content):
     metadata: Metadata | None = None
     ttl_ms: int | None = None
     if_version: int | None = None
+    created_at_ms: int | None = None
+    updated_at_ms: int | None = None
+    expires_at_ms: int | None = None
 
 
 @dataclass(frozen=True)
@@ -55,6 +58,7 @@ class Update(_Content):
     metadata: Metadata | None = None
     ttl_ms: int | None = None
     if_version: int | None = None
+    updated_at_ms: int | None = None
 
 
 @dataclass(frozen=True)

@@ -9,6 +9,7 @@ from redis.crc import key_slot
 from ._changes import Change, Forget, Metadata, Remember, Tags, Update, Vector
 from ._credentials import FilePath, read_credentials
 from ._encoding import Arguments, encode_batch, encode_change, encode_options
+from ._errors import ErrorCode, RequestError
 from ._filters import Filter
 from ._node import Address
 from ._request_ids import generate_request_id
@@ -71,10 +72,27 @@ class Client:
         metadata: Metadata | None = None,
         ttl_ms: int | None = None,
         if_version: int | None = None,
+        created_at_ms: int | None = None,
+        updated_at_ms: int | None = None,
+        expires_at_ms: int | None = None,
         request_id: str | None = None,
     ) -> WriteResult:
-        """Insert or replace a whole memory. `if_version` requires that version, and 0 requires absence."""
-        change = Remember(id, text, tags=tags, vector=vector, metadata=metadata, ttl_ms=ttl_ms, if_version=if_version)
+        """Insert or replace a whole memory. `if_version` requires that version, and 0 requires absence.
+
+        The three times, in milliseconds since the Unix epoch, are stored as given.
+        """
+        change = Remember(
+            id,
+            text,
+            tags=tags,
+            vector=vector,
+            metadata=metadata,
+            ttl_ms=ttl_ms,
+            if_version=if_version,
+            created_at_ms=created_at_ms,
+            updated_at_ms=updated_at_ms,
+            expires_at_ms=expires_at_ms,
+        )
         return self._write_change(namespace, change, request_id)
 
     def update(
@@ -88,11 +106,12 @@ class Client:
         metadata: Metadata | None = None,
         ttl_ms: int | None = None,
         if_version: int | None = None,
+        updated_at_ms: int | None = None,
         request_id: str | None = None,
     ) -> WriteResult:
         """Replace the fields that are not None, or fail with `NOT_FOUND`. Empty `tags` remove all tags."""
         change = Update(
-            id, text=text, tags=tags, vector=vector, metadata=metadata, ttl_ms=ttl_ms, if_version=if_version
+            id, text=text, tags=tags, vector=vector, metadata=metadata, ttl_ms=ttl_ms, if_version=if_version, updated_at_ms=updated_at_ms
         )
         return self._write_change(namespace, change, request_id)
 
@@ -106,6 +125,21 @@ class Client:
         """Delete all memories of `namespace`."""
         request_id = _resolve_request_id(request_id)
         return WriteResult(*self._execute_call(["MEM.FORGETALL", namespace, "REQID", request_id], request_id))
+
+    def forget_matching(
+        self, namespace: str, *, tags: Tags | None = None, where: Filter | None = None, request_id: str | None = None
+    ) -> WriteResult:
+        """Delete the memories that have all `tags` and match `where`, at one index.
+
+        At least one of the two is required, and neither may be empty.
+        """
+        tag_options = encode_options(tags=tags)
+        # Without an option, the command would delete all memories.
+        if not tag_options and (tags is not None or where is None):
+            raise RequestError(ErrorCode.INVALID_ARGUMENT, "tags or where is required, and tags must not be empty")
+        request_id = _resolve_request_id(request_id)
+        arguments = ["MEM.FORGETALL", namespace, "REQID", request_id, *tag_options, *encode_options(where=where)]
+        return WriteResult(*self._execute_call(arguments, request_id))
 
     def write_batch(self, namespace: str, changes: Iterable[Change], *, request_id: str | None = None) -> WriteResult:
         """Apply up to 1,000 `changes` atomically, at one index."""

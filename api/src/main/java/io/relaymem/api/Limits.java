@@ -21,6 +21,12 @@ public final class Limits {
     /** 1,000 years, which keeps every expiry time exact in a JSON parser that uses doubles. */
     public static final long MAX_TTL_MS = 1_000 * 365 * 86_400_000L;
 
+    /** The highest time that a write can give. A record stores 48 bits, which reach the year 10889. */
+    public static final long MAX_TIME_MS = (1L << 48) - 1;
+
+    /** September 2001. A lower expiry time is in seconds or is a duration, and would delete its memory at once. */
+    public static final long MIN_EXPIRY_TIME_MS = 1_000_000_000_000L;
+
     public static final int DEFAULT_DIMENSION = 64;
     public static final int MAX_DIMENSION = 4_096;
 

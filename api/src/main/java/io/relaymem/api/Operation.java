@@ -1,5 +1,6 @@
 package io.relaymem.api;
 
+import io.relaymem.api.filter.Filter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +20,20 @@ public sealed interface Operation {
             float @Nullable [] vector,
             byte @Nullable [] metadata,
             long ttlMs,
-            long ifVersion)
-            implements Operation {}
+            long ifVersion,
+            MemoryTimes times)
+            implements Operation {
+        public Remember(
+                byte[] id,
+                byte[] text,
+                List<byte[]> tags,
+                float @Nullable [] vector,
+                byte @Nullable [] metadata,
+                long ttlMs,
+                long ifVersion) {
+            this(id, text, tags, vector, metadata, ttlMs, ifVersion, MemoryTimes.NONE);
+        }
+    }
 
     /** Replaces the given fields of an existing memory. A null field, or {@link #NO_TTL}, keeps the stored value. */
     record Update(
@@ -30,12 +43,27 @@ public sealed interface Operation {
             float @Nullable [] vector,
             byte @Nullable [] metadata,
             long ttlMs,
-            long ifVersion)
-            implements Operation {}
+            long ifVersion,
+            MemoryTimes times)
+            implements Operation {
+        public Update(
+                byte[] id,
+                byte @Nullable [] text,
+                @Nullable List<byte[]> tags,
+                float @Nullable [] vector,
+                byte @Nullable [] metadata,
+                long ttlMs,
+                long ifVersion) {
+            this(id, text, tags, vector, metadata, ttlMs, ifVersion, MemoryTimes.NONE);
+        }
+    }
 
     /** Deletes one memory. */
     record Forget(byte[] id, long ifVersion) implements Operation {}
 
     /** Deletes all memories of the namespace. It is always the only operation of its request. */
     record ForgetAll() implements Operation {}
+
+    /** A forget-all that deletes only the memories that satisfy {@code filter}. */
+    record ForgetMatching(Filter filter) implements Operation {}
 }

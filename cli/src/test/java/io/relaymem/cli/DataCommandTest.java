@@ -110,7 +110,9 @@ class DataCommandTest {
                         .withVector(-0f, Float.MIN_VALUE, 1 / 3f)
                         .withMetadata("{\"z\":18446744073709551617,\"a\":[1.50,1e400,{}]}"));
         client.write("copy/1", Change.remember("expiring", "t").withTtl(Duration.ofHours(1)));
-        Instant expiresAt = client.get("copy/1", "expiring").orElseThrow().expiresAt();
+        client.write(
+                "copy/2",
+                Change.remember("m", "old").withCreatedAt(Instant.EPOCH).withUpdatedAt(Instant.ofEpochMilli(5)));
         List<Memory> expected = listMemories(namespaces);
 
         assertThat(runSuccessfully("export", file, "--prefix=copy/")).isEqualTo("memories exported: 472\n");
@@ -122,10 +124,40 @@ class DataCommandTest {
 
         assertThat(listMemories(namespaces))
                 .usingRecursiveComparison()
-                .ignoringFields("version", "createdAt", "updatedAt", "expiresAt")
+                .ignoringFields("version")
                 .isEqualTo(expected);
-        assertThat(client.get("copy/1", "expiring").orElseThrow().expiresAt())
-                .isBetween(expiresAt.minusSeconds(1), expiresAt.plus(ClientOptions.DEFAULTS.timeout()));
+    }
+
+    @Test
+    void importKeepsTheTimesOfALine() throws IOException {
+        String times =
+                "\"created_at_ms\":1577836800000,\"updated_at_ms\":1609459200000,\"expires_at_ms\":32503680000000";
+        Files.writeString(file, "{\"id\":\"m1\",\"text\":\"tea\"," + times + "}");
+
+        runSuccessfully("import", file, "--namespace=dated");
+
+        assertThat(runSuccessfully("export", "--namespace=dated")).contains(times);
+    }
+
+    @Test
+    void forgetsOnlyTheMatchesOfTagsAndAFilter() {
+        for (int i = 0; i < 4; i++) {
+            client.write(
+                    "matching",
+                    Change.remember("m" + i, "t").withTags("t" + i % 2).withMetadata("{\"n\":" + i + "}"));
+        }
+
+        assertOneLineError(
+                runOnFleet("forget", "matching", "--all", "--filter={}"), "filter must not be null or empty");
+        assertOneLineError(runOnFleet("forget", "matching", "--filter="), "filter must be a JSON object");
+        assertOneLineError(runOnFleet("forget", "matching", "--tag="), "must not be empty");
+        assertOneLineError(runOnFleet("forget", "matching", "m0", "--tag=t1"), "without an ID");
+        assertThat(runSuccessfully("forget", "matching", "--tag=t0", "--filter={\"metadata\":{\"n\":{\"gt\":0}}}"))
+                .startsWith("memories changed: 1 ");
+        assertThat(client.write("matching", Change.forgetMatching(new MemoryFilter().withoutTags("t0")))
+                        .count())
+                .isEqualTo(2);
+        assertThat(listMemories(List.of("matching"))).map(Memory::id).containsExactly("m0");
     }
 
     @Test

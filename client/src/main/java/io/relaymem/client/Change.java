@@ -5,11 +5,16 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.errorprone.annotations.CheckReturnValue;
 import io.relaymem.api.ErrorCode;
+import io.relaymem.api.Limits;
+import io.relaymem.api.MemoryTimes;
 import io.relaymem.api.Operation;
 import io.relaymem.api.RequestException;
+import io.relaymem.api.filter.Filter;
+import io.relaymem.api.parse.JsonRequestParser;
 import io.relaymem.api.parse.Utf8;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +38,8 @@ public final class Change {
     private @Nullable List<byte[]> tags;
     private float @Nullable [] vector;
     private byte @Nullable [] metadata;
+    private @Nullable Filter filter;
+    private MemoryTimes times = MemoryTimes.NONE;
     private long ttlMs = Operation.NO_TTL;
     private long expectedVersion = Operation.ANY_VERSION;
 
@@ -48,6 +55,8 @@ public final class Change {
         tags = source.tags;
         vector = source.vector;
         metadata = source.metadata;
+        filter = source.filter;
+        times = source.times;
         ttlMs = source.ttlMs;
         expectedVersion = source.expectedVersion;
     }
@@ -64,6 +73,7 @@ public final class Change {
         change.tags = parsed.tags().stream().map(byte[]::clone).toList();
         change.vector = parsed.vector() == null ? null : parsed.vector().clone();
         change.metadata = parsed.metadata() == null ? null : parsed.metadata().clone();
+        change.times = parsed.times();
         change.ttlMs = parsed.ttlMs();
         change.expectedVersion = parsed.ifVersion();
         return change;
@@ -81,6 +91,21 @@ public final class Change {
     /** Deletes all memories of the namespace. It cannot be part of a batch. */
     public static Change forgetAll() {
         return new Change(Kind.FORGET_ALL, "");
+    }
+
+    /**
+     * Deletes the namespace's memories that satisfy {@code filter}, at one index. It cannot be part of a batch. A filter
+     * without a condition, or with an empty one, is refused.
+     */
+    public static Change forgetMatching(MemoryFilter filter) {
+        return forgetMatching(filter.toJson());
+    }
+
+    /** Like {@link #forgetMatching(MemoryFilter)}, with the JSON form of the filter. */
+    public static Change forgetMatching(String filterJson) {
+        Change change = forgetAll();
+        change.filter = JsonRequestParser.parseDeletionFilter(Utf8.encodeText("filter", filterJson));
+        return change;
     }
 
     public Change withText(String text) {
@@ -127,6 +152,24 @@ public final class Change {
         return copy;
     }
 
+    /** Sets the creation time of a remember. Times are stored in whole milliseconds. */
+    public Change withCreatedAt(Instant time) {
+        requireRemember("created_at_ms");
+        return withTimes(times.withCreatedAtMs(toTimeMs("created_at_ms", time)));
+    }
+
+    /** Sets the update time of a remember or an update, which is otherwise the time of the write. */
+    public Change withUpdatedAt(Instant time) {
+        requireContent("updated_at_ms");
+        return withTimes(times.withUpdatedAtMs(toTimeMs("updated_at_ms", time)));
+    }
+
+    /** Sets the expiry time of a remember that has no {@link #withTtl}. */
+    public Change withExpiresAt(Instant time) {
+        requireRemember("expires_at_ms");
+        return withTimes(times.withExpiresAtMs(toTimeMs("expires_at_ms", time)));
+    }
+
     /** Makes the write fail with {@code VERSION_MISMATCH} unless the memory has {@code version}; 0 means absent. */
     public Change ifVersion(long version) {
         Arguments.requireValid(kind != Kind.FORGET_ALL, "ifVersion does not apply to FORGET_ALL");
@@ -134,6 +177,24 @@ public final class Change {
         Change copy = new Change(this);
         copy.expectedVersion = version;
         return copy;
+    }
+
+    private Change withTimes(MemoryTimes newTimes) {
+        Change copy = new Change(this);
+        copy.times = newTimes;
+        return copy;
+    }
+
+    private static long toTimeMs(String field, Instant time) {
+        Instant maxTime = Instant.ofEpochMilli(Limits.MAX_TIME_MS);
+        Arguments.requireValid(
+                !time.isBefore(Instant.EPOCH) && !time.isAfter(maxTime),
+                field + " must be from " + Instant.EPOCH + " to " + maxTime + ", got " + time);
+        return time.toEpochMilli();
+    }
+
+    private void requireRemember(String field) {
+        Arguments.requireValid(kind == Kind.REMEMBER, field + " does not apply to " + kind);
     }
 
     private void requireContent(String field) {
@@ -150,10 +211,11 @@ public final class Change {
                         vector,
                         metadata,
                         ttlMs,
-                        expectedVersion);
-            case UPDATE -> new Operation.Update(id, text, tags, vector, metadata, ttlMs, expectedVersion);
+                        expectedVersion,
+                        times);
+            case UPDATE -> new Operation.Update(id, text, tags, vector, metadata, ttlMs, expectedVersion, times);
             case FORGET -> new Operation.Forget(id, expectedVersion);
-            case FORGET_ALL -> new Operation.ForgetAll();
+            case FORGET_ALL -> filter == null ? new Operation.ForgetAll() : new Operation.ForgetMatching(filter);
         };
     }
 }

@@ -7,6 +7,7 @@ import io.relaymem.api.RecallRequest;
 import io.relaymem.api.RequestException;
 import io.relaymem.engine.query.CountScan;
 import io.relaymem.engine.query.GetScan;
+import io.relaymem.engine.query.ListCursor;
 import io.relaymem.engine.query.ListScan;
 import io.relaymem.engine.query.NamespaceScan;
 import io.relaymem.engine.query.Scan;
@@ -48,7 +49,9 @@ final class RecallExecutor {
 
     static boolean isExpensive(MemoryStore memories, RecallRequest request) {
         if (request instanceof RecallRequest.Get
-                || (isUnfilteredList(request)
+                || (request instanceof RecallRequest.ListByTags list
+                        && list.cursor() == null
+                        && isUnfilteredList(list)
                         && NANOS_PER_EXPIRED_RECORD * memories.getExpiredRecordCount() <= MAX_INLINE_NANOS)) {
             return false;
         }
@@ -89,7 +92,7 @@ final class RecallExecutor {
         Pin pin;
         shard.lockRead();
         try {
-            long index = getReadableIndex(memories, request.minIndex());
+            long index = getReadableIndex(memories, ListCursor.computeMinIndex(request));
             long namespace = memories.findUnexpiredNamespace(request.namespace(), nameHash);
             if (namespace != NULL) {
                 scan.setExpiryTimeMs(memories.getExpiryTimeMs(namespace));
@@ -187,19 +190,21 @@ final class RecallExecutor {
     private static boolean isSmall(LongArrayList records) {
         long byteCount = 0;
         for (int i = 0; i < records.size() && byteCount <= MAX_LOCKED_RESULT_BYTES; i++) {
-            byteCount += MemoryRecord.getImageLength(records.getLong(i));
+            byteCount += MemoryRecord.getLogicalBytes(records.getLong(i));
         }
         return byteCount <= MAX_LOCKED_RESULT_BYTES;
     }
 
-    private static boolean isUnfilteredList(RecallRequest request) {
-        return request instanceof RecallRequest.ListByTags list && list.tags().isEmpty() && list.filter() == null;
+    private static boolean isUnfilteredList(RecallRequest.ListByTags list) {
+        return list.tags().isEmpty() && list.filter() == null;
     }
 
     private static double estimateNanos(long namespace, RecallRequest request) {
         return switch (request) {
             case RecallRequest.Search search -> SearchScan.estimateNanos(namespace, search);
-            case RecallRequest.ListByTags list -> isUnfilteredList(list) ? 0 : ListScan.estimateNanos(namespace, list);
+            case RecallRequest.ListByTags list ->
+                (isUnfilteredList(list) ? 0 : ListScan.estimateNanos(namespace, list))
+                        + ListScan.estimateRewrittenNanos(namespace, list);
             case RecallRequest.Count count -> CountScan.estimateNanos(namespace, count);
             default -> 0;
         };

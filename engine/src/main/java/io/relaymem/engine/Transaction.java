@@ -2,11 +2,15 @@ package io.relaymem.engine;
 
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
+import io.relaymem.api.MemoryTimes;
+import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.MemoryBody;
 import io.relaymem.engine.format.Mutation;
+import io.relaymem.engine.query.MatchingRecords;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.MemoryStore;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +28,7 @@ final class Transaction {
         long version;
 
         long createdAtMs;
+        long updatedAtMs;
         long expiresAtMs = MemoryRecord.NO_EXPIRY;
 
         /** Null if the memory is absent or unchanged. */
@@ -44,6 +49,7 @@ final class Transaction {
     private final EngineState state;
     private final MemoryStore memories;
     private final byte[] namespaceName;
+    private final boolean keepsVersionHistory;
     private final long index;
     private final long timestampMs;
 
@@ -53,10 +59,11 @@ final class Transaction {
     private long namespace;
     private int count;
 
-    Transaction(EngineState state, byte[] namespaceName, long index, long timestampMs) {
+    Transaction(EngineState state, Command command, long index, long timestampMs) {
         this.state = state;
         this.memories = state.getMemories();
-        this.namespaceName = namespaceName;
+        this.namespaceName = command.namespace();
+        this.keepsVersionHistory = command.version() != Command.VERSION_2;
         this.index = index;
         this.timestampMs = timestampMs;
         this.namespace = memories.findNamespace(namespaceName);
@@ -64,8 +71,8 @@ final class Transaction {
 
     WriteStatus execute(List<Mutation> mutations) {
         for (int i = 0; i < mutations.size(); i++) {
-            if (mutations.get(i).kind() == Mutation.Kind.FORGET_ALL) {
-                forgetAll();
+            if (mutations.get(i).isForgetAll()) {
+                forgetAll(mutations.get(i));
                 return WriteStatus.OK;
             }
             WriteStatus status = stageMutation(mutations.get(i));
@@ -89,10 +96,19 @@ final class Transaction {
         return count;
     }
 
-    private void forgetAll() {
-        if (namespace != NULL) {
-            count = memories.countMemories(namespace);
+    private void forgetAll(Mutation mutation) {
+        if (namespace == NULL) {
+            return;
+        }
+        count = memories.countMemories(namespace);
+        LongArrayList matches = mutation.kind() == Mutation.Kind.FORGET_ALL
+                ? null
+                : MatchingRecords.collectMatches(memories, namespace, mutation.decodeFilter());
+        if (matches == null || matches.size() == count) {
             memories.deleteNamespace(namespace);
+        } else {
+            count = matches.size();
+            matches.forEach((long record) -> memories.deleteRecord(namespace, record));
         }
     }
 
@@ -141,13 +157,24 @@ final class Transaction {
             memory.body = mutation.body();
             memory.expiresAtMs = MemoryRecord.NO_EXPIRY;
         }
+        stageTimes(memory, mutation);
+        memory.version = index;
+    }
+
+    private void stageTimes(StagedMemory memory, Mutation mutation) {
+        MemoryTimes given = mutation.times();
         if (mutation.hasTtl()) {
             memory.expiresAtMs = timestampMs + Math.min(mutation.ttlMs(), MemoryRecord.NO_EXPIRY - 1 - timestampMs);
+        } else if (given.expiresAtMs() != MemoryTimes.NOT_GIVEN) {
+            // The store requires that a new record has not expired yet.
+            memory.expiresAtMs = Math.max(given.expiresAtMs(), timestampMs + 1);
         }
-        if (memory.version == 0) {
+        if (given.createdAtMs() != MemoryTimes.NOT_GIVEN) {
+            memory.createdAtMs = given.createdAtMs();
+        } else if (memory.version == 0) {
             memory.createdAtMs = timestampMs;
         }
-        memory.version = index;
+        memory.updatedAtMs = given.updatedAtMs() == MemoryTimes.NOT_GIVEN ? timestampMs : given.updatedAtMs();
     }
 
     private long computeAddedBytes() {
@@ -166,8 +193,9 @@ final class Transaction {
                         state.getRecordAllocator(),
                         memory.body,
                         index,
+                        keepsVersionHistory ? memory.storedRecord : NULL,
                         memory.createdAtMs,
-                        timestampMs,
+                        memory.updatedAtMs,
                         memory.expiresAtMs);
                 if (namespace == NULL) {
                     namespace = memories.createNamespace(namespaceName);

@@ -31,7 +31,7 @@ record WriteApplier(EngineState state, long epoch, long index, long timestampMs)
         if (admission != WriteStatus.OK) {
             return createResult(admission, 0);
         }
-        Transaction transaction = new Transaction(state, command.namespace(), index, timestampMs);
+        Transaction transaction = new Transaction(state, command, index, timestampMs);
         WriteStatus status = transaction.execute(command.mutations());
         if (status != WriteStatus.MEMORY_FULL) {
             requestIds.addEntry(command, timestampMs, status.getCode(), epoch, index, transaction.getCount());

@@ -1,7 +1,9 @@
 package io.relaymem.engine;
 
+import io.relaymem.api.MemoryTimes;
 import io.relaymem.api.Operation;
 import io.relaymem.api.WriteRequest;
+import io.relaymem.api.filter.FilterJson;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.MemoryBody;
 import io.relaymem.engine.format.Mutation;
@@ -33,14 +35,31 @@ public final class WriteCodec {
 
     private static Mutation toMutation(Operation operation) {
         return switch (operation) {
-            case Operation.Remember(var id, var text, var tags, var vector, var metadata, long ttlMs, long ifVersion) ->
+            case Operation.Remember(
+                    var id,
+                    var text,
+                    var tags,
+                    var vector,
+                    var metadata,
+                    long ttlMs,
+                    long ifVersion,
+                    var times) ->
                 new Mutation(
                         Mutation.Kind.REMEMBER,
                         0,
                         ttlMs,
                         ifVersion,
+                        times,
                         MemoryBody.of(id, text, tags, vector, metadata).encode());
-            case Operation.Update(var id, var text, var tags, var vector, var metadata, long ttlMs, long ifVersion) -> {
+            case Operation.Update(
+                    var id,
+                    var text,
+                    var tags,
+                    var vector,
+                    var metadata,
+                    long ttlMs,
+                    long ifVersion,
+                    var times) -> {
                 int fieldMask = (text == null ? 0 : Mutation.TEXT)
                         | (tags == null ? 0 : Mutation.TAGS)
                         | (vector == null ? 0 : Mutation.VECTOR)
@@ -50,6 +69,7 @@ public final class WriteCodec {
                         fieldMask,
                         ttlMs,
                         ifVersion,
+                        times,
                         MemoryBody.of(id, text, tags, vector, metadata).encode());
             }
             case Operation.Forget(var id, long ifVersion) ->
@@ -58,10 +78,16 @@ public final class WriteCodec {
                         0,
                         Operation.NO_TTL,
                         ifVersion,
+                        MemoryTimes.NONE,
                         MemoryBody.of(id, null, null, null, null).encode());
-            case Operation.ForgetAll _ ->
-                new Mutation(Mutation.Kind.FORGET_ALL, 0, Operation.NO_TTL, Operation.ANY_VERSION, new UnsafeBuffer());
+            case Operation.ForgetAll _ -> createForgetAll(Mutation.Kind.FORGET_ALL, new byte[0]);
+            case Operation.ForgetMatching(var filter) ->
+                createForgetAll(Mutation.Kind.FORGET_MATCHING, FilterJson.encodeFilter(filter));
         };
+    }
+
+    private static Mutation createForgetAll(Mutation.Kind kind, byte[] body) {
+        return new Mutation(kind, 0, Operation.NO_TTL, Operation.ANY_VERSION, MemoryTimes.NONE, new UnsafeBuffer(body));
     }
 
     /** The hash is cryptographic, so that no tenant can construct a request id that suppresses another's write. */

@@ -68,7 +68,8 @@ public enum WriteStatus {
 
     private static boolean canOperationFail(WriteRequest request, int operationIndex) {
         return operationIndex < request.operations().size()
-                && !(request.operations().get(operationIndex) instanceof Operation.ForgetAll);
+                && !(request.operations().get(operationIndex) instanceof Operation.ForgetAll)
+                && !(request.operations().get(operationIndex) instanceof Operation.ForgetMatching);
     }
 
     private String describeFailedOperation(WriteRequest request, int operationIndex) {
@@ -78,7 +79,7 @@ public enum WriteStatus {
                     case Operation.Remember remember -> describeCondition(remember.id(), remember.ifVersion());
                     case Operation.Update update -> describeCondition(update.id(), update.ifVersion());
                     case Operation.Forget forget -> describeCondition(forget.id(), forget.ifVersion());
-                    case Operation.ForgetAll _ ->
+                    case Operation.ForgetAll _, Operation.ForgetMatching _ ->
                         throw new IllegalArgumentException("forget-all cannot fail with " + this);
                 };
     }

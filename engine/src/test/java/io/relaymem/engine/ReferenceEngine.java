@@ -4,6 +4,7 @@ import static io.relaymem.engine.Requests.toText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.relaymem.api.HashSlots;
+import io.relaymem.api.MemoryTimes;
 import io.relaymem.api.Operation;
 import io.relaymem.api.WriteRequest;
 import java.util.Arrays;
@@ -125,7 +126,7 @@ final class ReferenceEngine {
             case Operation.Update update when !memories.containsKey(toText(update.id())) -> WriteStatus.NOT_FOUND;
             case Operation.Update update -> checkVersion(memories.get(toText(update.id())), update.ifVersion());
             case Operation.Forget forget -> checkVersion(memories.get(toText(forget.id())), forget.ifVersion());
-            case Operation.ForgetAll _ -> WriteStatus.OK;
+            case Operation.ForgetAll _, Operation.ForgetMatching _ -> WriteStatus.OK;
         };
     }
 
@@ -144,7 +145,8 @@ final class ReferenceEngine {
                     var vector,
                     var metadata,
                     long ttlMs,
-                    long ifVersion) -> {
+                    long ifVersion,
+                    var times) -> {
                 long createdAtMs = memories.containsKey(toText(id))
                         ? memories.get(toText(id)).createdAtMs()
                         : nowMs;
@@ -153,7 +155,7 @@ final class ReferenceEngine {
                         new StoredMemory(toText(id), 0, "", List.of(), List.of(), "", createdAtMs, 0, Long.MAX_VALUE));
                 return applyOperation(
                         memories,
-                        new Operation.Update(id, text, tags, vector, metadata, ttlMs, ifVersion),
+                        new Operation.Update(id, text, tags, vector, metadata, ttlMs, ifVersion, times),
                         index,
                         nowMs);
             }
@@ -163,6 +165,9 @@ final class ReferenceEngine {
             }
             case Operation.Forget forget -> memories.remove(toText(forget.id()));
             case Operation.ForgetAll _ -> memories.clear();
+            case Operation.ForgetMatching(var filter) ->
+                memories.keySet()
+                        .removeAll(ReferenceFilter.applyFilter(memories, filter).keySet());
         }
         return previousSize - memories.size();
     }
@@ -181,9 +186,15 @@ final class ReferenceEngine {
                                 .toList(),
                 update.vector() == null ? stored.vector() : StoredMemory.boxVector(update.vector()),
                 update.metadata() == null ? stored.metadata() : toText(update.metadata()),
-                stored.createdAtMs(),
-                nowMs,
-                update.ttlMs() == Operation.NO_TTL ? stored.expiresAtMs() : nowMs + update.ttlMs());
+                selectTime(update.times().createdAtMs(), stored.createdAtMs()),
+                selectTime(update.times().updatedAtMs(), nowMs),
+                update.ttlMs() == Operation.NO_TTL
+                        ? Math.max(nowMs + 1, selectTime(update.times().expiresAtMs(), stored.expiresAtMs()))
+                        : nowMs + update.ttlMs());
+    }
+
+    private static long selectTime(long givenMs, long defaultMs) {
+        return givenMs == MemoryTimes.NOT_GIVEN ? defaultMs : givenMs;
     }
 
     private static long computeLogicalBytes(String name, Map<String, StoredMemory> memories) {

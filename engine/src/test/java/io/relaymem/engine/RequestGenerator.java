@@ -3,6 +3,7 @@ package io.relaymem.engine;
 import static io.relaymem.engine.Requests.toBytes;
 
 import io.relaymem.api.Limits;
+import io.relaymem.api.MemoryTimes;
 import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.WriteRequest;
@@ -109,6 +110,9 @@ final class RequestGenerator {
         if (random.nextInt(100 + idCount / 4) == 0) {
             return List.of(new Operation.ForgetAll());
         }
+        if (random.nextInt(30 + idCount / 10) == 0) {
+            return List.of(new Operation.ForgetMatching(new FilterGenerator(random).nextFilter()));
+        }
         if (random.nextInt(10) == 0) {
             int forgetPercent = random.nextInt(4) == 0 ? 90 : 5;
             return IntStream.rangeClosed(0, random.nextInt(Math.min(idCount, Limits.MAX_BATCH_OPERATIONS)))
@@ -146,8 +150,15 @@ final class RequestGenerator {
 
     private Operation nextRemember(String id, long ifVersion) {
         List<byte[]> tags = nextTags(random.nextInt(20) == 0 ? Limits.MAX_TAG_COUNT : 3);
+        long ttlMs = nextTtlMs();
+        MemoryTimes times = new MemoryTimes(
+                nextTimeMs(), nextTimeMs(), ttlMs == Operation.NO_TTL ? nextTimeMs() : MemoryTimes.NOT_GIVEN);
         return new Operation.Remember(
-                toBytes(id), nextText(), tags, omitRandomly(nextVector()), nextMetadata(), nextTtlMs(), ifVersion);
+                toBytes(id), nextText(), tags, omitRandomly(nextVector()), nextMetadata(), ttlMs, ifVersion, times);
+    }
+
+    private long nextTimeMs() {
+        return random.nextInt(10) == 0 ? EngineDriver.START_MS + 5L * random.nextInt(1000) : MemoryTimes.NOT_GIVEN;
     }
 
     private String nextId() {

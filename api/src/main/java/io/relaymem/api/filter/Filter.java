@@ -14,4 +14,12 @@ public record Filter(
         List<byte[]> excludedTags,
         TimeRange createdAt,
         TimeRange updatedAt,
-        List<MetadataCondition> metadata) {}
+        List<MetadataCondition> metadata) {
+    /** The filter without a condition. */
+    public static final Filter ALL =
+            new Filter(List.of(), List.of(), List.of(), TimeRange.ALL, TimeRange.ALL, List.of());
+
+    public Filter withAllTags(List<byte[]> tags) {
+        return new Filter(tags, anyTags, excludedTags, createdAt, updatedAt, metadata);
+    }
+}

@@ -22,7 +22,10 @@ public enum Field {
     MIN_INDEX,
     WITH_VECTOR,
     FILTER,
-    PREFIX;
+    PREFIX,
+    CREATED_AT_MS,
+    UPDATED_AT_MS,
+    EXPIRES_AT_MS;
 
     private final String jsonName = name().toLowerCase(Locale.ROOT);
 

@@ -12,6 +12,7 @@ import io.relaymem.api.filter.TimeRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /** Reads and validates the JSON object of one filter. */
@@ -21,6 +22,7 @@ final class FilterParser {
 
     private final JsonReader reader;
     private final JsonParser parser;
+    private final Consumer<String> onEmptyCondition;
     private final List<MetadataCondition> metadata = new ArrayList<>();
     private List<byte[]> allTags = List.of();
     private List<byte[]> anyTags = List.of();
@@ -28,7 +30,9 @@ final class FilterParser {
     private TimeRange createdAt = TimeRange.ALL;
     private TimeRange updatedAt = TimeRange.ALL;
 
-    FilterParser(JsonReader reader) {
+    /** {@code onEmptyCondition} receives the name of each field that is null or empty, and so selects every memory. */
+    FilterParser(JsonReader reader, Consumer<String> onEmptyCondition) {
+        this.onEmptyCondition = onEmptyCondition;
         this.reader = reader;
         this.parser = reader.getParser();
     }
@@ -66,6 +70,7 @@ final class FilterParser {
     private List<byte[]> readTags(String field) throws IOException {
         List<byte[]> tags = new ArrayList<>();
         if (reader.isNull()) {
+            onEmptyCondition.accept(field);
             return tags;
         }
         reader.requireType(parser.isExpectedStartArrayToken(), field, "an array of strings");
@@ -76,13 +81,20 @@ final class FilterParser {
             }
             tags.add(RequestBuilder.checkName(element, reader.readString(element)));
         }
+        if (tags.isEmpty()) {
+            onEmptyCondition.accept(field);
+        }
         return tags;
     }
 
     private TimeRange readBound(String name, String operator, TimeRange range) throws IOException {
         String field = "filter." + name;
         Comparison comparison = findComparison(field, operator);
-        return reader.isNull() ? range : range.restrictTo(comparison, reader.readInteger(field + "." + operator));
+        if (reader.isNull()) {
+            onEmptyCondition.accept(field + "." + operator);
+            return range;
+        }
+        return range.restrictTo(comparison, reader.readInteger(field + "." + operator));
     }
 
     private void readMetadataConditions(String key) throws IOException {
@@ -128,11 +140,15 @@ final class FilterParser {
 
     /** Calls {@code memberReader} at the value of each member of an object. Null counts as an empty object. */
     private void readMembers(String field, MemberReader memberReader) throws IOException {
-        if (reader.isNull()) {
-            return;
+        String name = null;
+        if (!reader.isNull()) {
+            reader.requireObject(field);
+            name = reader.readFieldName();
         }
-        reader.requireObject(field);
-        for (String name = reader.readFieldName(); name != null; name = reader.readFieldName()) {
+        if (name == null) {
+            onEmptyCondition.accept(field);
+        }
+        for (; name != null; name = reader.readFieldName()) {
             memberReader.readMember(name);
         }
     }

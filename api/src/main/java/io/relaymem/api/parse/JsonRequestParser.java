@@ -46,7 +46,13 @@ public final class JsonRequestParser {
     }
 
     public static Filter parseFilter(byte[] json) {
-        return JsonReader.readDocument("filter", json, reader -> new FilterParser(reader).readFilter());
+        return JsonReader.readDocument("filter", json, reader -> new FilterParser(reader, _ -> {}).readFilter());
+    }
+
+    /** Like {@link #parseFilter}, but refuses a filter or condition that is null or empty, as a forget-all does. */
+    public static Filter parseDeletionFilter(byte[] json) {
+        return JsonReader.readDocument(
+                "filter", json, reader -> new FilterParser(reader, RequestBuilder::rejectEmptyCondition).readFilter());
     }
 
     private RequestBuilder readRequest(int dimension) throws IOException {
@@ -65,6 +71,8 @@ public final class JsonRequestParser {
         }
         if (!reader.isNull()) {
             readValue(field, builder);
+        } else if (field == Field.FILTER || field == Field.TAGS) {
+            builder.recordEmptyCondition(name);
         }
     }
 
@@ -72,12 +80,13 @@ public final class JsonRequestParser {
         String name = field.getJsonName();
         switch (field) {
             case NAMESPACE, PREFIX, ID, REQUEST_ID, TEXT, CURSOR -> builder.setString(field, reader.readString(name));
-            case TTL_MS, IF_VERSION, LIMIT, K, MIN_INDEX -> builder.setInteger(field, reader.readInteger(name));
+            case TTL_MS, IF_VERSION, LIMIT, K, MIN_INDEX, CREATED_AT_MS, UPDATED_AT_MS, EXPIRES_AT_MS ->
+                builder.setInteger(field, reader.readInteger(name));
             case WITH_VECTOR -> builder.setWithVector(reader.readBoolean(name));
             case TAGS -> readTags(builder);
             case VECTOR -> readVector(builder);
             case OPERATIONS -> readOperations(builder);
-            case FILTER -> builder.setFilter(new FilterParser(reader).readFilter());
+            case FILTER -> builder.setFilter(new FilterParser(reader, builder::recordEmptyCondition).readFilter());
             case MIN_SCORE -> {
                 reader.requireNumber(name);
                 builder.setMinScore(parser.getDoubleValue());
@@ -92,7 +101,10 @@ public final class JsonRequestParser {
     private void readTags(RequestBuilder builder) throws IOException {
         reader.requireType(parser.isExpectedStartArrayToken(), "tags", "an array of strings");
         builder.initializeTags();
-        while (parser.nextToken() != JsonToken.END_ARRAY) {
+        if (parser.nextToken() == JsonToken.END_ARRAY) {
+            builder.recordEmptyCondition("tags");
+        }
+        for (; !parser.hasToken(JsonToken.END_ARRAY); parser.nextToken()) {
             builder.addTag(reader.readString("a tag in tags"));
         }
     }

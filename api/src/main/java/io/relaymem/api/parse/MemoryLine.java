@@ -1,18 +1,13 @@
 package io.relaymem.api.parse;
 
+import io.relaymem.api.Limits;
 import io.relaymem.api.Operation;
 import java.io.IOException;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One line of an export: the fields of a remember, and the fields that the cluster assigned.
- *
- * @param expiresAtMs the absolute expiry time, or null if the line has none
- */
-public record MemoryLine(
-        byte[] namespace,
-        Operation.Remember memory,
-        @Nullable Long expiresAtMs) {
+/** One line of an export: the fields of a remember, and a version, which the importing cluster assigns anew. */
+public record MemoryLine(byte[] namespace, Operation.Remember memory) {
     /** Returns the size of the memory's large fields. */
     public int estimateBytes() {
         return memory.text().length
@@ -34,37 +29,34 @@ public record MemoryLine(
         reader.requireObject("the line");
         RequestBuilder builder = new RequestBuilder(dimension);
         byte[] namespace = null;
-        Long expiresAtMs = null;
         for (String name = reader.readFieldName(); name != null; name = reader.readFieldName()) {
             switch (name) {
                 case "namespace" -> namespace = reader.isNull() ? null : reader.readString(name);
-                case "expires_at_ms" -> expiresAtMs = readOptionalInteger(reader, name);
-                // The importing cluster assigns these anew.
-                case "version", "created_at_ms", "updated_at_ms" -> readOptionalInteger(reader, name);
+                case "version" -> readOptionalInteger(reader, name);
+                // A line with any past expiry time is valid, and the import skips it.
+                case "expires_at_ms" ->
+                    readOptionalInteger(reader, name)
+                            .ifPresent(timeMs -> builder.setInteger(
+                                    Field.EXPIRES_AT_MS,
+                                    Math.clamp(timeMs, Limits.MIN_EXPIRY_TIME_MS, Limits.MAX_TIME_MS)));
                 default -> new JsonRequestParser(reader).readNamedValue(name, builder);
             }
         }
-        return createLine(
-                targetNamespace == null ? namespace : targetNamespace,
-                (Operation.Remember) builder.buildBatchOperation(RequestKind.REMEMBER),
-                expiresAtMs);
+        return createLine(targetNamespace == null ? namespace : targetNamespace, (Operation.Remember)
+                builder.buildBatchOperation(RequestKind.REMEMBER));
     }
 
-    private static MemoryLine createLine(
-            byte @Nullable [] namespace, Operation.Remember memory, @Nullable Long expiresAtMs) {
+    private static MemoryLine createLine(byte @Nullable [] namespace, Operation.Remember memory) {
         if (namespace == null) {
             throw RequestErrors.createInvalid("namespace is required");
         }
         if (memory.ifVersion() != Operation.ANY_VERSION) {
             throw RequestErrors.createInvalid("if_version is not allowed in an import");
         }
-        if (expiresAtMs != null && memory.ttlMs() != Operation.NO_TTL) {
-            throw RequestErrors.createInvalid("ttl_ms and expires_at_ms must not both be given");
-        }
-        return new MemoryLine(RequestBuilder.checkName("namespace", namespace), memory, expiresAtMs);
+        return new MemoryLine(RequestBuilder.checkName("namespace", namespace), memory);
     }
 
-    private static @Nullable Long readOptionalInteger(JsonReader reader, String name) throws IOException {
-        return reader.isNull() ? null : Long.valueOf(reader.readInteger(name));
+    private static OptionalLong readOptionalInteger(JsonReader reader, String name) throws IOException {
+        return reader.isNull() ? OptionalLong.empty() : OptionalLong.of(reader.readInteger(name));
     }
 }

@@ -1,6 +1,7 @@
 package io.relaymem.api.parse;
 
 import io.relaymem.api.Limits;
+import io.relaymem.api.MemoryTimes;
 import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.Request;
@@ -33,6 +34,8 @@ public final class RequestBuilder {
     private byte @Nullable [] metadata;
     private byte @Nullable [] cursor;
     private @Nullable Filter filter;
+    private @Nullable String emptyConditionName;
+    private MemoryTimes times = MemoryTimes.NONE;
     private List<Operation> operations = List.of();
     private long ttlMs = Operation.NO_TTL;
     private long ifVersion = Operation.ANY_VERSION;
@@ -70,6 +73,10 @@ public final class RequestBuilder {
         switch (field) {
             case TTL_MS -> ttlMs = checkRange(field, value, 1, Limits.MAX_TTL_MS);
             case IF_VERSION -> ifVersion = checkRange(field, value, 0, Long.MAX_VALUE);
+            case CREATED_AT_MS -> times = times.withCreatedAtMs(checkRange(field, value, 0, Limits.MAX_TIME_MS));
+            case UPDATED_AT_MS -> times = times.withUpdatedAtMs(checkRange(field, value, 0, Limits.MAX_TIME_MS));
+            case EXPIRES_AT_MS ->
+                times = times.withExpiresAtMs(checkRange(field, value, Limits.MIN_EXPIRY_TIME_MS, Limits.MAX_TIME_MS));
             case MIN_INDEX -> minIndex = checkRange(field, value, 0, Long.MAX_VALUE);
             case LIMIT, K -> resultCount = (int) checkRange(field, value, 1, Limits.MAX_RESULT_COUNT);
             default -> throw new IllegalArgumentException(field + " is not an integer field");
@@ -145,6 +152,16 @@ public final class RequestBuilder {
         value.allTags().forEach(this::addTag);
     }
 
+    /** Records that the condition {@code name} is null or empty. A recall ignores it, and a forget-all is refused. */
+    void recordEmptyCondition(String name) {
+        emptyConditionName = name;
+    }
+
+    static void rejectEmptyCondition(String name) {
+        throw RequestErrors.createInvalid(name
+                + " must not be null or empty in a forget-all; to delete all memories, give neither filter nor tags");
+    }
+
     void setOperations(List<Operation> value) {
         markGiven(Field.OPERATIONS);
         if (value.isEmpty()) {
@@ -187,6 +204,9 @@ public final class RequestBuilder {
     }
 
     private Operation createOperation(RequestKind kind) {
+        if (ttlMs != Operation.NO_TTL && times.expiresAtMs() != MemoryTimes.NOT_GIVEN) {
+            throw RequestErrors.createInvalid("ttl_ms and expires_at_ms must not both be given");
+        }
         return switch (kind) {
             case REMEMBER ->
                 new Operation.Remember(
@@ -196,12 +216,24 @@ public final class RequestBuilder {
                         vector,
                         metadata,
                         ttlMs,
-                        ifVersion);
-            case UPDATE -> new Operation.Update(id, text, tags, vector, metadata, ttlMs, ifVersion);
+                        ifVersion,
+                        times);
+            case UPDATE -> new Operation.Update(id, text, tags, vector, metadata, ttlMs, ifVersion, times);
             case FORGET -> new Operation.Forget(id, ifVersion);
-            case FORGET_ALL -> new Operation.ForgetAll();
+            case FORGET_ALL -> createForgetAll();
             default -> throw new IllegalArgumentException(kind + " is not a single write operation");
         };
+    }
+
+    private Operation createForgetAll() {
+        if (emptyConditionName != null) {
+            rejectEmptyCondition(emptyConditionName);
+        }
+        if (tags != null) {
+            return new Operation.ForgetMatching(
+                    Objects.requireNonNullElse(filter, Filter.ALL).withAllTags(tags));
+        }
+        return filter == null ? new Operation.ForgetAll() : new Operation.ForgetMatching(filter);
     }
 
     private void markGiven(Field field) {

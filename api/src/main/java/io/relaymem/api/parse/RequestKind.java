@@ -1,6 +1,8 @@
 package io.relaymem.api.parse;
 
+import static io.relaymem.api.parse.Field.CREATED_AT_MS;
 import static io.relaymem.api.parse.Field.CURSOR;
+import static io.relaymem.api.parse.Field.EXPIRES_AT_MS;
 import static io.relaymem.api.parse.Field.FILTER;
 import static io.relaymem.api.parse.Field.ID;
 import static io.relaymem.api.parse.Field.IF_VERSION;
@@ -16,6 +18,7 @@ import static io.relaymem.api.parse.Field.REQUEST_ID;
 import static io.relaymem.api.parse.Field.TAGS;
 import static io.relaymem.api.parse.Field.TEXT;
 import static io.relaymem.api.parse.Field.TTL_MS;
+import static io.relaymem.api.parse.Field.UPDATED_AT_MS;
 import static io.relaymem.api.parse.Field.VECTOR;
 import static io.relaymem.api.parse.Field.WITH_VECTOR;
 import static io.relaymem.api.parse.Field.combineMasks;
@@ -24,10 +27,14 @@ import java.util.Locale;
 
 /** The data requests, each with its required and its optional fields. */
 public enum RequestKind {
-    REMEMBER(combineMasks(NAMESPACE, REQUEST_ID, ID, TEXT), combineMasks(TAGS, VECTOR, METADATA, TTL_MS, IF_VERSION)),
-    UPDATE(combineMasks(NAMESPACE, REQUEST_ID, ID), combineMasks(TEXT, TAGS, VECTOR, METADATA, TTL_MS, IF_VERSION)),
+    REMEMBER(
+            combineMasks(NAMESPACE, REQUEST_ID, ID, TEXT),
+            combineMasks(TAGS, VECTOR, METADATA, TTL_MS, IF_VERSION, CREATED_AT_MS, UPDATED_AT_MS, EXPIRES_AT_MS)),
+    UPDATE(
+            combineMasks(NAMESPACE, REQUEST_ID, ID),
+            combineMasks(TEXT, TAGS, VECTOR, METADATA, TTL_MS, IF_VERSION, UPDATED_AT_MS)),
     FORGET(combineMasks(NAMESPACE, REQUEST_ID, ID), combineMasks(IF_VERSION)),
-    FORGET_ALL(combineMasks(NAMESPACE, REQUEST_ID), combineMasks()),
+    FORGET_ALL(combineMasks(NAMESPACE, REQUEST_ID), combineMasks(TAGS, FILTER)),
     BATCH(combineMasks(NAMESPACE, REQUEST_ID, OPERATIONS), combineMasks()),
     GET(combineMasks(NAMESPACE, ID), combineMasks(MIN_INDEX, WITH_VECTOR)),
     LIST(combineMasks(NAMESPACE), combineMasks(TAGS, FILTER, LIMIT, CURSOR, MIN_INDEX, WITH_VECTOR)),

@@ -2,7 +2,6 @@ package io.relaymem.cli.data;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.relaymem.api.Futures;
-import io.relaymem.api.parse.RequestErrors;
 import io.relaymem.client.Memory;
 import io.relaymem.client.MemoryJson;
 import io.relaymem.client.Query;
@@ -22,8 +21,6 @@ final class Exporter {
 
     /** Most namespaces have one page, so reading ahead hides nearly all round trips. */
     private static final int READ_AHEAD_COUNT = 16;
-
-    private static final int MAX_PASS_COUNT = 100;
 
     private record PendingNamespace(String name, CompletableFuture<Recall> firstPage) {}
 
@@ -71,37 +68,14 @@ final class Exporter {
         }
     }
 
-    /**
-     * A write moves its memory to the front of the list, which a pass has left behind. Each further pass therefore reads
-     * what was written since the previous one began, until a pass needs only one page.
-     */
     private void spoolNamespace(String namespace, Recall firstPage, LineSpool spool) throws IOException {
-        long coveredIndex = 0;
-        Recall page = firstPage;
-        for (int passCount = 1; spoolPass(namespace, page, coveredIndex, spool) > 1; passCount++) {
-            if (passCount == MAX_PASS_COUNT) {
-                throw new IllegalStateException("the namespace " + RequestErrors.quoteValue(namespace)
-                        + " changes faster than the export reads it");
-            }
-            coveredIndex = page.index();
-            page = Futures.waitForResult(requestPage(namespace, null));
-        }
-    }
-
-    /** Spools the memories whose version exceeds {@code coveredIndex}, and returns the number of pages read. */
-    private int spoolPass(String namespace, Recall firstPage, long coveredIndex, LineSpool spool) throws IOException {
-        Recall page = firstPage;
-        for (int pageCount = 1; ; pageCount++) {
+        for (Recall page = firstPage; ; page = Futures.waitForResult(requestPage(namespace, page.cursor()))) {
             for (Memory memory : page.memories()) {
-                if (memory.version() <= coveredIndex) {
-                    return pageCount;
-                }
                 spool.addLine(memory, encodeLine(namespace, memory));
             }
             if (page.cursor() == null) {
-                return pageCount;
+                return;
             }
-            page = Futures.waitForResult(requestPage(namespace, page.cursor()));
         }
     }
 

@@ -4,13 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.Futures;
-import io.relaymem.api.Limits;
+import io.relaymem.api.MemoryTimes;
 import io.relaymem.api.Operation;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.WriteResult;
 import io.relaymem.api.parse.MemoryLine;
 import io.relaymem.client.Change;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -49,7 +48,8 @@ final class Importer {
 
     void addLine(MemoryLine line, long lineNumber) {
         lineCount++;
-        if (line.expiresAtMs() != null && line.expiresAtMs() <= System.currentTimeMillis()) {
+        long expiresAtMs = line.memory().times().expiresAtMs();
+        if (expiresAtMs != MemoryTimes.NOT_GIVEN && expiresAtMs <= System.currentTimeMillis()) {
             expiredCount++;
             return;
         }
@@ -116,11 +116,6 @@ final class Importer {
 
     private static Change createChange(Write write) {
         Change change = Change.copyOf(write.line().memory());
-        Long expiresAtMs = write.line().expiresAtMs();
-        if (expiresAtMs != null) {
-            change = change.withTtl(
-                    Duration.ofMillis(Math.clamp(expiresAtMs - System.currentTimeMillis(), 1, Limits.MAX_TTL_MS)));
-        }
         return write.ifVersion() == Operation.ANY_VERSION ? change : change.ifVersion(write.ifVersion());
     }
 }

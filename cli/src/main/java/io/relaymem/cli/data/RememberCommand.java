@@ -2,6 +2,7 @@ package io.relaymem.cli.data;
 
 import io.relaymem.client.Change;
 import java.time.Duration;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -33,11 +34,32 @@ public final class RememberCommand extends WriteCommand {
     @Option(names = "--ttl-ms", paramLabel = "MILLISECONDS", description = "The time until the memory expires.")
     private @Nullable Long ttlMs;
 
+    @Option(
+            names = "--created-at-ms",
+            paramLabel = "TIME",
+            description = "The creation time, in milliseconds since 1970.")
+    private @Nullable Long createdAtMs;
+
+    @Option(
+            names = "--updated-at-ms",
+            paramLabel = "TIME",
+            description = "The update time, in milliseconds since 1970.")
+    private @Nullable Long updatedAtMs;
+
+    @Option(
+            names = "--expires-at-ms",
+            paramLabel = "TIME",
+            description = "The expiry time, in milliseconds since 1970.")
+    private @Nullable Long expiresAtMs;
+
     @Override
     Change createChange() {
         Change change = Change.remember(id, text).withTags(tags);
         change = metadata == null ? change : change.withMetadata(metadata);
         change = vector == null ? change : change.withVector(vector.components());
+        change = createdAtMs == null ? change : change.withCreatedAt(Instant.ofEpochMilli(createdAtMs));
+        change = updatedAtMs == null ? change : change.withUpdatedAt(Instant.ofEpochMilli(updatedAtMs));
+        change = expiresAtMs == null ? change : change.withExpiresAt(Instant.ofEpochMilli(expiresAtMs));
         return ttlMs == null ? change : change.withTtl(Duration.ofMillis(ttlMs));
     }
 }

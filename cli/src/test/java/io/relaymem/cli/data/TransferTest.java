@@ -19,12 +19,11 @@ import org.junit.jupiter.api.Test;
 /** Scripts the interleavings of an export or import that a real cluster produces only by chance. */
 class TransferTest {
     @Test
-    void exportIncludesTheMemoriesThatMoveDuringIt() {
-        // After the first page, the exported "c" and the unread "a" are rewritten.
+    void exportWritesRewrittenMemoriesOnceAndInVersionOrder() {
+        // After the first page, the exported "c" and the unread "a" are rewritten, and "c" is returned again.
         Iterator<Recall> pages = List.of(
                         new Recall(3, "cursor", List.of(createMemory("c", 3))),
-                        new Recall(5, null, List.of(createMemory("b", 2))),
-                        new Recall(5, null, List.of(createMemory("a", 5), createMemory("c", 4), createMemory("b", 2))))
+                        new Recall(5, null, List.of(createMemory("b", 2), createMemory("c", 4), createMemory("a", 5))))
                 .iterator();
         List<String> lines = new ArrayList<>();
         Exporter exporter =

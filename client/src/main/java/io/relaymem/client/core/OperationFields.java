@@ -1,6 +1,8 @@
 package io.relaymem.client.core;
 
+import io.relaymem.api.MemoryTimes;
 import io.relaymem.api.Operation;
+import io.relaymem.api.filter.Filter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,17 +14,36 @@ record OperationFields(
         float @Nullable [] vector,
         byte @Nullable [] metadata,
         long ttlMs,
-        long ifVersion) {
+        long ifVersion,
+        MemoryTimes times,
+        @Nullable Filter filter) {
     static OperationFields of(Operation operation) {
         return switch (operation) {
-            case Operation.Remember(var id, var text, var tags, var vector, var metadata, long ttlMs, long ifVersion) ->
-                new OperationFields(id, text, tags, vector, metadata, ttlMs, ifVersion);
-            case Operation.Update(var id, var text, var tags, var vector, var metadata, long ttlMs, long ifVersion) ->
-                new OperationFields(id, text, tags, vector, metadata, ttlMs, ifVersion);
-            case Operation.Forget(var id, long ifVersion) ->
-                new OperationFields(id, null, null, null, null, Operation.NO_TTL, ifVersion);
-            case Operation.ForgetAll _ ->
-                new OperationFields(null, null, null, null, null, Operation.NO_TTL, Operation.ANY_VERSION);
+            case Operation.Remember(
+                    var id,
+                    var text,
+                    var tags,
+                    var vector,
+                    var metadata,
+                    long ttlMs,
+                    long ifVersion,
+                    var times) -> new OperationFields(id, text, tags, vector, metadata, ttlMs, ifVersion, times, null);
+            case Operation.Update(
+                    var id,
+                    var text,
+                    var tags,
+                    var vector,
+                    var metadata,
+                    long ttlMs,
+                    long ifVersion,
+                    var times) -> new OperationFields(id, text, tags, vector, metadata, ttlMs, ifVersion, times, null);
+            case Operation.Forget(var id, long ifVersion) -> ofDeletion(id, ifVersion, null);
+            case Operation.ForgetAll _ -> ofDeletion(null, Operation.ANY_VERSION, null);
+            case Operation.ForgetMatching(var filter) -> ofDeletion(null, Operation.ANY_VERSION, filter);
         };
+    }
+
+    private static OperationFields ofDeletion(byte @Nullable [] id, long ifVersion, @Nullable Filter filter) {
+        return new OperationFields(id, null, null, null, null, Operation.NO_TTL, ifVersion, MemoryTimes.NONE, filter);
     }
 }

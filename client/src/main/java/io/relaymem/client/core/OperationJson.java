@@ -6,7 +6,9 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import io.relaymem.api.MemoryTimes;
 import io.relaymem.api.Operation;
+import io.relaymem.api.filter.FilterJson;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +24,7 @@ public final class OperationJson {
             case Operation.Remember _ -> "remember";
             case Operation.Update _ -> "update";
             case Operation.Forget _ -> "forget";
-            case Operation.ForgetAll _ -> "forget-all";
+            case Operation.ForgetAll _, Operation.ForgetMatching _ -> "forget-all";
         };
     }
 
@@ -40,13 +42,21 @@ public final class OperationJson {
         if (fields.metadata() != null) {
             json.putRawValue("metadata", new RawValue(new String(fields.metadata(), UTF_8)));
         }
-        if (fields.ttlMs() != Operation.NO_TTL) {
-            json.put("ttl_ms", fields.ttlMs());
+        if (fields.filter() != null) {
+            json.putRawValue("filter", new RawValue(new String(FilterJson.encodeFilter(fields.filter()), UTF_8)));
         }
-        if (fields.ifVersion() != Operation.ANY_VERSION) {
-            json.put("if_version", fields.ifVersion());
-        }
+        putInteger(json, "ttl_ms", fields.ttlMs(), Operation.NO_TTL);
+        putInteger(json, "if_version", fields.ifVersion(), Operation.ANY_VERSION);
+        putInteger(json, "created_at_ms", fields.times().createdAtMs(), MemoryTimes.NOT_GIVEN);
+        putInteger(json, "updated_at_ms", fields.times().updatedAtMs(), MemoryTimes.NOT_GIVEN);
+        putInteger(json, "expires_at_ms", fields.times().expiresAtMs(), MemoryTimes.NOT_GIVEN);
         return json;
+    }
+
+    private static void putInteger(ObjectNode json, String name, long value, long defaultValue) {
+        if (value != defaultValue) {
+            json.put(name, value);
+        }
     }
 
     public static ArrayNode encodeTags(List<byte[]> tags) {

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.relaymem.api.Limits;
+import io.relaymem.api.MemoryTimes;
 import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.Request;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.api.filter.Filter;
+import io.relaymem.api.filter.FilterJson;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -34,6 +36,9 @@ final class RespEncoder {
     private static final byte[] METADATA = encodeAscii("META");
     private static final byte[] TTL = encodeAscii("TTL");
     private static final byte[] IF_VERSION = encodeAscii("IFVERSION");
+    private static final byte[] CREATED_AT = encodeAscii("CREATEDAT");
+    private static final byte[] UPDATED_AT = encodeAscii("UPDATEDAT");
+    private static final byte[] EXPIRES_AT = encodeAscii("EXPIRESAT");
     private static final byte[] LIMIT = encodeAscii("LIMIT");
     private static final byte[] CURSOR = encodeAscii("CURSOR");
     private static final byte[] K = encodeAscii("K");
@@ -82,6 +87,10 @@ final class RespEncoder {
         addPair(METADATA, fields.metadata());
         addInteger(TTL, fields.ttlMs(), Operation.NO_TTL);
         addInteger(IF_VERSION, fields.ifVersion(), Operation.ANY_VERSION);
+        addInteger(CREATED_AT, fields.times().createdAtMs(), MemoryTimes.NOT_GIVEN);
+        addInteger(UPDATED_AT, fields.times().updatedAtMs(), MemoryTimes.NOT_GIVEN);
+        addInteger(EXPIRES_AT, fields.times().expiresAtMs(), MemoryTimes.NOT_GIVEN);
+        addFilter(fields.filter());
         vector = fields.vector();
     }
 
@@ -98,7 +107,7 @@ final class RespEncoder {
             case Operation.Remember _ -> REMEMBER;
             case Operation.Update _ -> UPDATE;
             case Operation.Forget _ -> FORGET;
-            case Operation.ForgetAll _ -> FORGET_ALL;
+            case Operation.ForgetAll _, Operation.ForgetMatching _ -> FORGET_ALL;
         };
     }
 

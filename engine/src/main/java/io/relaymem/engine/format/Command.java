@@ -84,7 +84,8 @@ public record Command(
                 mutations);
     }
 
+    /** Returns whether this is a forget-all, with or without a filter. */
     public boolean isForgetAll() {
-        return !mutations.isEmpty() && mutations.getFirst().kind() == Mutation.Kind.FORGET_ALL;
+        return !mutations.isEmpty() && mutations.getFirst().isForgetAll();
     }
 }

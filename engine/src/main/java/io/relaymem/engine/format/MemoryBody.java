@@ -84,6 +84,16 @@ public record MemoryBody(byte[] id, int tagCount, byte[] tags, byte[] text, byte
         return Buffers.copyRange(body, HEADER_BYTES, body.getChar(ID_LENGTH));
     }
 
+    /** Returns the length of the body that starts with {@code header}. */
+    public static int decodeLength(UnsafeBuffer header) {
+        return HEADER_BYTES
+                + header.getChar(ID_LENGTH)
+                + header.getChar(TAGS_LENGTH)
+                + (header.getInt(TEXT_LENGTH) & TEXT_LENGTH_MASK)
+                + header.getChar(METADATA_LENGTH)
+                + header.getChar(DIMENSION) * Float.BYTES;
+    }
+
     public static boolean hasVector(UnsafeBuffer body) {
         return body.getChar(DIMENSION) != 0;
     }
@@ -104,11 +114,10 @@ public record MemoryBody(byte[] id, int tagCount, byte[] tags, byte[] text, byte
         }
         int position = HEADER_BYTES + body.getChar(ID_LENGTH);
         int tagsEnd = position + body.getChar(TAGS_LENGTH);
-        int vectorStart = tagsEnd + (body.getInt(TEXT_LENGTH) & TEXT_LENGTH_MASK) + body.getChar(METADATA_LENGTH);
         int storedDimension = body.getChar(DIMENSION);
         if (position == HEADER_BYTES
                 || (storedDimension != 0 && storedDimension != dimension)
-                || vectorStart + storedDimension * Float.BYTES != body.capacity()) {
+                || decodeLength(body) != body.capacity()) {
             return false;
         }
         int tagCount = 0;

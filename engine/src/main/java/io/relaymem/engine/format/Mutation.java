@@ -1,6 +1,10 @@
 package io.relaymem.engine.format;
 
+import io.relaymem.api.MemoryTimes;
 import io.relaymem.api.Operation;
+import io.relaymem.api.RequestException;
+import io.relaymem.api.filter.Filter;
+import io.relaymem.api.parse.JsonRequestParser;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -9,18 +13,23 @@ import org.jspecify.annotations.Nullable;
  * One operation of a {@link Command}.
  *
  * @param fieldMask the fields that an update replaces
- * @param body an encoded {@link MemoryBody}; for a forget it holds only the id, and for a forget-all it is empty
+ * @param body an encoded {@link MemoryBody}; for a forget it holds only the id, for a forget-all it is empty, and
+ *     for {@link Kind#FORGET_MATCHING} it is the JSON of the filter
  */
-public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, UnsafeBuffer body) {
+public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, MemoryTimes times, UnsafeBuffer body) {
     public static final int TEXT = 1;
     public static final int TAGS = 2;
     public static final int VECTOR = 4;
     public static final int METADATA = 8;
 
-    // Most operations have neither value, so each is encoded only if its flag is set.
+    // Most operations have none of these values, so each is encoded only if its flag is set.
     private static final int HAS_TTL = 16;
     private static final int HAS_CONDITION = 32;
-    /** The kind, the flags and the body's length. The optional values and the body follow. */
+    private static final int HAS_TIMES = 64;
+
+    private static final int TIMES_BYTES = 3 * Long.BYTES;
+
+    /** The kind, the flags and the body's length. The times, the time to live, the condition and the body follow. */
     private static final int HEADER_BYTES = 6;
 
     private static final int FLAGS = 1;
@@ -32,7 +41,8 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, Uns
         REMEMBER,
         UPDATE,
         FORGET,
-        FORGET_ALL
+        FORGET_ALL,
+        FORGET_MATCHING
     }
 
     /** Returns the mutation at {@code offset}, or null if it is malformed or truncated. */
@@ -43,19 +53,28 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, Uns
         int ordinal = Byte.toUnsignedInt(input.getByte(offset));
         int flags = input.getByte(offset + FLAGS);
         int bodyLength = input.getInt(offset + BODY_LENGTH);
-        int bodyOffset = offset + HEADER_BYTES + Integer.bitCount(flags & (HAS_TTL | HAS_CONDITION)) * Long.BYTES;
+        int ttlOffset = offset + HEADER_BYTES + ((flags & HAS_TIMES) == 0 ? 0 : TIMES_BYTES);
+        int bodyOffset = ttlOffset + Integer.bitCount(flags & (HAS_TTL | HAS_CONDITION)) * Long.BYTES;
         if (ordinal >= KINDS.size() || bodyLength < 0 || bodyLength > input.capacity() - bodyOffset) {
             return null;
         }
         Mutation mutation = new Mutation(
                 KINDS.get(ordinal),
                 flags & (TEXT | TAGS | VECTOR | METADATA),
-                (flags & HAS_TTL) == 0 ? Operation.NO_TTL : input.getLong(offset + HEADER_BYTES),
+                (flags & HAS_TTL) == 0 ? Operation.NO_TTL : input.getLong(ttlOffset),
                 (flags & HAS_CONDITION) == 0 ? Operation.ANY_VERSION : input.getLong(bodyOffset - Long.BYTES),
+                (flags & HAS_TIMES) == 0 ? MemoryTimes.NONE : decodeTimes(input, offset + HEADER_BYTES),
                 new UnsafeBuffer(input, bodyOffset, bodyLength));
-        boolean isWellFormed = flags == mutation.getFlags()
-                && (mutation.kind == Kind.FORGET_ALL || MemoryBody.isWellFormed(mutation.body, dimension));
-        return isWellFormed ? mutation : null;
+        return flags == mutation.getFlags() && mutation.hasWellFormedBody(dimension) ? mutation : null;
+    }
+
+    /** Returns the filter of a {@link Kind#FORGET_MATCHING}. */
+    public Filter decodeFilter() {
+        return JsonRequestParser.parseFilter(Buffers.copyRange(body, 0, body.capacity()));
+    }
+
+    public boolean isForgetAll() {
+        return kind == Kind.FORGET_ALL || kind == Kind.FORGET_MATCHING;
     }
 
     public boolean hasTtl() {
@@ -82,7 +101,11 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, Uns
     }
 
     int getEncodedSize() {
-        return HEADER_BYTES + (hasTtl() ? Long.BYTES : 0) + (hasCondition() ? Long.BYTES : 0) + body.capacity();
+        return HEADER_BYTES
+                + (times.isEmpty() ? 0 : TIMES_BYTES)
+                + (hasTtl() ? Long.BYTES : 0)
+                + (hasCondition() ? Long.BYTES : 0)
+                + body.capacity();
     }
 
     void encode(UnsafeBuffer output, int offset) {
@@ -90,8 +113,15 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, Uns
         output.putByte(offset, (byte) kind.ordinal());
         output.putByte(offset + FLAGS, (byte) getFlags());
         output.putInt(offset + BODY_LENGTH, body.capacity());
+        int valueOffset = offset + HEADER_BYTES;
+        if (!times.isEmpty()) {
+            output.putLong(valueOffset, times.createdAtMs());
+            output.putLong(valueOffset + Long.BYTES, times.updatedAtMs());
+            output.putLong(valueOffset + 2 * Long.BYTES, times.expiresAtMs());
+            valueOffset += TIMES_BYTES;
+        }
         if (hasTtl()) {
-            output.putLong(offset + HEADER_BYTES, ttlMs);
+            output.putLong(valueOffset, ttlMs);
         }
         if (hasCondition()) {
             output.putLong(bodyOffset - Long.BYTES, ifVersion);
@@ -100,6 +130,26 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, Uns
     }
 
     private int getFlags() {
-        return fieldMask | (hasTtl() ? HAS_TTL : 0) | (hasCondition() ? HAS_CONDITION : 0);
+        return fieldMask
+                | (hasTtl() ? HAS_TTL : 0)
+                | (hasCondition() ? HAS_CONDITION : 0)
+                | (times.isEmpty() ? 0 : HAS_TIMES);
+    }
+
+    private static MemoryTimes decodeTimes(UnsafeBuffer input, int offset) {
+        return new MemoryTimes(
+                input.getLong(offset), input.getLong(offset + Long.BYTES), input.getLong(offset + 2 * Long.BYTES));
+    }
+
+    private boolean hasWellFormedBody(int dimension) {
+        if (kind != Kind.FORGET_MATCHING) {
+            return kind == Kind.FORGET_ALL || MemoryBody.isWellFormed(body, dimension);
+        }
+        try {
+            decodeFilter();
+            return true;
+        } catch (RequestException malformedFilter) {
+            return false;
+        }
     }
 }

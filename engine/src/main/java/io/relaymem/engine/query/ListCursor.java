@@ -1,58 +1,131 @@
 package io.relaymem.engine.query;
 
+import static io.relaymem.engine.offheap.NativeMemory.equalsBytes;
+
 import io.relaymem.api.ErrorCode;
+import io.relaymem.api.RecallRequest;
 import io.relaymem.api.RequestException;
 import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.format.StableHash;
 import io.relaymem.engine.store.MemoryRecord;
+import io.relaymem.engine.store.VersionHistory;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The version and id of the last memory of a page. It names no local state, so it is valid on every node. Its text is
- * the URL-safe Base64 of a format version, both values and a checksum.
+ * The state of a paged list. A memory's <em>list version</em> is its version at {@code startIndex}, and all pages are in
+ * the order of list versions, so a write does not move a memory past the cursor. A cursor names no local state, so it
+ * is valid on every node. Its text is the URL-safe Base64 of a format version, the fields and a checksum.
+ *
+ * @param startIndex the index of the first page
+ * @param pageIndex the highest index of the pages so far
+ * @param maxPendingVersion an upper bound of the list versions of the memories that follow the cursor and whose version is
+ *     above {@code startIndex} and at most {@code pageIndex}; {@link VersionHistory#ABSENT} if there is none
+ * @param version the list version of the last memory returned
+ * @param id the id of that memory
  */
-record ListCursor(long version, byte[] id) {
-    private static final byte FORMAT_VERSION = 1;
-    private static final int FIXED_BYTES = 1 + Long.BYTES + Integer.BYTES;
+public record ListCursor(long startIndex, long pageIndex, long maxPendingVersion, long version, byte[] id) {
+    /** The format of release 0.1.0, which has only {@code version} and {@code id}. */
+    private static final byte FORMAT_VERSION_1 = 1;
+
+    private static final byte FORMAT_VERSION = 2;
+    private static final int FIXED_BYTES = 1 + 4 * Long.BYTES + Integer.BYTES;
+    private static final int VERSION_1_FIXED_BYTES = 1 + Long.BYTES + Integer.BYTES;
     private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
 
+    /**
+     * Returns the {@code minIndex} with which to serve {@code request}. A page must not be older than the previous one,
+     * because an older state lacks memories whose positions the cursor would pass.
+     */
+    public static long computeMinIndex(RecallRequest request) {
+        ListCursor cursor =
+                request.minIndex() != RecallRequest.LINEARIZABLE && request instanceof RecallRequest.ListByTags list
+                        ? decodeOrNull(list.cursor())
+                        : null;
+        return cursor == null ? request.minIndex() : Math.max(request.minIndex(), cursor.pageIndex);
+    }
+
     static ListCursor decode(byte[] text) {
+        ListCursor cursor = decodeOrNull(text);
+        if (cursor == null) {
+            throw new RequestException(
+                    ErrorCode.INVALID_ARGUMENT, "cursor is malformed: pass the cursor of the previous page unchanged");
+        }
+        return cursor;
+    }
+
+    /** Returns null if {@code text} is null or malformed. */
+    static @Nullable ListCursor decodeOrNull(byte @Nullable [] text) {
+        if (text == null) {
+            return null;
+        }
         byte[] bytes;
         try {
             bytes = Base64.getUrlDecoder().decode(text);
         } catch (IllegalArgumentException notBase64) {
-            throw createMalformedException();
+            return null;
         }
         ByteBuffer input = Buffers.wrap(bytes);
-        if (bytes.length <= FIXED_BYTES
-                || input.get() != FORMAT_VERSION
+        if (bytes.length <= VERSION_1_FIXED_BYTES
                 || input.getInt(bytes.length - Integer.BYTES) != computeChecksum(bytes)) {
-            throw createMalformedException();
+            return null;
         }
-        return new ListCursor(input.getLong(), Buffers.readArray(input, bytes.length - FIXED_BYTES));
+        byte formatVersion = input.get();
+        if (formatVersion == FORMAT_VERSION_1) {
+            long version = input.getLong();
+            byte[] id = Buffers.readArray(input, bytes.length - VERSION_1_FIXED_BYTES);
+            return new ListCursor(version, version, VersionHistory.ABSENT, version, id);
+        }
+        return formatVersion != FORMAT_VERSION || bytes.length <= FIXED_BYTES
+                ? null
+                : new ListCursor(
+                        input.getLong(),
+                        input.getLong(),
+                        input.getLong(),
+                        input.getLong(),
+                        Buffers.readArray(input, bytes.length - FIXED_BYTES));
     }
 
     byte[] encode() {
         byte[] bytes = new byte[FIXED_BYTES + id.length];
-        Buffers.wrap(bytes).put(FORMAT_VERSION).putLong(version).put(id).putInt(computeChecksum(bytes));
+        Buffers.wrap(bytes)
+                .put(FORMAT_VERSION)
+                .putLong(startIndex)
+                .putLong(pageIndex)
+                .putLong(maxPendingVersion)
+                .putLong(version)
+                .put(id)
+                .putInt(computeChecksum(bytes));
         return ENCODER.encode(bytes);
     }
 
-    /** Returns whether {@code record} belongs to a later page. */
+    /**
+     * Returns the index above which a page that reaches down to {@code minListVersion} must look for rewritten memories.
+     * Most pages need only the writes since the previous page.
+     */
+    long selectBaseIndex(long minListVersion) {
+        return maxPendingVersion == VersionHistory.ABSENT || maxPendingVersion < minListVersion
+                ? pageIndex
+                : startIndex;
+    }
+
+    /** Returns whether {@code record} is unchanged since {@code startIndex} and belongs to a later page. */
     boolean precedesRecord(long record) {
-        long recordVersion = MemoryRecord.getVersion(record);
-        return recordVersion < version
-                || (recordVersion == version && Arrays.compareUnsigned(MemoryRecord.copyId(record), id) > 0);
+        return precedesRecord(record, MemoryRecord.getVersion(record));
+    }
+
+    boolean precedesRecord(long record, long listVersion) {
+        return listVersion < version
+                || (listVersion == version && Arrays.compareUnsigned(MemoryRecord.copyId(record), id) > 0);
+    }
+
+    boolean hasIdOf(long record) {
+        return equalsBytes(MemoryRecord.getIdAddress(record), MemoryRecord.getIdLength(record), id);
     }
 
     private static int computeChecksum(byte[] bytes) {
         return StableHash.HASHER.hashBytesToInt(bytes, 0, bytes.length - Integer.BYTES);
-    }
-
-    private static RequestException createMalformedException() {
-        return new RequestException(
-                ErrorCode.INVALID_ARGUMENT, "cursor is malformed: pass the cursor of the previous page unchanged");
     }
 }

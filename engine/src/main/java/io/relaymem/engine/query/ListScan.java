@@ -8,6 +8,7 @@ import io.relaymem.engine.store.Expiry;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.Namespace;
 import io.relaymem.engine.store.Tags;
+import io.relaymem.engine.store.VersionHistory;
 import io.relaymem.engine.store.VersionIndex;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
@@ -17,11 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lists by tags: reads the version index backwards, filters by tag signature, and verifies the tags of the records
- * that pass. It looks for one match beyond the limit, so that the last page has no cursor. One thread reuses an instance.
+ * that pass. It looks for one match beyond the limit, so that the last page has no cursor. After the first page, a
+ * {@link RewrittenRecordScan} follows. One thread reuses an instance.
  */
 public final class ListScan implements Scan {
     /** The pages and records that one step may read. */
     private static final int MAX_READS_PER_STEP = 256;
+
+    private static final double NANOS_PER_REWRITTEN_RECORD = 50;
 
     private final LongArrayList candidates = new LongArrayList();
     private final LongArrayList results = new LongArrayList();
@@ -32,6 +36,9 @@ public final class ListScan implements Scan {
     private int signature;
     private int limit;
     private @Nullable ListCursor cursor;
+    private @Nullable RewrittenRecordScan rewrittenRecords;
+    private long pageIndex;
+    private long maxPendingVersion;
     private int readCount;
     private long resumeRecord;
     private long expiryTimeMs = Expiry.NOTHING_EXPIRED;
@@ -44,6 +51,14 @@ public final class ListScan implements Scan {
                 + RecordFilter.estimateNanos(namespace, request.filter());
     }
 
+    /** Returns a rough upper estimate of the time to read the records that were written after the list's first page. */
+    public static double estimateRewrittenNanos(long namespace, RecallRequest.ListByTags request) {
+        ListCursor cursor = ListCursor.decodeOrNull(request.cursor());
+        return cursor == null
+                ? 0
+                : NANOS_PER_REWRITTEN_RECORD * VersionIndex.estimateCountAbove(namespace, cursor.selectBaseIndex(0));
+    }
+
     public Scan begin(RecallRequest.ListByTags request) {
         cursor = request.cursor() == null ? null : ListCursor.decode(request.cursor());
         tags = request.tags();
@@ -52,6 +67,8 @@ public final class ListScan implements Scan {
         readsPerStep = RecordFilter.limitStepSize(request.filter(), MAX_READS_PER_STEP);
         limit = request.limit();
         resumeRecord = NULL;
+        rewrittenRecords = null;
+        maxPendingVersion = VersionHistory.ABSENT;
         hasNextPage = false;
         results.clear();
         return this;
@@ -64,6 +81,22 @@ public final class ListScan implements Scan {
 
     @Override
     public boolean runStep(long namespace, long index) {
+        pageIndex = index;
+        if (rewrittenRecords == null) {
+            if (!scanUnchangedRecords(namespace)) {
+                return false;
+            }
+            if (cursor == null) {
+                return true;
+            }
+            long minListVersion = results.size() > limit ? MemoryRecord.getVersion(results.getLong(limit)) : 0;
+            rewrittenRecords =
+                    new RewrittenRecordScan(cursor, cursor.selectBaseIndex(minListVersion), limit, this::matchesRecord);
+        }
+        return rewrittenRecords.runStep(namespace, index, readsPerStep, prefetcher);
+    }
+
+    private boolean scanUnchangedRecords(long namespace) {
         long position = findStartPosition(namespace);
         readCount = 0;
         while (position != VersionIndex.NO_POSITION && results.size() <= limit) {
@@ -86,10 +119,17 @@ public final class ListScan implements Scan {
         distinct.addAll(results);
         results.clear();
         results.addAll(distinct);
+        if (rewrittenRecords != null) {
+            rewrittenRecords.addMatches(records);
+        }
     }
 
     @Override
     public LongArrayList getResults() {
+        if (rewrittenRecords != null) {
+            maxPendingVersion = rewrittenRecords.mergeInto(results);
+            rewrittenRecords = null;
+        }
         if (results.size() > limit) {
             hasNextPage = true;
             results.size(limit);
@@ -103,7 +143,13 @@ public final class ListScan implements Scan {
             return null;
         }
         long last = results.topLong();
-        return new ListCursor(MemoryRecord.getVersion(last), MemoryRecord.copyId(last)).encode();
+        long startIndex = cursor == null ? pageIndex : cursor.startIndex();
+        // A linearizable page has all earlier writes of its namespace, but its node may have applied fewer of the
+        // others.
+        long highestIndex = cursor == null ? pageIndex : Math.max(pageIndex, cursor.pageIndex());
+        long listVersion = VersionHistory.findVersionAt(last, startIndex);
+        return new ListCursor(startIndex, highestIndex, maxPendingVersion, listVersion, MemoryRecord.copyId(last))
+                .encode();
     }
 
     private long findStartPosition(long namespace) {
@@ -137,12 +183,15 @@ public final class ListScan implements Scan {
         MemoryRecord.prefetchReplyFields(records, prefetcher);
         for (int i = 0; i < records.size(); i++) {
             long record = records.getLong(i);
-            if (!Expiry.isRecordExpired(record, expiryTimeMs)
-                    && Tags.containsAll(record, tags)
-                    && (cursor == null || cursor.precedesRecord(record))
-                    && (filter == null || filter.matchesRecord(record))) {
+            if ((cursor == null || cursor.precedesRecord(record)) && matchesRecord(record)) {
                 results.add(record);
             }
         }
+    }
+
+    private boolean matchesRecord(long record) {
+        return !Expiry.isRecordExpired(record, expiryTimeMs)
+                && Tags.containsAll(record, tags)
+                && (filter == null || filter.matchesRecord(record));
     }
 }

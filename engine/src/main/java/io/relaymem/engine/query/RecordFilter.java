@@ -6,7 +6,7 @@ import io.relaymem.engine.store.Namespace;
 import io.relaymem.engine.store.Tags;
 import org.jspecify.annotations.Nullable;
 
-/** Tests records against the {@link Filter} of one recall. */
+/** Tests records against the {@link Filter} of one request. */
 final class RecordFilter {
     /** Metadata has up to 16 KiB, so a step reads at most 1 MiB of it while the writer waits. */
     private static final int MAX_METADATA_READS_PER_STEP = 64;
@@ -17,7 +17,7 @@ final class RecordFilter {
     private final Filter filter;
     private final @Nullable MetadataMatcher metadata;
 
-    private RecordFilter(Filter filter) {
+    RecordFilter(Filter filter) {
         this.filter = filter;
         this.metadata = filter.metadata().isEmpty() ? null : new MetadataMatcher(filter.metadata());
     }

@@ -70,9 +70,9 @@ final class RecordIterator {
 
     private void copyRecordsAfter(long lastFetched) {
         long namespace = pin.getNamespace();
-        long lastPosition = findLastPositionUpTo(pin.getIndex());
+        long lastPosition = VersionIndex.findLastPositionUpTo(namespace, pin.getIndex());
         long position = lastFetched == NULL
-                ? findLastPositionUpTo(baseIndex)
+                ? VersionIndex.findLastPositionUpTo(namespace, baseIndex)
                 : VersionIndex.findPositionAtOrBefore(namespace, lastFetched);
         batch.clear();
         batchPosition = 0;
@@ -81,10 +81,5 @@ final class RecordIterator {
             batch.add(VersionIndex.getRecord(namespace, position));
         }
         isLastBatch = position == lastPosition;
-    }
-
-    private long findLastPositionUpTo(long version) {
-        return VersionIndex.findPrefixEnd(
-                pin.getNamespace(), version, record -> MemoryRecord.getVersion(record) <= version);
     }
 }

@@ -1,5 +1,6 @@
 package io.relaymem.engine.store;
 
+import static io.relaymem.engine.offheap.NativeMemory.NULL;
 import static io.relaymem.engine.offheap.NativeMemory.compareBytes;
 import static io.relaymem.engine.offheap.NativeMemory.copyFromArray;
 import static io.relaymem.engine.offheap.NativeMemory.copyFromBuffer;
@@ -28,8 +29,10 @@ import org.agrona.concurrent.UnsafeBuffer;
  *
  * <pre>
  * namespace (6) | reference count (2) | vector slot (4) | image | position in the expiry heap (4, if it expires)
- * image: has expiry (1) | version (6) | created (6) | updated (6) | body | expiry time (8, if it expires)
+ * image: flags (1) | version (6) | created (6) | updated (6) | body | expiry time (8, if it expires) | history
  * </pre>
+ *
+ * <p>The six high bits of the flags extend the version to 54 bits. Only a rewritten memory has a {@link VersionHistory}.
  */
 public final class MemoryRecord {
     /** The expiry time of a memory that does not expire. */
@@ -39,11 +42,16 @@ public final class MemoryRecord {
     private static final int REFERENCE_COUNT = 6;
     private static final int VECTOR_SLOT = 8;
     private static final int IMAGE = 12;
-    private static final int HAS_EXPIRY = 12;
+    private static final int FLAGS = 12;
     private static final int VERSION = 13;
     private static final int CREATED_AT = 19;
     private static final int UPDATED_AT = 25;
     private static final int BODY = 31;
+
+    private static final int HAS_EXPIRY = 1;
+    private static final int HAS_HISTORY = 2;
+    private static final int FLAG_BITS = 2;
+    private static final int LOW_VERSION_BITS = 48;
 
     static final int ID = BODY + MemoryBody.HEADER_BYTES;
 
@@ -52,24 +60,36 @@ public final class MemoryRecord {
 
     private MemoryRecord() {}
 
-    /** Allocates a record with one reference. */
+    /**
+     * Allocates a record with one reference.
+     *
+     * @param predecessor the record whose versions become the history, or null
+     */
     public static long create(
             Allocator allocator,
             UnsafeBuffer body,
             long version,
+            long predecessor,
             long createdAtMs,
             long updatedAtMs,
             long expiresAtMs) {
         boolean expires = expiresAtMs != NO_EXPIRY;
-        long record = allocator.allocate(BODY + body.capacity() + (expires ? Long.BYTES + Integer.BYTES : 0));
+        byte[] history =
+                predecessor == NULL ? VersionHistory.EMPTY : VersionHistory.encodeSuccessor(predecessor, version);
+        int historyOffset = BODY + body.capacity() + (expires ? Long.BYTES : 0);
+        long record = allocator.allocate(historyOffset + history.length + (expires ? Integer.BYTES : 0));
         putShort(record + REFERENCE_COUNT, 1);
-        putByte(record + HAS_EXPIRY, expires ? 1 : 0);
+        int flags = (expires ? HAS_EXPIRY : 0) | (predecessor == NULL ? 0 : HAS_HISTORY);
+        putByte(record + FLAGS, flags | ((int) (version >>> LOW_VERSION_BITS) << FLAG_BITS));
         putUnsigned48(record + VERSION, version);
         putUnsigned48(record + CREATED_AT, createdAtMs);
         putUnsigned48(record + UPDATED_AT, updatedAtMs);
         copyFromBuffer(body, record + BODY);
         if (expires) {
             putLong(record + BODY + body.capacity(), expiresAtMs);
+        }
+        if (predecessor != NULL) {
+            copyFromArray(history, 0, record + historyOffset, history.length);
         }
         return record;
     }
@@ -79,12 +99,10 @@ public final class MemoryRecord {
         byte[] bytes = image.array();
         int start = image.arrayOffset() + image.position();
         int length = image.remaining();
-        boolean expires = length > 0 && bytes[start + HAS_EXPIRY - IMAGE] != 0;
-        int bodyLength = length - (BODY - IMAGE) - (expires ? Long.BYTES : 0);
-        if (bodyLength < 0
-                || !MemoryBody.isWellFormed(new UnsafeBuffer(bytes, start + BODY - IMAGE, bodyLength), dimension)) {
+        if (!isWellFormedImage(bytes, start, length, dimension)) {
             throw new IllegalArgumentException("malformed memory of " + length + " bytes for dimension " + dimension);
         }
+        boolean expires = (bytes[start + FLAGS - IMAGE] & HAS_EXPIRY) != 0;
         long record = allocator.allocate(IMAGE + length + (expires ? Integer.BYTES : 0));
         putShort(record + REFERENCE_COUNT, 1);
         copyFromArray(bytes, start, record + IMAGE, length);
@@ -92,7 +110,8 @@ public final class MemoryRecord {
     }
 
     public static long getVersion(long record) {
-        return getUnsigned48(record + VERSION);
+        return getUnsigned48(record + VERSION)
+                | ((long) (getUnsignedByte(record + FLAGS) >>> FLAG_BITS) << LOW_VERSION_BITS);
     }
 
     public static long getCreatedAtMs(long record) {
@@ -104,7 +123,7 @@ public final class MemoryRecord {
     }
 
     public static boolean hasExpiry(long record) {
-        return getUnsignedByte(record + HAS_EXPIRY) != 0;
+        return (getUnsignedByte(record + FLAGS) & HAS_EXPIRY) != 0;
     }
 
     public static long getExpiresAtMs(long record) {
@@ -175,7 +194,7 @@ public final class MemoryRecord {
     }
 
     public static int getImageLength(long record) {
-        return BODY - IMAGE + getBodyLength(record) + (hasExpiry(record) ? Long.BYTES : 0);
+        return (int) (getImageEnd(record) - getImageAddress(record));
     }
 
     public static int compareIds(long left, long right) {
@@ -194,6 +213,18 @@ public final class MemoryRecord {
         for (int i = 0; i < records.size(); i++) {
             prefetcher.loadEightLines(elements[i]);
         }
+    }
+
+    /** Loads the records' headers, and then their histories. */
+    public static void prefetchHistories(LongArrayList records, Prefetcher prefetcher) {
+        for (int i = 0; i < records.size(); i++) {
+            prefetcher.addRange(records.getLong(i), ID);
+        }
+        prefetcher.loadLines();
+        for (int i = 0; i < records.size(); i++) {
+            prefetcher.addLine(getExpiryEnd(records.getLong(i)));
+        }
+        prefetcher.loadLines();
     }
 
     /** Queues the header, id and tags of a record, and a short text. */
@@ -234,7 +265,7 @@ public final class MemoryRecord {
 
     /** Queues the end of a record, and the allocator's header after it. */
     static void prefetchEnd(long record, Prefetcher prefetcher) {
-        prefetcher.addRange(Math.max(record, getBodyEnd(record) - 96), 2 * Prefetcher.LINE_BYTES);
+        prefetcher.addRange(Math.max(record, getBodyEnd(record) - 96), 5 * Prefetcher.LINE_BYTES / 2);
     }
 
     /** Returns the namespace whose indexes refer to the record, or null if only pins do. */
@@ -255,7 +286,12 @@ public final class MemoryRecord {
     }
 
     static long getExpiryPositionField(long record) {
-        return getBodyEnd(record) + Long.BYTES;
+        return getImageEnd(record);
+    }
+
+    /** Returns the address of the {@link VersionHistory}, or null if the record has none. */
+    static long getHistoryAddress(long record) {
+        return (getUnsignedByte(record + FLAGS) & HAS_HISTORY) == 0 ? NULL : getExpiryEnd(record);
     }
 
     /** Adds a reference. Only the writer thread changes reference counts. */
@@ -270,6 +306,30 @@ public final class MemoryRecord {
         if (referenceCount == 0) {
             allocator.free(record);
         }
+    }
+
+    private static boolean isWellFormedImage(byte[] bytes, int start, int length, int dimension) {
+        if (length < ID - IMAGE) {
+            return false;
+        }
+        int flags = bytes[start + FLAGS - IMAGE];
+        int bodyStart = start + BODY - IMAGE;
+        int bodyLength = MemoryBody.decodeLength(new UnsafeBuffer(bytes, bodyStart, MemoryBody.HEADER_BYTES));
+        int historyStart = bodyStart + bodyLength + ((flags & HAS_EXPIRY) == 0 ? 0 : Long.BYTES);
+        int end = start + length;
+        return ((flags & HAS_HISTORY) == 0
+                        ? historyStart == end
+                        : VersionHistory.isWellFormed(bytes, historyStart, end))
+                && MemoryBody.isWellFormed(new UnsafeBuffer(bytes, bodyStart, bodyLength), dimension);
+    }
+
+    private static long getImageEnd(long record) {
+        long history = getHistoryAddress(record);
+        return history == NULL ? getExpiryEnd(record) : history + VersionHistory.getEncodedLength(history);
+    }
+
+    private static long getExpiryEnd(long record) {
+        return getBodyEnd(record) + (hasExpiry(record) ? Long.BYTES : 0);
     }
 
     private static long getBodyEnd(long record) {

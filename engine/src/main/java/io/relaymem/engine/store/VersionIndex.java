@@ -65,6 +65,21 @@ public final class VersionIndex {
         return pageIndex + 1 < getPageCount(namespace) ? toPosition(pageIndex + 1, 0) : NO_POSITION;
     }
 
+    /** Returns the preceding position, which is numerically lower. */
+    public static long getPreviousPosition(long namespace, long position) {
+        return (int) position > 0 ? position - 1 : getLastPositionOfPage(namespace, getPageIndex(position) - 1);
+    }
+
+    /** Returns the position of the last record whose version is at most {@code version}. */
+    public static long findLastPositionUpTo(long namespace, long version) {
+        return findPrefixEnd(namespace, version, record -> MemoryRecord.getVersion(record) <= version);
+    }
+
+    /** Returns an upper bound of the number of records above {@code version}, without reading one. */
+    public static long estimateCountAbove(long namespace, long version) {
+        return (long) (getPageCount(namespace) - findLastPage(namespace, version)) * MAX_PAGE_ENTRIES;
+    }
+
     /**
      * Returns the last position of a prefix of the index. {@code isInPrefix} must hold for every record below {@code
      * version}, and for none above it.

@@ -168,6 +168,10 @@ public final class HttpConnection extends ClientConnection {
             operatorEndpoints.handleRequest(path, content, createExchange(format));
             // These replies are large and arrive later, so a pipeline of them would bypass the limit on reply bytes.
             pauseUntilAnswered();
+        } else if (kind == RequestKind.FORGET_ALL
+                && !new QueryStringDecoder(request.uri()).rawQuery().isEmpty()) {
+            // A condition in the query string would be ignored, and all memories deleted.
+            throw RequestErrors.createInvalid(path + " takes no query string; give tags and filter in the body");
         } else if (content.length > MAX_LOOP_PARSE_BYTES) {
             int wireBytes = content.length;
             parseInBackground(

@@ -4,6 +4,7 @@ import io.relaymem.api.RecallRequest;
 import io.relaymem.api.parse.RequestKind;
 import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.request.Refusal;
+import io.relaymem.engine.query.ListCursor;
 import io.relaymem.server.reply.ReplyFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -19,15 +20,18 @@ final class PendingRecall extends PendingRequest implements ReadSubmission {
 
     boolean prefetched;
 
+    private final long minIndex;
+
     PendingRecall(
             ClientConnection connection, RequestKind kind, RecallRequest request, ReplyFormat format, int wireBytes) {
         super(connection, kind, request, format, wireBytes);
         this.request = request;
+        this.minIndex = ListCursor.computeMinIndex(request);
     }
 
     @Override
     public long getMinIndex() {
-        return request.minIndex();
+        return minIndex;
     }
 
     @Override

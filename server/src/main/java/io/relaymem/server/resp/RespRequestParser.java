@@ -32,7 +32,10 @@ final class RespRequestParser {
         MININDEX(Field.MIN_INDEX),
         MINSCORE(Field.MIN_SCORE),
         CURSOR(Field.CURSOR),
-        FILTER(Field.FILTER);
+        FILTER(Field.FILTER),
+        CREATEDAT(Field.CREATED_AT_MS),
+        UPDATEDAT(Field.UPDATED_AT_MS),
+        EXPIRESAT(Field.EXPIRES_AT_MS);
 
         private final Field field;
 
@@ -96,7 +99,7 @@ final class RespRequestParser {
         switch (option) {
             case TAG -> builder.addTag(arguments.copyBytes(valueIndex));
             case REQID, TEXT, CURSOR -> builder.setString(field, arguments.copyBytes(valueIndex));
-            case K, LIMIT, TTL, IFVERSION, MININDEX ->
+            case K, LIMIT, TTL, IFVERSION, MININDEX, CREATEDAT, UPDATEDAT, EXPIRESAT ->
                 builder.setInteger(field, arguments.parseLong(valueIndex, field.getJsonName()));
             case MINSCORE -> builder.setMinScore(arguments.parseDouble(valueIndex, field.getJsonName()));
             case META, FILTER -> JsonRequestParser.parseField(field, arguments.copyBytes(valueIndex), builder);

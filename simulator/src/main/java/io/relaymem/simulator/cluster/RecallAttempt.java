@@ -6,6 +6,7 @@ import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.engine.MemoryView;
 import io.relaymem.engine.RecallSink;
+import io.relaymem.engine.query.ListCursor;
 import io.relaymem.server.request.BarrierKeys;
 import io.relaymem.simulator.model.Memory;
 import java.util.ArrayList;
@@ -27,10 +28,12 @@ public final class RecallAttempt extends Attempt<RecallAttempt.Outcome> implemen
         final List<Memory> memories = new ArrayList<>();
         List<String> namespaces = List.of();
         long stateIndex;
+        byte @Nullable [] nextCursor;
 
         @Override
         public void onHeader(long index, byte @Nullable [] cursor, int memoryCount) {
             stateIndex = index;
+            nextCursor = cursor;
         }
 
         @Override
@@ -46,6 +49,7 @@ public final class RecallAttempt extends Attempt<RecallAttempt.Outcome> implemen
     }
 
     private final RecallRequest request;
+    private byte @Nullable [] nextCursor;
 
     RecallAttempt(int id, SimulatedNode node, RecallRequest request) {
         super(id, node);
@@ -54,6 +58,11 @@ public final class RecallAttempt extends Attempt<RecallAttempt.Outcome> implemen
 
     public RecallRequest getRequest() {
         return request;
+    }
+
+    /** Returns the cursor of a served list's next page, or null. */
+    public byte @Nullable [] getNextCursor() {
+        return nextCursor;
     }
 
     public boolean isServed() {
@@ -67,13 +76,14 @@ public final class RecallAttempt extends Attempt<RecallAttempt.Outcome> implemen
 
     @Override
     public long getMinIndex() {
-        return request.minIndex();
+        return ListCursor.computeMinIndex(request);
     }
 
     @Override
     public void allow() {
         Collector collector = new Collector();
         getNode().getEngine().recall(request, collector);
+        nextCursor = collector.nextCursor;
         recordOutcome(new Served(collector.stateIndex, collector.memories, collector.namespaces));
     }
 

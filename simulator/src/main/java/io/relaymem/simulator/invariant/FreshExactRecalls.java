@@ -4,7 +4,9 @@ import io.relaymem.api.RecallRequest;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.Attempt;
 import io.relaymem.simulator.cluster.RecallAttempt;
+import io.relaymem.simulator.model.Memory;
 import io.relaymem.simulator.model.MemoryModel;
+import io.relaymem.simulator.model.Requests;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +45,7 @@ final class FreshExactRecalls extends Invariant {
             throw createViolation(
                     recall + " returned index " + served.index() + ", expected at least " + requiredIndex);
         }
-        RecallAttempt.Served expected = computeAnswer(recall.getRequest(), served.index());
+        RecallAttempt.Served expected = computeAnswer(recall.getRequest(), served);
         if (!served.equals(expected)) {
             throw createViolation(recall + " returned " + served + ", expected " + expected);
         }
@@ -58,7 +60,16 @@ final class FreshExactRecalls extends Invariant {
                 : model.getLastChangeIndex(request.namespace());
     }
 
-    private RecallAttempt.Served computeAnswer(RecallRequest request, long index) {
+    private RecallAttempt.Served computeAnswer(RecallRequest request, RecallAttempt.Served served) {
+        long index = served.index();
+        if (request instanceof RecallRequest.ListByTags list && list.cursor() != null) {
+            // A cursor is opaque, so the scenario that follows it checks which memories a page has.
+            List<Memory> memories = served.memories().stream()
+                    .map(memory -> new RecallRequest.Get(list.namespace(), Requests.toBytes(memory.id()), index, true))
+                    .flatMap(get -> model.answerRecall(get, index).stream())
+                    .toList();
+            return new RecallAttempt.Served(index, memories, List.of());
+        }
         return request instanceof RecallRequest.ListNamespaces
                 ? new RecallAttempt.Served(index, List.of(), model.listNamespaces(index))
                 : new RecallAttempt.Served(index, model.answerRecall(request, index), List.of());

@@ -1,6 +1,7 @@
 package io.relaymem.simulator.model;
 
 import io.relaymem.api.Operation;
+import io.relaymem.api.filter.Filter;
 import io.relaymem.engine.WriteStatus;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,7 @@ record ModelTransaction(Map<String, Memory> memories, long index, long timestamp
             if (status != WriteStatus.OK) {
                 return new MemoryModel.Result(status, operationIndex);
             }
-            boolean isRemoval = operation instanceof Operation.Forget || operation instanceof Operation.ForgetAll;
+            boolean isRemoval = !(operation instanceof Operation.Remember || operation instanceof Operation.Update);
             changedCount += isRemoval ? previousSize - memories.size() : 1;
         }
         return new MemoryModel.Result(WriteStatus.OK, changedCount);
@@ -29,6 +30,13 @@ record ModelTransaction(Map<String, Memory> memories, long index, long timestamp
             case Operation.Update update -> applyUpdate(update);
             case Operation.Forget forget ->
                 compareVersion(memories.remove(Memory.toText(forget.id())), forget.ifVersion());
+            case Operation.ForgetMatching(var filter) -> {
+                if (!filter.equals(Filter.ALL.withAllTags(filter.allTags()))) {
+                    throw new IllegalArgumentException("the model evaluates only allTags, got " + filter);
+                }
+                memories.values().removeIf(memory -> memory.tags().containsAll(Memory.toTexts(filter.allTags())));
+                yield WriteStatus.OK;
+            }
             case Operation.ForgetAll _ -> {
                 memories.clear();
                 yield WriteStatus.OK;

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /** The history file: a header line, then one JSON object per line, in approximate order of completion. */
 public final class HistoryFormat {
-    static final String HEADER = "{\"type\":\"relaymem-history\",\"version\":1}";
+    static final String HEADER = "{\"type\":\"relaymem-history\",\"version\":2}";
 
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

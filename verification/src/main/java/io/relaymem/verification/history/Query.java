@@ -59,6 +59,6 @@ public sealed interface Query {
     /** One page of the namespaces whose names start with the call's {@code namespace}. */
     record Namespaces(int limit, @Nullable String cursor) implements Query {}
 
-    /** The opaque cursor of the previous page, and the version and id of that page's last memory. */
-    record PageEnd(String cursor, long version, String id) {}
+    /** The previous page's opaque cursor, the indexes of the first and the previous page, and the last id returned. */
+    record PageEnd(String cursor, long startIndex, long pageIndex, String id) {}
 }

@@ -1,6 +1,7 @@
 package io.relaymem.verification.model;
 
 import io.relaymem.verification.history.Attempt;
+import io.relaymem.verification.history.Query;
 import io.relaymem.verification.history.RecallCall;
 import io.relaymem.verification.history.Reply;
 import io.relaymem.verification.history.WriteCall;
@@ -87,7 +88,9 @@ public final class NamespaceHistory {
 
     /** Compares the result of {@code recall} with the state at {@code index}. */
     public Compared<Recall> compareRecall(Recall recall, long index) {
-        return new Compared<>(recall, RecallModel.compareRecall(recall, getStateAt(index), writeTimes));
+        ListOrder listOrder =
+                new ListOrder(states, index, recall.call().query() instanceof Query.ByTags list ? list.after() : null);
+        return new Compared<>(recall, RecallModel.compareRecall(recall, getStateAt(index), writeTimes, listOrder));
     }
 
     public String getName() {

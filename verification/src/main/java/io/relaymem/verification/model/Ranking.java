@@ -3,8 +3,6 @@ package io.relaymem.verification.model;
 import io.relaymem.verification.history.Contents;
 import io.relaymem.verification.history.Filter;
 import io.relaymem.verification.history.Query;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -17,10 +15,12 @@ final class Ranking {
 
     private final Query query;
     private final WriteTimes writeTimes;
+    private final ListOrder listOrder;
     private final float[] queryVector;
     private final Map<Integer, Double> scoreByVectorSeed = new HashMap<>();
 
-    Ranking(Query query, WriteTimes writeTimes) {
+    Ranking(Query query, WriteTimes writeTimes, ListOrder listOrder) {
+        this.listOrder = listOrder;
         this.writeTimes = writeTimes;
         this.query = query;
         queryVector =
@@ -28,35 +28,26 @@ final class Ranking {
     }
 
     boolean mayMatch(StoredMemory memory) {
-        return matches(memory, SCORE_TOLERANCE) && passesFilter(memory, writeTimes.getLatestMs(memory.version()));
+        return matches(memory, SCORE_TOLERANCE)
+                && listOrder.mayFollowCursor(memory)
+                && passesFilter(memory, writeTimes.getLatestMs(memory.version()));
     }
 
     boolean mustMatch(StoredMemory memory) {
-        return matches(memory, -SCORE_TOLERANCE) && passesFilter(memory, writeTimes.getEarliestMs(memory.version()));
+        return matches(memory, -SCORE_TOLERANCE)
+                && listOrder.mustFollowCursor(memory)
+                && passesFilter(memory, writeTimes.getEarliestMs(memory.version()));
     }
 
     private boolean passesFilter(StoredMemory memory, long updatedAtMs) {
         Filter filter = query.filter();
-        if (filter == null) {
-            return true;
-        }
-        boolean passesTags = memory.hasTags(filter.allTagMask())
-                && (filter.anyTagMask() == 0 || (memory.tagMask() & filter.anyTagMask()) != 0)
-                && (memory.tagMask() & filter.noneTagMask()) == 0;
-        boolean passesMetadata = filter.metadataSeed() == 0
-                || (memory.metadataSeed() != 0
-                        && filter.metadataOperator().isSatisfied(memory.metadataSeed(), filter.metadataSeed()));
-        return passesTags && passesMetadata && updatedAtMs >= filter.updatedSinceMs();
+        return filter == null || (memory.matchesContent(filter) && updatedAtMs >= filter.updatedSinceMs());
     }
 
     private boolean matches(StoredMemory memory, double scoreError) {
         return switch (query) {
             case Query.ById get -> memory.id().equals(get.id());
-            case Query.ByTags list ->
-                memory.hasTags(list.tagMask())
-                        && (list.after() == null
-                                || precedesInList(
-                                        list.after().version(), list.after().id(), memory));
+            case Query.ByTags list -> memory.hasTags(list.tagMask());
             case Query.ByVector search ->
                 memory.hasTags(search.tagMask())
                         && memory.vectorSeed() != 0
@@ -68,10 +59,10 @@ final class Ranking {
 
     boolean mustPrecede(StoredMemory first, StoredMemory second) {
         if (!(query instanceof Query.ByVector)) {
-            return precedesInList(first.version(), first.id(), second);
+            return listOrder.mustPrecede(first, second);
         }
         if (first.vectorSeed() == second.vectorSeed()) {
-            return precedesById(first.id(), second.id());
+            return ListOrder.precedesById(first.id(), second.id());
         }
         return getScore(first) > getScore(second) + 2 * SCORE_TOLERANCE;
     }
@@ -91,14 +82,5 @@ final class Ranking {
             sum += (double) left[i] * right[i];
         }
         return sum;
-    }
-
-    private static boolean precedesInList(long version, String id, StoredMemory other) {
-        return version > other.version() || (version == other.version() && precedesById(id, other.id()));
-    }
-
-    private static boolean precedesById(String first, String second) {
-        return Arrays.compareUnsigned(first.getBytes(StandardCharsets.UTF_8), second.getBytes(StandardCharsets.UTF_8))
-                < 0;
     }
 }

@@ -15,15 +15,19 @@ final class RecallModel {
     private final Comparison comparison = new Comparison();
     private final List<StoredMemory> returned = new ArrayList<>();
 
-    private RecallModel(Recall recall, Map<String, StoredMemory> state, WriteTimes writeTimes) {
+    private RecallModel(Recall recall, Map<String, StoredMemory> state, WriteTimes writeTimes, ListOrder listOrder) {
         this.recall = recall;
         this.state = state;
         query = recall.call().query();
-        ranking = new Ranking(query, writeTimes);
+        ranking = new Ranking(query, writeTimes, listOrder);
     }
 
-    static Comparison compareRecall(Recall recall, Map<String, StoredMemory> state, WriteTimes writeTimes) {
-        RecallModel model = new RecallModel(recall, state, writeTimes);
+    static Comparison compareRecall(
+            Recall recall, Map<String, StoredMemory> state, WriteTimes writeTimes, ListOrder listOrder) {
+        RecallModel model = new RecallModel(recall, state, writeTimes, listOrder);
+        if (listOrder.isOlderThanPreviousPage()) {
+            model.comparison.errors().add("the page lacks a write that the previous page included");
+        }
         if (model.query instanceof Query.Count) {
             model.checkCount();
             return model.comparison;

@@ -1,6 +1,7 @@
 package io.relaymem.verification.model;
 
 import io.relaymem.verification.history.Contents;
+import io.relaymem.verification.history.Filter;
 import io.relaymem.verification.history.Mutation;
 import java.util.Arrays;
 
@@ -47,6 +48,16 @@ public record StoredMemory(
 
     boolean hasTags(int requiredMask) {
         return (tagMask & requiredMask) == requiredMask;
+    }
+
+    /** Returns whether the tags and metadata satisfy {@code filter}. Its time condition is not tested. */
+    boolean matchesContent(Filter filter) {
+        return hasTags(filter.allTagMask())
+                && (filter.anyTagMask() == 0 || (tagMask & filter.anyTagMask()) != 0)
+                && (tagMask & filter.noneTagMask()) == 0
+                && (filter.metadataSeed() == 0
+                        || (metadataSeed != 0
+                                && filter.metadataOperator().isSatisfied(metadataSeed, filter.metadataSeed())));
     }
 
     int getContentHash() {

@@ -57,7 +57,16 @@ final class WriteModel {
             }
             case UPDATE -> updateMemory(mutation, index);
             case FORGET -> deleteMemory(mutation.id());
-            case FORGET_ALL -> List.copyOf(state.keySet()).forEach(this::deleteMemory);
+            case FORGET_ALL -> deleteMatches(mutation);
+        }
+    }
+
+    private void deleteMatches(Mutation forgetAll) {
+        for (StoredMemory stored : List.copyOf(state.values())) {
+            if (stored.hasTags(forgetAll.tagMask())
+                    && (forgetAll.filter() == null || stored.matchesContent(forgetAll.filter()))) {
+                deleteMemory(stored.id());
+            }
         }
     }
 

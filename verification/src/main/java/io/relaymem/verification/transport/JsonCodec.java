@@ -73,6 +73,9 @@ final class JsonCodec {
         if (mutation.metadataSeed() != 0) {
             body.putRawValue("metadata", new RawValue(Contents.createMetadata(mutation.metadataSeed())));
         }
+        if (mutation.filter() != null) {
+            body.set("filter", encodeFilter(mutation.filter()));
+        }
         if (mutation.ttlMs() != 0) {
             body.put("ttl_ms", mutation.ttlMs());
         }

@@ -55,6 +55,7 @@ final class RespEncoder {
                     JsonCodec.encodeBatch(write.mutations()));
         } else if (first.kind() == Mutation.Kind.FORGET_ALL) {
             addArguments("MEM.FORGETALL", write.namespace(), "REQID", write.requestId());
+            addFields(first);
         } else {
             addArguments("MEM." + first.kind(), write.namespace(), first.id(), "REQID", write.requestId());
             addFields(first);
@@ -69,6 +70,9 @@ final class RespEncoder {
         addVector(mutation.vectorSeed());
         if (mutation.metadataSeed() != 0) {
             addArguments("META", Contents.createMetadata(mutation.metadataSeed()));
+        }
+        if (mutation.filter() != null) {
+            addArguments("FILTER", JsonCodec.encodeFilter(mutation.filter()));
         }
         if (mutation.ttlMs() != 0) {
             addArguments("TTL", mutation.ttlMs());

@@ -89,6 +89,9 @@ final class CallGenerator {
         if (drawBoolean(0.01)) {
             return List.of(Mutation.createForgetAll());
         }
+        if (drawBoolean(0.02)) {
+            return List.of(drawForgetMatching(namespace));
+        }
         if (drawBoolean(0.85)) {
             return List.of(drawMutation(namespace, drawId()));
         }
@@ -97,6 +100,14 @@ final class CallGenerator {
                 .limit(random.nextInt(2, 6))
                 .map(id -> drawMutation(namespace, id))
                 .toList();
+    }
+
+    private Mutation drawForgetMatching(ActiveNamespace namespace) {
+        Filter filter = drawFilter(namespace, /* updatedSinceMs= */ 0);
+        boolean hasCondition =
+                (filter.allTagMask() | filter.anyTagMask() | filter.noneTagMask() | filter.metadataSeed()) != 0;
+        return Mutation.createForgetAll(
+                hasCondition && drawBoolean(0.7) ? 0 : drawSingleTagMask(), hasCondition ? filter : null);
     }
 
     private Mutation drawMutation(ActiveNamespace namespace, String id) {
@@ -123,7 +134,8 @@ final class CallGenerator {
             return new Query.ById(drawId());
         }
         int tagMask = drawBoolean(0.5) ? 0 : drawSingleTagMask() | (drawBoolean(0.3) ? 1 : 0);
-        Filter filter = drawBoolean(0.3) ? drawFilter(namespace) : null;
+        long updatedSinceMs = drawBoolean(0.3) ? HistoryClock.getMicros() / 1000 - random.nextInt(2000) : 0;
+        Filter filter = drawBoolean(0.3) ? drawFilter(namespace, updatedSinceMs) : null;
         if (drawBoolean(0.2)) {
             return new Query.Count(tagMask, filter);
         }
@@ -135,7 +147,7 @@ final class CallGenerator {
                 drawVectorSeed(), tagMask, limit, drawBoolean(0.25) ? random.nextInt(-10, 20) / 100.0 : null, filter);
     }
 
-    private Filter drawFilter(ActiveNamespace namespace) {
+    private Filter drawFilter(ActiveNamespace namespace, long updatedSinceMs) {
         Filter.Operator[] operators = Filter.Operator.values();
         return new Filter(
                 drawBoolean(0.2) ? drawSingleTagMask() : 0,
@@ -143,7 +155,7 @@ final class CallGenerator {
                 drawBoolean(0.4) ? drawSingleTagMask() : 0,
                 operators[random.nextInt(operators.length)],
                 drawBoolean(0.4) ? namespace.getLastMetadataSeed() : 0,
-                drawBoolean(0.3) ? HistoryClock.getMicros() / 1000 - random.nextInt(2000) : 0);
+                updatedSinceMs);
     }
 
     private String drawId() {

@@ -2,7 +2,6 @@ package io.relaymem.verification.workload;
 
 import io.relaymem.verification.history.Call;
 import io.relaymem.verification.history.Mutation;
-import io.relaymem.verification.history.ObservedMemory;
 import io.relaymem.verification.history.Query;
 import io.relaymem.verification.history.RecallCall;
 import io.relaymem.verification.history.Reply;
@@ -33,12 +32,17 @@ final class FollowUps {
         if (recall.query() instanceof Query.ByTags list
                 && page.cursor() != null
                 && !page.memories().isEmpty()
-                && random.nextInt(3) == 0) {
-            ObservedMemory last = page.memories().getLast();
-            Query.PageEnd after = new Query.PageEnd(page.cursor(), last.version(), last.id());
+                && (list.after() != null || random.nextInt(3) == 0)) {
+            long startIndex = list.after() == null ? page.index() : list.after().startIndex();
+            Query.PageEnd after = new Query.PageEnd(
+                    page.cursor(),
+                    startIndex,
+                    page.index(),
+                    page.memories().getLast().id());
             return new RecallCall(
                     call.namespace(),
-                    new Query.ByTags(list.tagMask(), list.limit(), after),
+                    new Query.ByTags(
+                            list.tagMask(), list.limit(), after, random.nextInt(4) == 0 ? null : list.filter()),
                     recall.minIndex(),
                     recall.withVector());
         }

@@ -68,7 +68,7 @@ class RecallPromisesTest extends CheckerTestBase {
     void detectsWrongListOrderFilterAndPaging() {
         addThreeMemories();
         RecallCall firstPage = new RecallCall(NAMESPACE, new Query.ByTags(1, 2, null), 0, false);
-        Query secondPage = new Query.ByTags(1, 2, new Query.PageEnd("cursor", 10, "a"));
+        Query secondPage = new Query.ByTags(1, 2, new Query.PageEnd("cursor", 11, 11, "a"));
         history.addAttempt(firstPage, new Reply.Recalled(11, "cursor", List.of(C, A)));
         history.addRecall(secondPage, 11, B);
         assertViolationCount(Promise.EXACT_RECALLS, 0);
@@ -79,6 +79,37 @@ class RecallPromisesTest extends CheckerTestBase {
         history.addAttempt(firstPage, new Reply.Recalled(11, "cursor", List.of(C)));
         history.addAttempt(firstPage, new Reply.Recalled(11, null, List.of(C, A)));
         assertViolationCount(Promise.EXACT_RECALLS, 6);
+    }
+
+    @Test
+    void detectsPageThatOmitsOrRepeatsARewrittenMemory() {
+        addThreeMemories();
+        history.addWrite(12, createRemember("a", 3), createRemember("c", 3), createRemember("new", 3));
+        ObservedMemory rewritten = createMemory("a", 12, 3);
+        Query secondPage = new Query.ByTags(1, 4, new Query.PageEnd("cursor", 11, 11, "c"));
+        history.addRecall(secondPage, 12, rewritten, B);
+        assertViolationCount(Promise.EXACT_RECALLS, 0);
+        history.addRecall(secondPage, 12, B);
+        history.addRecall(secondPage, 12, B, rewritten);
+        history.addRecall(secondPage, 12, createMemory("c", 12, 3), rewritten, B);
+        history.addRecall(secondPage, 12, rewritten, B, createMemory("new", 12, 3));
+        history.addRecall(new Query.ByTags(1, 4, new Query.PageEnd("cursor", 11, 12, "a")), 11, B);
+        assertViolationCount(Promise.EXACT_RECALLS, 5);
+    }
+
+    @Test
+    void detectsForgetAllThatDeletesOtherMemoriesThanItsMatches() {
+        addThreeMemories();
+        history.addWrite(12, new Mutation(Mutation.Kind.UPDATE, "a", 0, 0, 0, 5, 0, null));
+        history.addAttempt(
+                createWrite("forget", Mutation.createForgetAll(1, new Filter(0, 0, 0, Filter.Operator.EQ, 5, 0))),
+                new Reply.Acknowledged(1, 13, 1));
+        history.addRecall(new Query.ByTags(0, 3, null), 13, C, B);
+        assertViolationCount(Promise.WRITE_RESULTS, 0);
+        assertViolationCount(Promise.EXACT_RECALLS, 0);
+        addCount(null, 13, 0);
+        addCount(null, 13, 3);
+        assertViolationCount(Promise.EXACT_RECALLS, 2);
     }
 
     @Test

@@ -1,0 +1,133 @@
+package io.relaymem.engine.store;
+
+import static io.relaymem.engine.offheap.NativeMemory.NULL;
+import static io.relaymem.engine.offheap.NativeMemory.getUnsignedByte;
+
+import java.util.Arrays;
+
+/**
+ * The earlier versions of a memory, which give it a stable position in a paged list while it is rewritten. A history
+ * has the version that created the memory, the {@link #RECENT_VERSION_COUNT} latest, and three between them.
+ *
+ * <p>The encoding is the number of bytes that follow, then the differences between consecutive versions as unsigned
+ * LEB128, from the record's own version downwards. Digests cover it, so {@link #selectRemovedIndex} is part of the log's
+ * semantics.
+ */
+public final class VersionHistory {
+    /** {@link #findVersionAt} is exact for a memory that has had up to this many writes since the index. */
+    public static final int RECENT_VERSION_COUNT = 8;
+
+    /** The version of a memory at an index before its creation. */
+    public static final long ABSENT = 0;
+
+    static final byte[] EMPTY = {};
+
+    private static final int MAX_VERSION_COUNT = RECENT_VERSION_COUNT + 4;
+    private static final int DIGIT_BITS = 7;
+    private static final int CONTINUATION = 1 << DIGIT_BITS;
+
+    private VersionHistory() {}
+
+    /**
+     * Returns the highest known version of the memory that is at most {@code index}, or {@link #ABSENT}. Later writes
+     * can lower the result for a past index, but never raise it and never make it {@link #ABSENT}.
+     */
+    public static long findVersionAt(long record, long index) {
+        Decoder versions = new Decoder(record);
+        while (versions.version > index) {
+            if (!versions.decodeNext()) {
+                return ABSENT;
+            }
+        }
+        return versions.version;
+    }
+
+    /** Returns the history of the record with {@code version} that replaces {@code replacedRecord}. */
+    static byte[] encodeSuccessor(long replacedRecord, long version) {
+        // An age is the distance below version. The array is in ascending order.
+        long[] ages = new long[MAX_VERSION_COUNT + 1];
+        int count = 0;
+        Decoder versions = new Decoder(replacedRecord);
+        do {
+            ages[count++] = version - versions.version;
+        } while (versions.decodeNext());
+        if (count > MAX_VERSION_COUNT) {
+            int removedIndex = selectRemovedIndex(ages);
+            count--;
+            System.arraycopy(ages, removedIndex + 1, ages, removedIndex, count - removedIndex);
+        }
+        return encodeAges(ages, count);
+    }
+
+    static int getEncodedLength(long history) {
+        return 1 + getUnsignedByte(history);
+    }
+
+    /** Returns whether the range from {@code start} to {@code end} is one history, which is then safe to decode. */
+    static boolean isWellFormed(byte[] bytes, int start, int end) {
+        if (end - start < 2 || Byte.toUnsignedInt(bytes[start]) != end - start - 1) {
+            return false;
+        }
+        int versionCount = 0;
+        for (int i = start + 1; i < end; i++) {
+            versionCount += (bytes[i] & CONTINUATION) == 0 ? 1 : 0;
+        }
+        return (bytes[end - 1] & CONTINUATION) == 0 && versionCount <= MAX_VERSION_COUNT;
+    }
+
+    /**
+     * Selects the version whose two neighbors have the lowest ratio of ages. That keeps the last version before a burst
+     * of writes, which is the one that a list needs if its client rewrites what it reads.
+     */
+    private static int selectRemovedIndex(long[] ages) {
+        int removedIndex = RECENT_VERSION_COUNT;
+        double lowestRatio = Double.POSITIVE_INFINITY;
+        for (int i = RECENT_VERSION_COUNT; i < MAX_VERSION_COUNT; i++) {
+            double ratio = (double) ages[i + 1] / (double) ages[i - 1];
+            if (ratio < lowestRatio) {
+                lowestRatio = ratio;
+                removedIndex = i;
+            }
+        }
+        return removedIndex;
+    }
+
+    private static byte[] encodeAges(long[] ages, int count) {
+        byte[] bytes = new byte[1 + count * Long.BYTES];
+        int length = 1;
+        for (int i = 0; i < count; i++) {
+            long difference = ages[i] - (i == 0 ? 0 : ages[i - 1]);
+            for (; difference >= CONTINUATION; difference >>>= DIGIT_BITS) {
+                bytes[length++] = (byte) (difference | CONTINUATION);
+            }
+            bytes[length++] = (byte) difference;
+        }
+        bytes[0] = (byte) (length - 1);
+        return Arrays.copyOf(bytes, length);
+    }
+
+    /** Iterates over a record's versions in descending order, starting at its own. */
+    private static final class Decoder {
+        private final long end;
+        private long address;
+        private long version;
+
+        Decoder(long record) {
+            long history = MemoryRecord.getHistoryAddress(record);
+            address = history + 1;
+            end = history == NULL ? address : history + getEncodedLength(history);
+            version = MemoryRecord.getVersion(record);
+        }
+
+        boolean decodeNext() {
+            for (int shift = 0; address < end; shift += DIGIT_BITS) {
+                int digit = getUnsignedByte(address++);
+                version -= (long) (digit & (CONTINUATION - 1)) << shift;
+                if (digit < CONTINUATION) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+}
