@@ -116,3 +116,28 @@ current majority has space and one of them may lead; otherwise its longer log co
 leader was rejected: it would refuse writes for seconds to save a transfer of 10 ms, and a leader must fill 1 GiB before each transfer.
 The first test stalled three snapshots at once and expected no transfer. The leader learns the commit index first, so it filled
 and resigned before the others reported; the test now fills the followers first.
+
+## Scenarios replaced the list of failed seeds
+
+`failed-seeds.csv` replayed 20 seeds. Each new fault or message changes what a seed does, and nothing showed that one still
+reached its bug. Searching for new seeds after each change was rejected: several of these bugs took 100,000 seeds or more to
+find. Each row now has a scripted scenario, and a mutation that removes the fix and that this scenario must catch. The file
+and its test are removed.
+
+| Seeds | Mutation | Scenario |
+|---|---|---|
+| 4405, 4780, 7155 | `hung_read_ignored` | `SnapshotTest#idleLeaderThatCannotReadItsSnapshotIsReplaced` |
+| 80637 | `hung_download_ignored` | `SnapshotTest#handoffLeaderWhoseDiskHangsDuringItsDownloadIsReplaced` |
+| 15774 | `hung_follower_download_ignored`, new | `SeedRegressionTest#laggingRaftLeaderWhoseDownloadHangsDoesNotBlockTheHandoff`, new |
+| 63 | `check_discards_digests` | `SeedRegressionTest#digestCheckThatTimesOutReturnsTheDigestsThatArrived` |
+| 927811 | `rejoin_records_own_layer_first` | `SeedRegressionTest#legacyRejoinRecordsItsOwnLayerLast` |
+| 347649, 742415, 849346, 917667, 945571 | `current_quorum_without_commit` | `SeedRegressionTest#currentNodeThatAnswersButStoresNothingDoesNotBlockUnverifiedNodes` |
+| 4638 | `hung_disk_grants_pre_vote`, new | `SeedRegressionTest#nodeWithAHungDiskGrantsNoPreVote` |
+| 946535 | `full_leader_stays`, new | `LogBudgetTest#leaderWithAHungSnapshotStopsAcceptingWritesAndIsReplaced` |
+| 440316, which the file lacked | `one_chunk_per_timeout`, new | `LostChunksTest#lostWindowOfChunksCostsOneTimeout` |
+| 4274, 19816, 21749 (false alarm) | `completeness_by_entry_epoch`, new | `FalseAlarmTest#lateLeaderMayLackAnOldEntryThatALaterTermCommitted`, new |
+| 12 (false alarm) | `expiry_check_needs_leader`, new | `FalseAlarmTest#healthyNodesMakeProgressUnderALeaderThatIsNotCheckedItself`, new |
+| 286748 (error in the model) | `replacement_without_current_address`, new | `FalseAlarmTest#lastOfAllReplacementsReachesAPeer`, new |
+| 351959 (false alarm) | None | None: an expiry entry now covers all due memories of a namespace, so the model's order among ties, which was the fix, no longer exists. |
+
+The scenario for seed 12 needs no full disk: the false alarm only required a leader outside the list of healthy nodes.

@@ -1,6 +1,7 @@
 package io.relaymem.simulator.scenario;
 
 import static io.relaymem.consensus.log.Layer.LEGACY;
+import static io.relaymem.consensus.log.Layer.RAFT;
 import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +9,7 @@ import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.request.MigrationOutcome;
+import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.ClusterObserver;
 import io.relaymem.simulator.cluster.ClusterSettings;
@@ -86,6 +88,26 @@ class SeedRegressionTest extends Scenario {
         script.runFor(2 * SECOND);
 
         assertThat(getState(C).getEpoch(LEGACY)).isEqualTo(epoch);
+    }
+
+    @Test
+    void laggingRaftLeaderWhoseDownloadHangsDoesNotBlockTheHandoff() {
+        useSettings(FREQUENT_SNAPSHOTS);
+        script.enterShadowPhase(A, E);
+        script.runOnly(A, B, C, D);
+        commitWrites(A, 30);
+        Interceptor chunks =
+                holdMessages(MessageFilter.ofType(Message.ChunkReply.class).to(E));
+        script.runAll().runUntil("the Raft leader downloads a snapshot", chunks::hasPackets);
+        script.replicateLogs();
+
+        getNode(E).setDiskStalled(true);
+        chunks.releasePackets();
+        script.allowElections();
+        script.runFor(3 * SECOND);
+
+        assertThat(getNode(E).isLeader(RAFT)).isFalse();
+        script.completeMigrationStep(B, MigrationStep.HANDOFF);
     }
 
     private static Packet limitAcknowledgement(Packet packet, long index) {

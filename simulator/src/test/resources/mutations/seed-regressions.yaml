@@ -1,0 +1,57 @@
+# Each entry removes the fix of a failure that a random seed found; see journal/simulator-bugs.md.
+
+- name: hung_follower_download_ignored
+  rule: A Raft leader whose disk hangs during a legacy download steps down
+  test: scenario.SeedRegressionTest#laggingRaftLeaderWhoseDownloadHangsDoesNotBlockTheHandoff
+  edits:
+    - in: consensus.snapshot.Snapshots
+      from: "probeDiskIfDue(nowNanos);"
+      to: ""
+
+- name: hung_disk_grants_pre_vote
+  rule: A node whose fsync is stalled grants no pre-vote
+  test: scenario.SeedRegressionTest#nodeWithAHungDiskGrantsNoPreVote
+  edits:
+    - in: consensus.election.Election
+      from: "&& !state.getSyncQueue().isStalled()"
+      to: ""
+
+- name: full_leader_stays
+  rule: A leader with a full log resigns in favour of a peer with space
+  test: scenario.LogBudgetTest#leaderWithAHungSnapshotStopsAcceptingWritesAndIsReplaced
+  edits:
+    - in: consensus.election.LeadershipTransfers
+      from: "state.getLogPressure().yieldsLeadership()"
+      to: "false"
+
+- name: one_chunk_per_timeout
+  rule: After a timeout, each chunk reply repeats the next request
+  test: scenario.LostChunksTest#lostWindowOfChunksCostsOneTimeout
+  edits:
+    - in: consensus.snapshot.ChunkDownload
+      from: "suspectBytes = requestedBytes;"
+      to: ""
+
+- name: completeness_by_entry_epoch
+  rule: The completeness check uses the epoch in which an entry committed
+  test: scenario.FalseAlarmTest#lateLeaderMayLackAnOldEntryThatALaterTermCommitted
+  edits:
+    - in: simulator.invariant.CommittedEntriesStay
+      from: "commit.epoch < epoch"
+      to: "commit.position.epoch() < epoch"
+
+- name: expiry_check_needs_leader
+  rule: The liveness check accepts a leader outside the healthy nodes
+  test: scenario.FalseAlarmTest#healthyNodesMakeProgressUnderALeaderThatIsNotCheckedItself
+  edits:
+    - in: simulator.script.LivenessCheck
+      from: ".allMatch(node -> node.getView().servesRecalls()"
+      to: ".anyMatch(node -> node.getView().acceptsWrites()"
+
+- name: replacement_without_current_address
+  rule: A simulated replacement is configured with one current address
+  test: scenario.FalseAlarmTest#lastOfAllReplacementsReachesAPeer
+  edits:
+    - in: simulator.cluster.SimulatedCluster
+      from: "return !isLatestReplacement"
+      to: "return true"
