@@ -9,6 +9,33 @@ import org.junit.jupiter.api.Test;
 
 class RecentWritesTest {
     @Test
+    void expiryCountsOnlyForItsSlotsUnlessItNamesNone() {
+        RecentWrites writes = new RecentWrites(64);
+        writes.addExpiry(1, new int[0]);
+        writes.addExpiry(2, new int[] {5, 6});
+        writes.addExpiry(3, new int[] {6});
+
+        assertThat(writes.findLastWrite(ExpirySlots.createNamespaceHash(99, 4), 0, 3))
+                .isEqualTo(1);
+        assertThat(writes.findLastWrite(ExpirySlots.createNamespaceHash(99, 5), 0, 3))
+                .isEqualTo(2);
+        assertThat(writes.findLastWrite(ExpirySlots.createNamespaceHash(99, 6), 0, 3))
+                .isEqualTo(3);
+        assertThat(writes.findLastWrite(ExpirySlots.createNamespaceHash(99, 6), 0, 2))
+                .isEqualTo(2);
+    }
+
+    @Test
+    void findsAWriteOfAnEarlierReleaseWhoseKeyHasNoSlot() {
+        long nameHash = 0xFEDC_BA98_7654_3210L;
+        RecentWrites writes = new RecentWrites(64);
+        writes.addEntry(1, EntryType.WRITE, nameHash);
+
+        assertThat(writes.findLastWrite(ExpirySlots.createNamespaceHash(nameHash, 7), 0, 1))
+                .isEqualTo(1);
+    }
+
+    @Test
     void neverReturnsAnIndexBelowTheLastWriteAfterWrappingAndTruncation() {
         SplittableRandom random = new SplittableRandom(1);
         RecentWrites writes = new RecentWrites(64);
