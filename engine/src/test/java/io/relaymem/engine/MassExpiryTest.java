@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.engine.format.Command;
+import io.relaymem.engine.store.NamespaceTable;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +56,25 @@ final class MassExpiryTest {
         }
         assertThat(driver.engine.getDigest()).isEqualTo(digest);
         assertThat(getMemoryBytes()).isLessThan(loadedBytes / 4);
+    }
+
+    @Test
+    void listingSkipsExpiredNamespacesWithoutVisitingThem() {
+        driver.applyOperations("n77", createRemember("kept", "text", null));
+        loadMemories("n", MEMORY_COUNT);
+        expireAllMemories();
+        AtomicInteger stepCount = new AtomicInteger();
+        RecallResult result = new RecallResult() {
+            @Override
+            public void checkDeadline() {
+                stepCount.incrementAndGet();
+            }
+        };
+
+        driver.engine.recall(new RecallRequest.ListNamespaces(new byte[0], 10, null, 0), result);
+
+        assertThat(result.namespaces).containsExactly("n77");
+        assertThat(stepCount).hasValueLessThanOrEqualTo(NamespaceTable.SHARD_COUNT);
     }
 
     @Test

@@ -75,7 +75,7 @@ public final class NamespaceScan implements AutoCloseable {
             var _ = readableIndex.getAsLong(); // A restore may have freed the table since the last step.
             undoChanges();
             stepNameCount = 0;
-            table.getTree(shardIndex).visitNames(nextName, this::visitName);
+            table.getTree(shardIndex).visitNames(nextName, slotTimes.getCommonTimeMs(), this::visitName);
         } finally {
             shard.unlockRead();
         }

@@ -46,7 +46,7 @@ public final class Expirer {
             store.getNamespaces().lockShards(schedule.getShardMask(slot));
             store.subtractExpired(schedule.expireSlot(slot, timestampMs));
         }
-        slotTimes = getSlotTimes().advanceSlots(entryIndex, slots, timestampMs);
+        slotTimes = getSlotTimes().advanceSlots(entryIndex, slots, timestampMs, getNextExpiryMs());
     }
 
     /** Expires one namespace up to the timestamp of a write to it. The others in its slot do not change. */

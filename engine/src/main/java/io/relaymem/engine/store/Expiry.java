@@ -24,6 +24,12 @@ public final class Expiry {
                 && ExpiryHeader.getNamespaceExpiryMs(header) <= times.getTimeMs(ExpiryHeader.getSlot(header));
     }
 
+    /** Returns when the namespace's last memory expires, or {@link MemoryRecord#NO_EXPIRY} if one is permanent. */
+    static long getNamespaceExpiryMs(long namespace) {
+        long header = Namespace.getExpiryHeader(namespace);
+        return header == NULL ? MemoryRecord.NO_EXPIRY : ExpiryHeader.getNamespaceExpiryMs(header);
+    }
+
     /** Returns the time up to which the namespace's records have expired, or {@link #NOTHING_EXPIRED}. */
     static long getExpiryTimeMs(long namespace, SlotTimes times) {
         long header = Namespace.getExpiryHeader(namespace);

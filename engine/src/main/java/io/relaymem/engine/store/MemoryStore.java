@@ -193,7 +193,11 @@ public final class MemoryStore {
         } else if (countMemories(namespace) == 0) {
             deleteNamespace(namespace);
         } else if (Namespace.getExpiryHeader(namespace) != NULL) {
+            long previousExpiryMs = Expiry.getNamespaceExpiryMs(namespace);
             expiryAccounting.finishChanges(namespace, getExpiryTimeMs(namespace));
+            if (Expiry.getNamespaceExpiryMs(namespace) != previousExpiryMs) {
+                namespaces.getTree(Namespace.getShardIndex(namespace)).updateExpiry(namespace);
+            }
         }
     }
 

@@ -20,7 +20,8 @@ import io.relaymem.engine.offheap.Prefetcher;
 /** The off-heap layout of a namespace: its totals, the headers of its indexes, and its name. It is its address. */
 public final class Namespace {
     private static final int TREE_LINKS = 0;
-    private static final int NAME_HASH = TREE_LINKS + 2 * Long.BYTES;
+    private static final int SUBTREE_EXPIRY = TREE_LINKS + 2 * Long.BYTES;
+    private static final int NAME_HASH = SUBTREE_EXPIRY + Long.BYTES;
     private static final int DIGEST = NAME_HASH + Long.BYTES;
     private static final int LOGICAL_BYTES = DIGEST + Long.BYTES;
     private static final int TAG_COUNT = LOGICAL_BYTES + Long.BYTES;
@@ -102,6 +103,15 @@ public final class Namespace {
     /** Returns the address of the field for the child on {@code side} (0 or 1) in the {@link NamespaceTree}. */
     static long getTreeLink(long namespace, int side) {
         return namespace + TREE_LINKS + (long) side * Long.BYTES;
+    }
+
+    /** Returns the latest {@link Expiry#getNamespaceExpiryMs} in the namespace's subtree of the {@link NamespaceTree}. */
+    static long getSubtreeExpiryMs(long namespace) {
+        return getLong(namespace + SUBTREE_EXPIRY);
+    }
+
+    static void setSubtreeExpiryMs(long namespace, long timeMs) {
+        putLong(namespace + SUBTREE_EXPIRY, timeMs);
     }
 
     static long getIdTable(long namespace) {

@@ -1,7 +1,5 @@
 package io.relaymem.engine.store;
 
-import static io.relaymem.engine.offheap.NativeMemory.NULL;
-
 import io.relaymem.api.HashSlots;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -31,8 +29,7 @@ public final class NamespaceChanges {
     /** Requires the write lock of the namespace's shard. */
     void publishChange(long namespace, boolean isCreation, long previousIndex) {
         if (!listeners.isEmpty()) {
-            long header = Namespace.getExpiryHeader(namespace);
-            long expiresAtMs = header == NULL ? MemoryRecord.NO_EXPIRY : ExpiryHeader.getNamespaceExpiryMs(header);
+            long expiresAtMs = Expiry.getNamespaceExpiryMs(namespace);
             Change change = new Change(Namespace.copyName(namespace), isCreation, previousIndex, expiresAtMs);
             listeners.forEach(listener -> listener.accept(change));
         }

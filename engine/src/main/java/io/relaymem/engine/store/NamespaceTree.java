@@ -10,7 +10,8 @@ import java.util.Arrays;
 
 /**
  * The namespaces of one shard in the order of their names, as a treap whose links are in the namespaces. A priority is a
- * hash of the address, which clients cannot choose, so the depth is logarithmic. The shard's lock guards it.
+ * hash of the address, which clients cannot choose, so the depth is logarithmic. Each node
+ * stores when the last namespace of its subtree expires. The shard's lock guards the tree.
  */
 public final class NamespaceTree {
     private static final int LEFT = 0;
@@ -23,9 +24,12 @@ public final class NamespaceTree {
         boolean visitNamespace(long namespace, byte[] name);
     }
 
-    /** Passes the names from {@code firstName} on to {@code visitor}, in order, until that returns false. */
-    public void visitNames(byte[] firstName, Visitor visitor) {
-        visitSubtree(root, firstName, visitor);
+    /**
+     * Passes the names from {@code firstName} on to {@code visitor}, in order, until that returns false. It skips each
+     * subtree whose namespaces all expire at or before {@code expiryTimeMs}.
+     */
+    public void visitNames(byte[] firstName, long expiryTimeMs, Visitor visitor) {
+        visitSubtree(root, firstName, expiryTimeMs, visitor);
     }
 
     void addNamespace(long namespace) {
@@ -38,14 +42,41 @@ public final class NamespaceTree {
         root = removeNode(root, namespace);
     }
 
-    private static boolean visitSubtree(long node, byte[] firstName, Visitor visitor) {
-        if (node == NULL) {
+    /** Follows a change of the namespace's {@link Expiry#getNamespaceExpiryMs}. */
+    void updateExpiry(long namespace) {
+        updatePath(root, namespace);
+    }
+
+    private static void updatePath(long subtree, long node) {
+        if (subtree != node) {
+            updatePath(getChild(subtree, selectSide(subtree, node)), node);
+        }
+        if (Namespace.getSubtreeExpiryMs(subtree) < Expiry.getNamespaceExpiryMs(node)) {
+            Namespace.setSubtreeExpiryMs(subtree, Expiry.getNamespaceExpiryMs(node));
+        } else {
+            updateSubtreeExpiry(subtree);
+        }
+    }
+
+    /** Reads the children only if the node itself expires. */
+    private static void updateSubtreeExpiry(long node) {
+        long expiryMs = Expiry.getNamespaceExpiryMs(node);
+        for (int side = LEFT; side <= RIGHT && expiryMs != MemoryRecord.NO_EXPIRY; side++) {
+            long child = getChild(node, side);
+            expiryMs = child == NULL ? expiryMs : Math.max(expiryMs, Namespace.getSubtreeExpiryMs(child));
+        }
+        Namespace.setSubtreeExpiryMs(node, expiryMs);
+    }
+
+    private static boolean visitSubtree(long node, byte[] firstName, long expiryTimeMs, Visitor visitor) {
+        if (node == NULL || Namespace.getSubtreeExpiryMs(node) <= expiryTimeMs) {
             return true;
         }
         byte[] name = Namespace.copyName(node);
         boolean continues = Arrays.compareUnsigned(name, firstName) < 0
-                || (visitSubtree(getChild(node, LEFT), firstName, visitor) && visitor.visitNamespace(node, name));
-        return continues && visitSubtree(getChild(node, RIGHT), firstName, visitor);
+                || (visitSubtree(getChild(node, LEFT), firstName, expiryTimeMs, visitor)
+                        && visitor.visitNamespace(node, name));
+        return continues && visitSubtree(getChild(node, RIGHT), firstName, expiryTimeMs, visitor);
     }
 
     /** Returns the new root of {@code subtree}, as do the next two methods. */
@@ -104,5 +135,6 @@ public final class NamespaceTree {
 
     private static void setChild(long node, int side, long child) {
         putLong(Namespace.getTreeLink(node, side), child);
+        updateSubtreeExpiry(node);
     }
 }

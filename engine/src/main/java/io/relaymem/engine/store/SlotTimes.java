@@ -13,10 +13,12 @@ public final class SlotTimes {
     static final SlotTimes INITIAL = createInitial();
 
     private final long index;
+    private final long commonTimeMs;
     private final long[][] pages;
 
-    private SlotTimes(long index, long[][] pages) {
+    private SlotTimes(long index, long commonTimeMs, long[][] pages) {
         this.index = index;
+        this.commonTimeMs = commonTimeMs;
         this.pages = pages;
     }
 
@@ -25,12 +27,21 @@ public final class SlotTimes {
         return index;
     }
 
+    /** Returns a time up to which the memories of all slots have expired. */
+    public long getCommonTimeMs() {
+        return commonTimeMs;
+    }
+
     long getTimeMs(int slot) {
         return pages[slot / PAGE_SIZE][slot % PAGE_SIZE];
     }
 
-    /** Returns the times after the entry at {@code entryIndex} has advanced {@code slots} to {@code timeMs}. */
-    SlotTimes advanceSlots(long entryIndex, int[] slots, long timeMs) {
+    /**
+     * Returns the times after the entry at {@code entryIndex} has advanced {@code slots} to {@code timeMs}.
+     *
+     * @param nextExpiryMs the earliest expiry time of a memory that remains in any slot
+     */
+    SlotTimes advanceSlots(long entryIndex, int[] slots, long timeMs, long nextExpiryMs) {
         long[][] newPages = pages.clone();
         for (int slot : slots) {
             int pageIndex = slot / PAGE_SIZE;
@@ -39,7 +50,7 @@ public final class SlotTimes {
             }
             newPages[pageIndex][slot % PAGE_SIZE] = Math.max(getTimeMs(slot), timeMs);
         }
-        return new SlotTimes(entryIndex, newPages);
+        return new SlotTimes(entryIndex, Math.min(timeMs, nextExpiryMs - 1), newPages);
     }
 
     private static SlotTimes createInitial() {
@@ -47,6 +58,6 @@ public final class SlotTimes {
         Arrays.fill(page, Expiry.NOTHING_EXPIRED);
         long[][] pages = new long[HashSlots.SLOT_COUNT / PAGE_SIZE][];
         Arrays.fill(pages, page);
-        return new SlotTimes(0, pages);
+        return new SlotTimes(0, Expiry.NOTHING_EXPIRED, pages);
     }
 }
