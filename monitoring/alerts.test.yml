@@ -252,3 +252,35 @@ tests:
           - exp_labels: { severity: warning, cluster: c1, instance: n1 }
             exp_annotations:
               summary: An fsync takes more than 10 ms on average.
+
+  - interval: 30s
+    input_series:
+      - series: relaymem_clock_offset_seconds{cluster="c1", instance="n1"}
+        values: 86400.5x19 86390x19
+      - series: relaymem_cluster_clock_offset_seconds{cluster="c1", instance="n1"}
+        values: 86400x39
+    alert_rule_test:
+      - { alertname: RelaymemClockOffset, eval_time: 9m }
+      - alertname: RelaymemClockOffset
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: { severity: warning, cluster: c1, instance: n1 }
+            exp_annotations:
+              summary: A node's wall clock is more than 1 s from its cluster's median.
+
+  - interval: 30s
+    input_series:
+      # While n1 loads its data after a restart, it reports no offset.
+      - series: relaymem_cluster_clock_offset_seconds{cluster="c1", instance="n1"}
+        values: 5x8 0 5x9 -86400x199
+      - series: relaymem_cluster_clock_offset_seconds{cluster="c1", instance="n2"}
+        values: 5x19 -86400x199
+    alert_rule_test:
+      - { alertname: RelaymemClocksStepped, eval_time: 9m }
+      - alertname: RelaymemClocksStepped
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: warning, cluster: c1 }
+            exp_annotations:
+              summary: The median wall clock was stepped by more than 1 s in the last hour.
+      - { alertname: RelaymemClocksStepped, eval_time: 75m }

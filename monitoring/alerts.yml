@@ -110,6 +110,25 @@ groups:
         annotations:
           summary: The handoff has begun, but its fence has not committed.
 
+  # Clocks
+  - name: relaymem-clocks
+    rules:
+      - alert: RelaymemClockOffset
+        expr: abs(relaymem_clock_offset_seconds - relaymem_cluster_clock_offset_seconds) > 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: A node's wall clock is more than 1 s from its cluster's median.
+
+      - alert: RelaymemClocksStepped
+        expr: >-
+          min by (cluster) (
+            max_over_time(relaymem_cluster_clock_offset_seconds[1h]) - min_over_time(relaymem_cluster_clock_offset_seconds[1h])
+          ) > 1
+        labels: { severity: warning }
+        annotations:
+          summary: The median wall clock was stepped by more than 1 s in the last hour.
+
   # Capacity
   - name: relaymem-capacity
     rules:

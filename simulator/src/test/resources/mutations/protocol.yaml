@@ -501,9 +501,9 @@
   rule: Time is the median of the clocks
   test: scenario.LeadershipTest#leadersWrongClockExpiresNothing
   edits:
-    - in: consensus.state.PeerTable
-      from: "return clocks[(clockCount - 1) / 2];"
-      to: "return context.ports().clock().getWallClockMs();"
+    - in: consensus.time.ClusterClock
+      from: "return isStep(wallClockTimeMs, timeMs) ? timeMs : wallClockTimeMs;"
+      to: "return clock.getWallClockMs();"
 
 - name: ack_of_any_epoch
   rule: An acknowledgement counts only in its epoch

@@ -5,6 +5,7 @@ import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.cluster.support.FileLocks;
 import io.relaymem.cluster.support.JsonFiles;
 import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.storage.ClockAnchorFile;
 import io.relaymem.storage.StorageConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -102,6 +103,7 @@ record ClusterDirectory(Path root) {
         for (int nodeId : nodeIds) {
             StorageConfig storage = readStorageConfig(nodeId);
             deletePath(storage.getWitnessFile());
+            deletePath(ClockAnchorFile.getPath(storage));
             deleteIfEmpty(storage.witnessDirectory());
         }
         ClusterOptions options = readOptions();

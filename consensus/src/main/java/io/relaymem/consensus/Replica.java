@@ -43,6 +43,7 @@ import io.relaymem.consensus.status.ProgressReports;
 import io.relaymem.consensus.status.ViewPublisher;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.ReplicaProgress;
+import io.relaymem.consensus.write.WallOffsetProposer;
 import io.relaymem.consensus.write.WriteRouter;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -60,6 +61,7 @@ public final class Replica {
     private final ReplicaState state;
     private final PeerTable peers;
     private final WriteRouter writes;
+    private final WallOffsetProposer wallOffsets;
     private final Snapshots snapshots;
     private final Leader legacyLeader;
     private final Leader raftLeader;
@@ -88,6 +90,7 @@ public final class Replica {
         state = recovered.toReplicaState(context);
         peers = new PeerTable(state);
         writes = new WriteRouter(state, peers, this::getLeader);
+        wallOffsets = new WallOffsetProposer(state, peers.getClock(), this::getLeader);
         snapshots = new Snapshots(state, peers, recovered.getSnapshot(), writes::onSnapshotInstalled);
         legacyLeader = new Leader(state, peers, Layer.LEGACY, snapshots::getLatest);
         raftLeader = new Leader(state, peers, Layer.RAFT, snapshots::getLatest);
@@ -274,6 +277,9 @@ public final class Replica {
         boolean hasApplyBacklog = !snapshots.isLoading() && applier.applyBatch();
         long nowNanos = context.getNowNanos();
         peers.sendReportIfDue(nowNanos);
+        peers.getClock()
+                .updateEstimates(
+                        getLeader(state.getApplied().getPosition().layer()).isEstablished());
         if (nowNanos - nextTimersNanos >= 0) {
             runTimers(nowNanos);
         }
@@ -283,6 +289,7 @@ public final class Replica {
         ClusterView view = views.publishView(nowNanos);
         migrationRequests.completeRequests(view, nowNanos);
         transfers.completeCommands(view, nowNanos);
+        wallOffsets.proposeOffset(view);
         writes.proposeExpiry(view);
         delayNanos = Math.min(delayNanos, writes.routeWrites(view, nowNanos));
         legacyLeader.flush(nowNanos);

@@ -90,6 +90,22 @@ public final class MemoryEngine implements AutoCloseable {
         current.getMemories().publishIndex(index);
     }
 
+    /** Sets what is added to a timestamp to obtain the time that clients see. */
+    public void applyWallOffset(long index, long timestampMs, long offsetMs) {
+        EngineState current = beginEntry(index, 0);
+        current.getWallOffset().setOffsetMs(offsetMs, timestampMs);
+        current.getMemories().publishIndex(index);
+    }
+
+    public long getWallOffsetMs() {
+        return state.getWallOffset().getOffsetMs();
+    }
+
+    /** Returns the last wall offset that had lasted for an hour at {@code timestampMs}, or 0. */
+    public long getStableWallOffsetMs(long timestampMs) {
+        return state.getWallOffset().getStableOffsetMs(timestampMs);
+    }
+
     /** Advances the applied index over a control entry. */
     public void applyControl(long index) {
         beginEntry(index, 0).getMemories().publishIndex(index);

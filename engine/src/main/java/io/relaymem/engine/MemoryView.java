@@ -13,6 +13,7 @@ public final class MemoryView {
     private final ByteView bytes = new ByteView();
     private long record;
     private double score;
+    private long wallOffsetMs;
     private long currentTag;
     private int currentTagIndex;
 
@@ -88,8 +89,9 @@ public final class MemoryView {
         return MemoryRecord.hasExpiry(record);
     }
 
+    /** Returns the expiry time on the cluster's wall clock. A step of that clock changes it, but not the time left. */
     public long getExpiresAtMs() {
-        return MemoryRecord.getExpiresAtMs(record);
+        return hasExpiry() ? MemoryRecord.getExpiresAtMs(record) + wallOffsetMs : MemoryRecord.NO_EXPIRY;
     }
 
     public boolean hasScore() {
@@ -106,5 +108,9 @@ public final class MemoryView {
         record = recordAddress;
         score = recordScore;
         currentTagIndex = Integer.MAX_VALUE;
+    }
+
+    void setWallOffsetMs(long offsetMs) {
+        wallOffsetMs = offsetMs;
     }
 }

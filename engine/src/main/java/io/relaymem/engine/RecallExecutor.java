@@ -86,6 +86,7 @@ final class RecallExecutor {
             return;
         }
         Scan scan = beginScan(state, request);
+        view.setWallOffsetMs(state.getWallOffset().getOffsetMs());
         long nameHash = memories.getNamespaces().hashName(request.namespace());
         Shard shard = memories.getNamespaces().getShardByHash(nameHash);
         boolean isComplete;

@@ -52,6 +52,7 @@ final class Transaction {
     private final boolean keepsVersionHistory;
     private final long index;
     private final long timestampMs;
+    private final long wallClockMs;
 
     /** By descending id, the order in which records of one version enter the version index. */
     private final List<StagedMemory> staged = new ArrayList<>(1);
@@ -66,6 +67,7 @@ final class Transaction {
         this.keepsVersionHistory = command.version() != Command.VERSION_2;
         this.index = index;
         this.timestampMs = timestampMs;
+        this.wallClockMs = state.getWallOffset().toWallClockMs(timestampMs);
         this.namespace = memories.findNamespace(namespaceName);
     }
 
@@ -167,14 +169,15 @@ final class Transaction {
             memory.expiresAtMs = timestampMs + Math.min(mutation.ttlMs(), MemoryRecord.NO_EXPIRY - 1 - timestampMs);
         } else if (given.expiresAtMs() != MemoryTimes.NOT_GIVEN) {
             // The store requires that a new record has not expired yet.
-            memory.expiresAtMs = Math.max(given.expiresAtMs(), timestampMs + 1);
+            memory.expiresAtMs =
+                    Math.max(given.expiresAtMs() - state.getWallOffset().getOffsetMs(), timestampMs + 1);
         }
         if (given.createdAtMs() != MemoryTimes.NOT_GIVEN) {
             memory.createdAtMs = given.createdAtMs();
         } else if (memory.version == 0) {
-            memory.createdAtMs = timestampMs;
+            memory.createdAtMs = wallClockMs;
         }
-        memory.updatedAtMs = given.updatedAtMs() == MemoryTimes.NOT_GIVEN ? timestampMs : given.updatedAtMs();
+        memory.updatedAtMs = given.updatedAtMs() == MemoryTimes.NOT_GIVEN ? wallClockMs : given.updatedAtMs();
     }
 
     private long computeAddedBytes() {

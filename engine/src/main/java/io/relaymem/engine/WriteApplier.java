@@ -44,7 +44,7 @@ record WriteApplier(EngineState state, long epoch, long index, long timestampMs)
         if (requestTimeMs != Command.NO_REQUEST_TIME && requestTimeMs <= requestIds.getEvictedRequestTimeMs()) {
             return WriteStatus.REQUEST_ID_EXPIRED;
         }
-        if (requestTimeMs > timestampMs + MAX_REQUEST_TIME_LEAD_MS) {
+        if (requestTimeMs > state.getWallOffset().toLatestWallClockMs(timestampMs) + MAX_REQUEST_TIME_LEAD_MS) {
             return WriteStatus.REQUEST_ID_IN_FUTURE;
         }
         return requestIds.getEntryCount() < state.getSettings().maxRequestIdCount()

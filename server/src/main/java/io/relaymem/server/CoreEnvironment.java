@@ -4,10 +4,10 @@ import io.relaymem.consensus.config.LogLimits;
 import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.config.SnapshotLimits;
 import io.relaymem.consensus.config.Timeouts;
-import io.relaymem.consensus.port.Clock;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.port.Transport;
 import io.relaymem.engine.EngineOptions;
+import io.relaymem.server.clock.SystemClock;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeSettings;
@@ -31,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The clock, disk, threads and listeners that a {@link NodeCore} has in a real process. */
-final class CoreEnvironment implements Clock, ReplicaListener, StorageListener {
+final class CoreEnvironment implements ReplicaListener, StorageListener {
     private static final Logger LOGGER = LoggerFactory.getLogger(CoreEnvironment.class);
 
     private final EventCounters events;
@@ -58,7 +58,7 @@ final class CoreEnvironment implements Clock, ReplicaListener, StorageListener {
         NodeCore core = NodeCore.open(
                 createCoreConfig(config),
                 new NodePorts(
-                        this,
+                        new SystemClock(config.toStorageConfig()),
                         random,
                         transport,
                         new LocalDisk(),
@@ -81,16 +81,6 @@ final class CoreEnvironment implements Clock, ReplicaListener, StorageListener {
     /** Returns whether all storage threads stopped in time. */
     boolean stop() {
         return walThread.stop() && snapshotThread.stop() && housekeepingThread.stop() && allocationThread.stop();
-    }
-
-    @Override
-    public long getMonotonicNanos() {
-        return System.nanoTime();
-    }
-
-    @Override
-    public long getWallClockMs() {
-        return System.currentTimeMillis();
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.request.ReplacementRequest;
 import io.relaymem.consensus.request.StorageCommands;
 import io.relaymem.consensus.request.WriteSubmission;
+import io.relaymem.consensus.view.ClockStatus;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.Phase;
@@ -280,7 +281,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
             return new NodeReport(
                     config,
                     LOADING_VIEW,
-                    new ReplicaProgress(0, 0, 0, 0, 0, 0, 0, 0, List.of()),
+                    new ReplicaProgress(0, 0, 0, 0, 0, 0, 0, 0, ClockStatus.INITIAL, List.of()),
                     new EngineStatistics(0, 0, 0, config.settings().maxMemoryBytes(), 0, 0, 0, 0),
                     tokenStatus,
                     true,

@@ -114,6 +114,7 @@ public final class Applier {
                                 entry.getPayloadOffset(),
                                 entry.getPayloadLength()));
             case EXPIRE -> stateMachine.applyExpiry(index, applied.getTimestampMs(), ExpirySlots.decodeSlots(entry));
+            case WALL_OFFSET -> stateMachine.applyWallOffset(index, applied.getTimestampMs(), entry.getKey());
             case LEADER_START ->
                 stateMachine.applySettings(index, entry.buffer(), entry.getPayloadOffset(), entry.getPayloadLength());
             default -> {

@@ -19,5 +19,7 @@ public enum EntryType {
     HANDOFF_INTENT,
     /** Its payload holds E and the last legacy position. */
     FENCE,
-    MIGRATION_FINALIZE
+    MIGRATION_FINALIZE,
+    /** Sets the wall offset to its key. It counts as a write to every namespace, whose expiry times it converts. */
+    WALL_OFFSET
 }

@@ -31,6 +31,10 @@ final class RecentWrites {
 
     /** Records the log's new last entry, which is not an expiry entry. */
     void addEntry(long index, EntryType type, long key) {
+        if (type == EntryType.WALL_OFFSET) {
+            addExpiry(index, new int[0]);
+            return;
+        }
         if (type == EntryType.WRITE) {
             lastWriteBounds[getFingerprint(key) & (lastWriteBounds.length - 1)] = index;
         }

@@ -124,7 +124,7 @@ public sealed interface Message {
             DiskStatus raftStatus,
             Position applied,
             long appliedIndex,
-            long wallClockMs,
+            ClockReading clock,
             boolean logFull,
             boolean mayLead)
             implements Message {

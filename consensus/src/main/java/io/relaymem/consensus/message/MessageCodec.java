@@ -140,7 +140,7 @@ public final class MessageCodec {
                         .putEnum(report.raftStatus())
                         .putPosition(report.applied())
                         .putLong(report.appliedIndex())
-                        .putLong(report.wallClockMs())
+                        .putClockReading(report.clock())
                         .putBoolean(report.logFull())
                         .putBoolean(report.mayLead());
             case Message.PreVote request ->
@@ -291,7 +291,7 @@ public final class MessageCodec {
                         in.getStatus(),
                         in.getPosition(),
                         in.getLong(),
-                        in.getLong(),
+                        in.getClockReading(),
                         in.getBoolean(),
                         in.getBoolean());
             case PRE_VOTE -> new Message.PreVote(in.getLayer(), in.getLong(), in.getPosition());

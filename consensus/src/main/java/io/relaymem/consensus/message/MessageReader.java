@@ -46,6 +46,10 @@ record MessageReader(ByteBuffer input) {
         return input.getLong();
     }
 
+    ClockReading getClockReading() {
+        return new ClockReading(getLong(), getLong(), getLong(), getLong(), getLong());
+    }
+
     Position getPosition() {
         return new Position(getLayer(), getLong(), getLong());
     }

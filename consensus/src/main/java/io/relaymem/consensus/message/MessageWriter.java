@@ -29,6 +29,14 @@ record MessageWriter(ByteBuffer output) {
         return this;
     }
 
+    MessageWriter putClockReading(ClockReading reading) {
+        return putLong(reading.uptimeMs())
+                .putLong(reading.clusterTimeMs())
+                .putLong(reading.wallClockMs())
+                .putLong(reading.receiverIncarnation())
+                .putLong(reading.receiverUptimeMs());
+    }
+
     MessageWriter putPosition(Position position) {
         return putEnum(position.layer()).putLong(position.epoch()).putLong(position.index());
     }

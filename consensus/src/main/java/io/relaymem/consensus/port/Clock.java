@@ -4,5 +4,10 @@ package io.relaymem.consensus.port;
 public interface Clock {
     long getMonotonicNanos();
 
+    /** Returns a monotonic time whose origin is the same for all processes until the machine reboots. */
+    long getUptimeMs();
+
     long getWallClockMs();
+
+    ClockAnchorStore getAnchorStore();
 }

@@ -29,6 +29,8 @@ public interface ReplicaListener {
         SNAPSHOT_INSTALLED,
         WAL_RELEASED,
         DIGEST_MISMATCH,
+        CLOCK_ANCHORED,
+        WALL_CLOCK_STEPPED,
         FILES_COMPACTED
     }
 }

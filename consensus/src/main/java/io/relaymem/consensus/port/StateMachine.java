@@ -27,6 +27,14 @@ public interface StateMachine {
     /** Adopts the settings that a new leader obtained from {@link #encodeSettings}. */
     void applySettings(long index, ByteBuffer buffer, int offset, int length);
 
+    /** Sets the wall offset: what is added to a timestamp to obtain the time that clients see. */
+    void applyWallOffset(long index, long timestampMs, long offsetMs);
+
+    long getWallOffsetMs();
+
+    /** Returns the last wall offset that had lasted for long at {@code timestampMs}, or 0. */
+    long getStableWallOffsetMs(long timestampMs);
+
     /** Advances the applied index over a control entry. */
     void applyControl(long index);
 

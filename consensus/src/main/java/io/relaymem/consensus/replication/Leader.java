@@ -75,14 +75,14 @@ public final class Leader {
     }
 
     public void appendControlEntry(EntryType type, long token, byte[] payload) {
-        log.append(type, state.getEpoch(layer), peers.estimateClusterTimeMs(), token, payload);
+        log.append(type, state.getEpoch(layer), peers.getClock().getTimestampMs(), token, payload);
         recordAppend(log.getLastIndex() - 1);
     }
 
     /** Appends one entry for each of {@code writes}, in order. */
     public void appendWrites(List<WriteSubmission> writes) {
         long previousIndex = log.getLastIndex();
-        long timestampMs = peers.estimateClusterTimeMs();
+        long timestampMs = peers.getClock().getTimestampMs();
         for (WriteSubmission write : writes) {
             log.append(
                     EntryType.WRITE, state.getEpoch(layer), timestampMs, write.getNamespaceHash(), write.getCommand());

@@ -2,14 +2,17 @@ package io.relaymem.consensus.state;
 
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.message.ClockReading;
 import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.time.ClusterClock;
 import io.relaymem.consensus.view.DiskStatus;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /** Exchanges periodic reports with the peers. Their content guides timing and diagnosis, never a safety decision. */
 public final class PeerTable {
-    private static final Message.PeerReport NO_REPORT =
-            new Message.PeerReport(DiskStatus.STALE, DiskStatus.STALE, Position.ORIGIN, 0, 0, false, false);
+    private static final Message.PeerReport NO_REPORT = new Message.PeerReport(
+            DiskStatus.STALE, DiskStatus.STALE, Position.ORIGIN, 0, ClockReading.NONE, false, false);
 
     private static final class Peer {
         Message.PeerReport report = NO_REPORT;
@@ -23,6 +26,7 @@ public final class PeerTable {
     private final ReplicaState state;
     private final ReplicaContext context;
     private final Peer[] peers;
+    private final ClusterClock clock;
     private long nextReportNanos;
 
     public PeerTable(ReplicaState state) {
@@ -30,27 +34,24 @@ public final class PeerTable {
         this.context = state.getContext();
         this.peers = new Peer[context.getNodeCount() + 1];
         Arrays.setAll(peers, _ -> new Peer());
+        this.clock = new ClusterClock(state, this::isQuorum);
         this.nextReportNanos = context.getNowNanos();
     }
 
     public void sendReportIfDue(long nowNanos) {
         Message.PeerReport last = peers[context.getNodeId()].report;
         if (nowNanos - nextReportNanos >= 0
+                || clock.hasUnreportedStep()
                 || last.legacyStatus() != state.getStatus(Layer.LEGACY)
                 || last.raftStatus() != state.getStatus(Layer.RAFT)
                 || last.logFull() != state.getLogPressure().isFull()
                 || last.mayLead() != state.mayLead()) {
-            AppliedState applied = state.getApplied();
-            Message.PeerReport report = new Message.PeerReport(
-                    state.getStatus(Layer.LEGACY),
-                    state.getStatus(Layer.RAFT),
-                    applied.getPosition(),
-                    applied.getClientIndex(),
-                    context.ports().clock().getWallClockMs(),
-                    state.getLogPressure().isFull(),
-                    state.mayLead());
-            onReport(context.getNodeId(), context.incarnation(), report);
-            context.broadcast(report);
+            onReport(context.getNodeId(), context.incarnation(), createReport(context.getNodeId()));
+            for (int nodeId = 1; nodeId < peers.length; nodeId++) {
+                if (nodeId != context.getNodeId()) {
+                    context.send(nodeId, createReport(nodeId));
+                }
+            }
             nextReportNanos = nowNanos + context.getTimeouts().getContactNanos() / 4;
         }
     }
@@ -65,6 +66,7 @@ public final class PeerTable {
         peer.incarnation = incarnation;
         peer.reportNanos = nowNanos;
         peer.connected = true;
+        clock.onReading(nodeId, incarnation, report.clock());
     }
 
     public void onDisconnected(int nodeId) {
@@ -106,29 +108,35 @@ public final class PeerTable {
         return lag;
     }
 
-    /** Returns whether a majority has reported its clock, as {@link #estimateClusterTimeMs} requires. */
-    public boolean hasClockMajority() {
-        int clockCount = 0;
-        for (Peer peer : peers) {
-            clockCount += peer.incarnation == 0 ? 0 : 1;
-        }
-        return clockCount >= context.config().getMajority();
+    public ClusterClock getClock() {
+        return clock;
     }
 
-    /** Returns the lower median of the nodes' wall clocks, which one wrong clock cannot move, or 0 without a majority. */
-    public long estimateClusterTimeMs() {
-        if (!hasClockMajority()) {
-            return 0;
-        }
-        long nowNanos = context.getNowNanos();
-        long[] clocks = new long[peers.length];
-        int clockCount = 0;
-        for (Peer peer : peers) {
-            if (peer.incarnation != 0) {
-                clocks[clockCount++] = peer.report.wallClockMs() + (nowNanos - peer.reportNanos) / 1_000_000;
+    private Message.PeerReport createReport(int receiverId) {
+        AppliedState applied = state.getApplied();
+        return new Message.PeerReport(
+                state.getStatus(Layer.LEGACY),
+                state.getStatus(Layer.RAFT),
+                applied.getPosition(),
+                applied.getClientIndex(),
+                clock.createReading(receiverId),
+                state.getLogPressure().isFull(),
+                state.mayLead());
+    }
+
+    /** Returns whether {@code nodeIds} can commit in either layer, according to their last reports. */
+    private boolean isQuorum(IntPredicate nodeIds) {
+        for (Layer layer : Layer.values()) {
+            Quorum quorum = new Quorum(context.config());
+            for (int nodeId = 1; nodeId < peers.length; nodeId++) {
+                if (nodeIds.test(nodeId)) {
+                    quorum.add(nodeId, peers[nodeId].report.getStatus(layer));
+                }
+            }
+            if (quorum.isReached()) {
+                return true;
             }
         }
-        Arrays.sort(clocks, 0, clockCount);
-        return clocks[(clockCount - 1) / 2];
+        return false;
     }
 }

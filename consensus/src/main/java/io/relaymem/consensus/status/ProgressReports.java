@@ -46,6 +46,7 @@ public final class ProgressReports {
                 snapshots.getDownloadTotalBytes(),
                 digests.findKnownDifference(),
                 views.getPauseCount(),
+                peers.getClock().getStatus(),
                 peerProgress);
     }
 

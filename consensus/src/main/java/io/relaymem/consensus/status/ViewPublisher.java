@@ -84,7 +84,7 @@ public final class ViewPublisher {
                     leader.getQuorumContactNanos() + context.getTimeouts().getContactNanos();
             if (leader.isEstablished()
                     && nowNanos - authorityEndNanos < 0
-                    && peers.hasClockMajority()
+                    && peers.getClock().isSynchronized()
                     && !snapshots.isLoading()) {
                 deadlineNanos = authorityEndNanos;
             } else {

@@ -21,6 +21,7 @@ public record ReplicaProgress(
         long downloadTotalBytes,
         long digestDifferenceIndex,
         long pauseCount,
+        ClockStatus clock,
         List<Peer> peers) {
     /** The last report of another node. */
     public record Peer(int nodeId, boolean reachable, DiskStatus status, long appliedIndex) {}

@@ -145,9 +145,10 @@ public final class WriteRouter {
             return;
         }
         long nextExpiryMs = context.ports().stateMachine().getNextExpiryMs();
-        if (nextExpiryMs != Long.MAX_VALUE && nextExpiryMs <= peers.estimateClusterTimeMs()) {
+        if (nextExpiryMs != Long.MAX_VALUE && nextExpiryMs <= peers.getClock().getTimestampMs()) {
             Layer layer = Layer.ofOwner(view.owner());
-            int[] slots = context.ports().stateMachine().findDueSlots(peers.estimateClusterTimeMs());
+            int[] slots =
+                    context.ports().stateMachine().findDueSlots(peers.getClock().getTimestampMs());
             for (int start = 0; start < slots.length; start += MAX_SLOTS_PER_EXPIRY) {
                 int[] entrySlots =
                         Arrays.copyOfRange(slots, start, Math.min(slots.length, start + MAX_SLOTS_PER_EXPIRY));

@@ -132,6 +132,7 @@ class MessageCodecTest {
                 new Message.DigestReport(1, 2),
                 new Message.TransferRequest(Layer.LEGACY, 1, 2),
                 new Message.Resignation(Layer.RAFT, 1, 2),
-                new Message.PeerReport(DiskStatus.CURRENT, DiskStatus.STALE, raft, 1, 2, true, false));
+                new Message.PeerReport(
+                        DiskStatus.CURRENT, DiskStatus.STALE, raft, 1, new ClockReading(2, 3, 4, 5, 6), true, false));
     }
 }

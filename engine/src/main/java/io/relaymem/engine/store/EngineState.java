@@ -19,6 +19,7 @@ public final class EngineState implements AutoCloseable {
 
     private final CommandQueue commands = new CommandQueue(this);
     private final SummarySections sections = new SummarySections();
+    private final WallOffset wallOffset = new WallOffset();
     private final int dimension;
     private final long hashSeed;
     private final MemoryStore memories;
@@ -39,6 +40,7 @@ public final class EngineState implements AutoCloseable {
         this.hashSeed = hashSeed;
         this.settings = settings;
         this.memories = new MemoryStore(indexAllocator, recordAllocator, tableHasher, dimension);
+        sections.addSection(SummarySection.Id.CLOCK, wallOffset);
         this.requestIds = new RequestIdTable(requestIdAllocator, tableHasher);
     }
 
@@ -89,6 +91,10 @@ public final class EngineState implements AutoCloseable {
 
     public SummarySections getSections() {
         return sections;
+    }
+
+    public WallOffset getWallOffset() {
+        return wallOffset;
     }
 
     public Settings getSettings() {

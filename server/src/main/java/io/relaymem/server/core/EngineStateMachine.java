@@ -31,6 +31,21 @@ public record EngineStateMachine(MemoryEngine engine) implements StateMachine {
     }
 
     @Override
+    public void applyWallOffset(long index, long timestampMs, long offsetMs) {
+        engine.applyWallOffset(index, timestampMs, offsetMs);
+    }
+
+    @Override
+    public long getWallOffsetMs() {
+        return engine.getWallOffsetMs();
+    }
+
+    @Override
+    public long getStableWallOffsetMs(long timestampMs) {
+        return engine.getStableWallOffsetMs(timestampMs);
+    }
+
+    @Override
     public void applyControl(long index) {
         engine.applyControl(index);
     }

@@ -13,6 +13,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.parse.RequestKind;
+import io.relaymem.consensus.view.ClockStatus;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.ReplicaProgress;
@@ -52,6 +53,7 @@ public final class NodeMetrics {
         metrics.addAll(createViewMetrics(report.view()));
         metrics.addAll(createProgressMetrics(report.progress()));
         metrics.addAll(createFaultMetrics(report));
+        metrics.addAll(createClockMetrics(report.progress().clock()));
         metrics.addAll(createMemoryMetrics(report.engine()));
         metrics.addAll(createConfigurationMetrics(report));
         metrics.addAll(createRequestMetrics());
@@ -105,6 +107,18 @@ public final class NodeMetrics {
                         progress.digestDifferenceIndex() == 0 ? 0 : 1),
                 createCounter("pauses", "Times that the replica did not run for longer than a view is valid", (double)
                         progress.pauseCount()));
+    }
+
+    private static List<MetricSnapshot> createClockMetrics(ClockStatus clock) {
+        return List.of(
+                createGauge(
+                        "clock_offset_seconds",
+                        "This node's wall clock minus the cluster time",
+                        (double) clock.offsetMs() / 1e3),
+                createGauge(
+                        "cluster_clock_offset_seconds",
+                        "The median wall clock minus the cluster time",
+                        (double) clock.clusterOffsetMs() / 1e3));
     }
 
     private static List<MetricSnapshot> createMemoryMetrics(EngineStatistics engine) {
@@ -187,11 +201,14 @@ public final class NodeMetrics {
     }
 
     private static MetricSnapshot createGauge(String name, String help, long value) {
+        return createGauge(name, help, (double) value);
+    }
+
+    private static MetricSnapshot createGauge(String name, String help, double value) {
         return GaugeSnapshot.builder()
                 .name(PREFIX + name)
                 .help(help)
-                .dataPoint(
-                        GaugeDataPointSnapshot.builder().value((double) value).build())
+                .dataPoint(GaugeDataPointSnapshot.builder().value(value).build())
                 .build();
     }
 

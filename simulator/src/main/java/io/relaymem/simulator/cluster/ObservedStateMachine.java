@@ -42,6 +42,22 @@ record ObservedStateMachine(SimulatedNode node, StateMachine engine) implements 
     }
 
     @Override
+    public void applyWallOffset(long index, long timestampMs, long offsetMs) {
+        engine.applyWallOffset(index, timestampMs, offsetMs);
+        reportEntry(index, null);
+    }
+
+    @Override
+    public long getWallOffsetMs() {
+        return engine.getWallOffsetMs();
+    }
+
+    @Override
+    public long getStableWallOffsetMs(long timestampMs) {
+        return engine.getStableWallOffsetMs(timestampMs);
+    }
+
+    @Override
     public void applyControl(long index) {
         engine.applyControl(index);
         reportEntry(index, null);

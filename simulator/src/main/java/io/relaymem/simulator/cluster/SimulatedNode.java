@@ -155,6 +155,9 @@ public final class SimulatedNode {
     public void crashProcess(CrashKind kind) {
         reportAction("crash: " + kind);
         disk.applyCrash(kind);
+        if (kind == CrashKind.REBOOT) {
+            clock.onReboot();
+        }
         if (process != null) {
             process.endProcess();
             process = null;

@@ -37,12 +37,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Recognizes the {@link RareState}s in a run. */
 public final class CoverageRecorder implements ClusterObserver {
+    /** Frozen monotonic clocks also change the wall offset, but by less than this. */
+    private static final long MIN_STEP_MS = 600_000;
+
     private final SimulatedCluster cluster;
     private final Coverage coverage;
     private final Set<SimulatedNode> startedNodes = new HashSet<>();
     private final Set<SimulatedNode> nodesWithAppliedFence = new HashSet<>();
     private final Map<SimulatedNode, Position> durableEnds = new HashMap<>();
     private @Nullable Fence lastAppendedFence;
+    private int wallClockAnchorCount;
 
     public CoverageRecorder(SimulatedCluster cluster, Coverage coverage) {
         this.cluster = cluster;
@@ -109,6 +113,10 @@ public final class CoverageRecorder implements ClusterObserver {
             case SNAPSHOT_FAILED -> coverage.recordState(RareState.SNAPSHOT_FAILED);
             case WAL_RELEASED -> coverage.recordState(RareState.WAL_RELEASED);
             case FILES_COMPACTED -> coverage.recordState(RareState.FILES_COMPACTED);
+            case CLOCK_ANCHORED ->
+                recordIf(
+                        detail.startsWith("source=wall_clocks") && ++wallClockAnchorCount > 1,
+                        RareState.TIME_TAKEN_FROM_WALL_CLOCKS_AFTER_REBOOTS);
             case BECAME_LEADER -> {
                 recordIf(node.getGeneration().number() > 0, RareState.REPLACEMENT_LED);
                 recordIf(node.isReplaced(), RareState.REPLACED_MACHINE_LED);
@@ -142,6 +150,10 @@ public final class CoverageRecorder implements ClusterObserver {
 
     @Override
     public void onCommitted(AppliedEntry entry) {
+        if (entry.type() == EntryType.WALL_OFFSET) {
+            recordIf(entry.key() > MIN_STEP_MS, RareState.WALL_CLOCKS_STEPPED_FORWARD);
+            recordIf(entry.key() < -MIN_STEP_MS, RareState.WALL_CLOCKS_STEPPED_BACK);
+        }
         recordIf(entry.type() == EntryType.EXPIRE, RareState.MEMORY_EXPIRED);
         AppliedEntry.Write write = entry.write();
         if (write == null) {

@@ -26,6 +26,7 @@ public abstract class Invariant implements ClusterObserver {
                         new TruthfulMigrationOutcomes(cluster),
                         new AnswersByDeadline(cluster),
                         new OneWrongClockIsHarmless(cluster),
+                        new TimestampsCountElapsedTime(cluster),
                         new CorrectDiskDiagnosis())
                 .forEach(cluster::addObserver);
     }

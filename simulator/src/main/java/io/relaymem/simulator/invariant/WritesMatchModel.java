@@ -18,6 +18,9 @@ final class WritesMatchModel extends Invariant {
         if (entry.type() == EntryType.EXPIRE) {
             model.expireSlots(entry.index(), entry.timestampMs(), entry.expirySlots());
         }
+        if (entry.type() == EntryType.WALL_OFFSET) {
+            model.applyWallOffset(entry.index(), entry.key());
+        }
         AppliedEntry.Write write = entry.write();
         if (write != null) {
             String namespace = Memory.toText(write.attempt().getRequest().namespace());

@@ -27,6 +27,10 @@ public record Memory(String id, long version, String text, Set<String> tags, Lis
                 view.hasExpiry() ? view.getExpiresAtMs() : NO_EXPIRY);
     }
 
+    Memory shiftExpiry(long offsetMs) {
+        return expiresAtMs == NO_EXPIRY ? this : new Memory(id, version, text, tags, vector, expiresAtMs + offsetMs);
+    }
+
     public static String toText(byte[] bytes) {
         return new String(bytes, UTF_8);
     }

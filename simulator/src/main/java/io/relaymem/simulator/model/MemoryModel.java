@@ -23,6 +23,20 @@ public final class MemoryModel {
     /** Namespace to the index of a change to the memories, by id, after that change. */
     private final Map<String, NavigableMap<Long, Map<String, Memory>>> states = new TreeMap<>();
 
+    /** The wall offset from each index on. */
+    private final NavigableMap<Long, Long> wallOffsetsMs = new TreeMap<>(Map.of(0L, 0L));
+
+    /** Changes the expiry time that recalls show, which counts as a change of each namespace that has one. */
+    public void applyWallOffset(long index, long offsetMs) {
+        wallOffsetsMs.put(index, offsetMs);
+        for (String namespace : states.keySet()) {
+            Map<String, Memory> memories = getMemories(namespace, index);
+            if (memories.values().stream().anyMatch(memory -> memory.expiresAtMs() != Memory.NO_EXPIRY)) {
+                getStates(namespace).put(index, memories);
+            }
+        }
+    }
+
     public Result applyWrite(long index, long timestampMs, WriteRequest request) {
         String namespace = Memory.toText(request.namespace());
         ModelTransaction transaction =
@@ -70,6 +84,13 @@ public final class MemoryModel {
 
     /** Returns the answer to {@code request} in the state at {@code index}. A list has no cursor. */
     public List<Memory> answerRecall(RecallRequest request, long index) {
+        long offsetMs = Objects.requireNonNull(wallOffsetsMs.floorEntry(index)).getValue();
+        return selectMemories(request, index).stream()
+                .map(memory -> memory.shiftExpiry(offsetMs))
+                .toList();
+    }
+
+    private List<Memory> selectMemories(RecallRequest request, long index) {
         Map<String, Memory> memories = getMemories(Memory.toText(request.namespace()), index);
         return switch (request) {
             case RecallRequest.Get get ->

@@ -43,7 +43,9 @@ public final class RandomRun {
             cluster.addObserver(new CoverageRecorder(cluster, coverage));
             Throwable failure = null;
             try {
-                boolean hadQuorum = runSchedule(new Script(cluster), hasMaintenanceFaults(seed));
+                ClockFaults clockFaults = new ClockFaults(cluster, seed);
+                clockFaults.startSteps();
+                boolean hadQuorum = runSchedule(new Script(cluster), clockFaults, hasMaintenanceFaults(seed));
                 coverage.recordState(hadQuorum ? RareState.LIVENESS_CHECKED : RareState.NO_QUORUM_LEFT);
             } catch (RuntimeException | AssertionError error) {
                 failure = error;
@@ -59,7 +61,7 @@ public final class RandomRun {
         return Math.floorMod(seed, 10) == 8;
     }
 
-    private static boolean runSchedule(Script script, boolean hasMaintenanceFaults) {
+    private static boolean runSchedule(Script script, ClockFaults clockFaults, boolean hasMaintenanceFaults) {
         SeededRandom random = script.getCluster().getRandom();
         long electionNanos = script.getCluster().getSettings().timeouts().electionNanos();
         RandomActivity activity = new RandomActivity(script);
@@ -78,6 +80,7 @@ public final class RandomRun {
         if (coarsePercent < 100) {
             activity.runTimedFaults(electionNanos * lengthFactor * 20 * (100 - coarsePercent) / 100);
         }
+        clockFaults.stopSteps();
         return activity.checkLiveness();
     }
 }

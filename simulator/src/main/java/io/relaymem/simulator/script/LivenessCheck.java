@@ -4,6 +4,7 @@ import io.relaymem.api.WriteRequest;
 import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.request.MigrationStep;
+import io.relaymem.consensus.time.ClusterClock;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.Phase;
@@ -103,13 +104,15 @@ public final class LivenessCheck {
                 "the due memories have expired",
                 () -> nodes.stream()
                         .allMatch(node -> node.getView().servesRecalls()
-                                && node.getEngine().getNextExpiryMs() > nowMs));
+                                && node.getEngine().getNextExpiryMs()
+                                        > nowMs - node.getEngine().getWallOffsetMs()));
         waitUntil(
                 "all nodes have applied the history and agree on the phase and the leader", () -> haveConverged(nodes));
         retryUntil(
                 "a digest check finds " + nodes.size() + " equal digests",
                 () -> cluster.submitMigration(nodes.getFirst().getId(), null),
                 check -> countEqualDigests(check) >= nodes.size());
+        requireCorrectWriteTime(nodes.getFirst());
     }
 
     /** Requires that the operator can complete the migration from the present phase, through any of {@code nodes}. */
@@ -123,6 +126,22 @@ public final class LivenessCheck {
                 "the migration is finalized",
                 () -> cluster.submitMigration(random.drawElement(nodes).getId(), MigrationStep.FINALIZE),
                 MigrationAttempt::isDone);
+    }
+
+    private void requireCorrectWriteTime(SimulatedNode node) {
+        if (!hasCurrentTime(node)) {
+            retryUntil(
+                    "a write gets the true time",
+                    () -> cluster.submitWrite(node.getId(), script.createWrite(Script.NAMESPACE), true),
+                    write -> write.isAcknowledged() && hasCurrentTime(node));
+        }
+    }
+
+    /** Returns whether clients would see the true time for the last entry that {@code node} has applied. */
+    private boolean hasCurrentTime(SimulatedNode node) {
+        long shownMs =
+                node.getState().getApplied().getTimestampMs() + node.getEngine().getWallOffsetMs();
+        return Math.abs(shownMs - NodeClock.getTrueWallClockMs(cluster.getEvents())) <= ClusterClock.STEP_THRESHOLD_MS;
     }
 
     private MigrationAttempt submitNextHandoffStep(SimulatedNode node) {

@@ -11,6 +11,7 @@ import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.config.SnapshotLimits;
 import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.consensus.port.Clock;
+import io.relaymem.consensus.port.ClockAnchorStore;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.consensus.request.WriteSubmission;
 import io.relaymem.consensus.view.DiskStatus;
@@ -20,6 +21,8 @@ import io.relaymem.server.core.NodeCore;
 import io.relaymem.server.core.NodeCoreConfig;
 import io.relaymem.server.core.NodePorts;
 import io.relaymem.server.core.StateMachineHook;
+import io.relaymem.simulator.event.EventQueue;
+import io.relaymem.storage.ClockAnchorFile;
 import io.relaymem.storage.DataDirectory;
 import io.relaymem.storage.StorageException;
 import io.relaymem.storage.StorageExecutors;
@@ -92,6 +95,16 @@ class NodeCoreRestartTest implements Clock {
     @Override
     public long getMonotonicNanos() {
         return nowNanos;
+    }
+
+    @Override
+    public long getUptimeMs() {
+        return Math.floorDiv(getMonotonicNanos(), EventQueue.MILLISECOND);
+    }
+
+    @Override
+    public ClockAnchorStore getAnchorStore() {
+        return ClockAnchorFile.open(new SimulatedDisk(1), StorageProcess.CONFIG, getUptimeMs());
     }
 
     @Override

@@ -1,0 +1,205 @@
+package io.relaymem.consensus.time;
+
+import io.relaymem.consensus.message.ClockReading;
+import io.relaymem.consensus.port.Clock;
+import io.relaymem.consensus.port.ClockAnchorStore.Anchor;
+import io.relaymem.consensus.port.ReplicaListener;
+import io.relaymem.consensus.port.StateMachine;
+import io.relaymem.consensus.state.ReplicaContext;
+import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.view.ClockStatus;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's estimate of the cluster time, from which entries get their timestamps. It advances with the machine's uptime
+ * and is corrected towards the median of the nodes' estimates. A step of the wall clocks changes only the replicated wall
+ * offset, which converts a timestamp to the time that clients see.
+ */
+public final class ClusterClock {
+    /** Timestamps follow the wall clock while it is within this of the elapsed time. A larger difference is a step. */
+    public static final long STEP_THRESHOLD_MS = 250;
+
+    /** Below {@link #STEP_THRESHOLD_MS}, so that no lasting error of the offset keeps timestamps from the wall clock. */
+    private static final long OFFSET_TOLERANCE_MS = 200;
+
+    private static final long NO_DEADLINE = Long.MAX_VALUE;
+
+    private final ReplicaState state;
+    private final ReplicaContext context;
+    private final Clock clock;
+    private final StateMachine stateMachine;
+    private final PeerClocks peerClocks;
+    private final Predicate<IntPredicate> isQuorum;
+
+    /** Null from a reboot until a peer or, on a leader, the wall clocks have provided the time. */
+    private @Nullable Anchor anchor;
+
+    /** The uptime until which a node without an anchor waits for the cluster time of further peers. */
+    private long adoptionDeadlineMs = NO_DEADLINE;
+
+    /** The median wall clock minus this node's. */
+    private long wallClockCorrectionMs;
+
+    /** The median of the nodes' wall offsets. */
+    private long measuredWallOffsetMs;
+
+    /** The uptime at which the samples behind the estimates are too old. */
+    private long synchronizedUntilMs = Long.MIN_VALUE;
+
+    private long reportedBootTimeMs;
+    private boolean hasNewSample;
+    private boolean wasWriteAuthority;
+
+    /** {@code isQuorum} tells whether a set of node ids can commit. */
+    public ClusterClock(ReplicaState state, Predicate<IntPredicate> isQuorum) {
+        this.isQuorum = isQuorum;
+        this.state = state;
+        this.context = state.getContext();
+        this.clock = context.ports().clock();
+        this.stateMachine = context.ports().stateMachine();
+        this.peerClocks = new PeerClocks(context);
+        this.anchor = clock.getAnchorStore().readAnchor();
+    }
+
+    /** Returns the reading for a report to {@code receiverId}, which may be this node. */
+    public ClockReading createReading(int receiverId) {
+        ClockReading reading = readClocks(receiverId);
+        reportedBootTimeMs = reading.wallClockMs() - reading.uptimeMs();
+        return reading;
+    }
+
+    /** Returns whether this node's wall clock was stepped since its last report, so that a new one is due. */
+    public boolean hasUnreportedStep() {
+        return isStep(clock.getWallClockMs() - clock.getUptimeMs(), reportedBootTimeMs);
+    }
+
+    public void onReading(int nodeId, long incarnation, ClockReading reading) {
+        if (nodeId != context.getNodeId()) {
+            peerClocks.addReading(nodeId, incarnation, reading, clock.getUptimeMs());
+        }
+        hasNewSample = true;
+    }
+
+    /** Evaluates new samples. {@code isWriteAuthority} says that this node leads the history and has applied it. */
+    public void updateEstimates(boolean isWriteAuthority) {
+        if (!hasNewSample && isWriteAuthority == wasWriteAuthority) {
+            return;
+        }
+        hasNewSample = false;
+        wasWriteAuthority = isWriteAuthority;
+        ClockReading own = readClocks(context.getNodeId());
+        SampleSet samples = peerClocks.collectRecentSamples(own);
+        if (!samples.hasMajority()) {
+            return;
+        }
+        long timeMs = own.hasClusterTime()
+                ? samples.estimateClusterTime(deriveTimeFromWallClocks(own, samples))
+                        .clampTime(own.clusterTimeMs())
+                : findInitialTime(own, samples, isWriteAuthority);
+        if (timeMs == ClockReading.NO_TIME) {
+            return;
+        }
+        // A quorum that could not reach any anchor may have moved the history's time, which never decreases.
+        if (timeMs < state.getApplied().getTimestampMs() - peerClocks.getMaxErrorMs() - 2 * STEP_THRESHOLD_MS) {
+            timeMs = state.getApplied().getTimestampMs();
+        }
+        if (timeMs != own.clusterTimeMs()) {
+            anchor = new Anchor(own.uptimeMs(), timeMs);
+            clock.getAnchorStore().writeAnchor(anchor);
+        }
+        if (!own.hasClusterTime()) {
+            context.reportEvent(
+                    ReplicaListener.Event.CLOCK_ANCHORED,
+                    "source=" + (samples.hasAnchor() ? "peers" : "wall_clocks") + " clusterTimeMs=" + timeMs);
+        }
+        long wallOffsetMs = stateMachine.getWallOffsetMs();
+        long wallClockMs = samples.estimateWallClock(timeMs + wallOffsetMs).clampTime(own.wallClockMs());
+        wallClockCorrectionMs = wallClockMs - own.wallClockMs();
+        measuredWallOffsetMs = samples.estimateWallOffset(timeMs, wallOffsetMs).clampTime(wallOffsetMs);
+        synchronizedUntilMs = samples.getMajorityUptimeMs() + peerClocks.getAgeLimitMs();
+    }
+
+    /** Returns whether recent samples of a majority confirm this node's cluster time. */
+    public boolean isSynchronized() {
+        return clock.getUptimeMs() < synchronizedUntilMs;
+    }
+
+    /** Returns the timestamp for a new entry. It is 0 before the first synchronization, and stops when that ends. */
+    public long getTimestampMs() {
+        if (anchor == null || synchronizedUntilMs == Long.MIN_VALUE) {
+            return 0;
+        }
+        long timeMs = anchor.toClusterTimeMs(Math.min(clock.getUptimeMs(), synchronizedUntilMs));
+        long wallClockTimeMs = clock.getWallClockMs() + wallClockCorrectionMs - stateMachine.getWallOffsetMs();
+        return isStep(wallClockTimeMs, timeMs) ? timeMs : wallClockTimeMs;
+    }
+
+    /** Returns the wall offset that the state machine should have. A reverted step restores the exact former value. */
+    public long getTargetWallOffsetMs() {
+        long currentMs = stateMachine.getWallOffsetMs();
+        if (Math.abs(measuredWallOffsetMs - currentMs) <= OFFSET_TOLERANCE_MS) {
+            return currentMs;
+        }
+        long stableMs = stateMachine.getStableWallOffsetMs(getTimestampMs());
+        return Math.abs(measuredWallOffsetMs - stableMs) <= OFFSET_TOLERANCE_MS ? stableMs : measuredWallOffsetMs;
+    }
+
+    public ClockStatus getStatus() {
+        ClockReading own = readClocks(context.getNodeId());
+        long wallOffsetMs = stateMachine.getWallOffsetMs();
+        return new ClockStatus(
+                own.hasClusterTime() ? own.wallClockMs() - own.clusterTimeMs() : wallOffsetMs, wallOffsetMs);
+    }
+
+    /** Returns the first cluster time since the machine started, or {@link ClockReading#NO_TIME} to wait for it. */
+    private long findInitialTime(ClockReading own, SampleSet samples, boolean isWriteAuthority) {
+        // Fewer nodes commit nothing, so they can wait for the peers that may have an anchor.
+        if (!isQuorum.test(samples::containsNode)) {
+            adoptionDeadlineMs = NO_DEADLINE;
+            return ClockReading.NO_TIME;
+        }
+        long wallClockTimeMs = deriveTimeFromWallClocks(own, samples);
+        if (!samples.hasAnchor()) {
+            return isWriteAuthority ? wallClockTimeMs : ClockReading.NO_TIME;
+        }
+        // The first anchor to arrive may be the one of a faulty clock.
+        adoptionDeadlineMs = Math.min(adoptionDeadlineMs, own.uptimeMs() + peerClocks.getDelayLimitMs());
+        if (!isWriteAuthority && !samples.hasAllNodes() && own.uptimeMs() < adoptionDeadlineMs) {
+            return ClockReading.NO_TIME;
+        }
+        TimeInterval median = samples.estimateClusterTime(wallClockTimeMs);
+        long nearestMs = median.clampTime(wallClockTimeMs);
+        return isStep(nearestMs, wallClockTimeMs) ? median.getMidpointMs() : nearestMs;
+    }
+
+    /**
+     * Returns the cluster time according to the wall clocks alone. A recent step may have been reverted since the last entry,
+     * so of the current and the stable offset, the one that implies the shorter time since then is used.
+     */
+    private long deriveTimeFromWallClocks(ClockReading own, SampleSet samples) {
+        long lastMs = state.getApplied().getTimestampMs();
+        long wallClockMs = samples.estimateWallClock(Long.MIN_VALUE).clampTime(own.wallClockMs());
+        long elapsedMs = wallClockMs - stateMachine.getWallOffsetMs() - lastMs;
+        long elapsedIfRevertedMs = wallClockMs - stateMachine.getStableWallOffsetMs(lastMs) - lastMs;
+        return lastMs
+                + Math.max(0, Math.abs(elapsedIfRevertedMs) < Math.abs(elapsedMs) ? elapsedIfRevertedMs : elapsedMs);
+    }
+
+    private ClockReading readClocks(int receiverId) {
+        long uptimeMs;
+        long wallClockMs;
+        // A pause of the process between the two reads would look like a step.
+        do {
+            uptimeMs = clock.getUptimeMs();
+            wallClockMs = clock.getWallClockMs();
+        } while (clock.getUptimeMs() - uptimeMs > 1);
+        long clusterTimeMs = anchor == null ? ClockReading.NO_TIME : anchor.toClusterTimeMs(uptimeMs);
+        return peerClocks.createReading(receiverId, uptimeMs, clusterTimeMs, wallClockMs);
+    }
+
+    private static boolean isStep(long firstMs, long secondMs) {
+        return Math.abs(firstMs - secondMs) > STEP_THRESHOLD_MS;
+    }
+}

@@ -1,0 +1,77 @@
+package io.relaymem.consensus.time;
+
+import io.relaymem.consensus.message.ClockReading;
+import io.relaymem.consensus.state.ReplicaContext;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps each node's latest clock sample. As in NTP, a reading echoes the receiver's uptime, which bounds its delay. */
+final class PeerClocks {
+    private final ReplicaContext context;
+    private final long delayLimitMs;
+    private final long ageLimitMs;
+
+    /** By node id, the sample whose uptime is echoed. */
+    private final @Nullable ClockSample[] latestSamples;
+
+    /** By node id, the latest sample whose delay is known to be within {@link #delayLimitMs}. */
+    private final @Nullable ClockSample[] boundedSamples;
+
+    PeerClocks(ReplicaContext context) {
+        this.context = context;
+        this.delayLimitMs = context.getTimeouts().getContactNanos() / 1_000_000;
+        this.ageLimitMs = 2 * delayLimitMs;
+        this.latestSamples = new ClockSample[context.getNodeCount() + 1];
+        this.boundedSamples = new ClockSample[latestSamples.length];
+    }
+
+    ClockReading createReading(int receiverId, long uptimeMs, long clusterTimeMs, long wallClockMs) {
+        ClockSample echoed = latestSamples[receiverId];
+        if (echoed == null) {
+            return new ClockReading(uptimeMs, clusterTimeMs, wallClockMs, 0, 0);
+        }
+        long receiverUptimeMs = echoed.reading().uptimeMs() + (uptimeMs - echoed.receivedUptimeMs());
+        return new ClockReading(uptimeMs, clusterTimeMs, wallClockMs, echoed.incarnation(), receiverUptimeMs);
+    }
+
+    void addReading(int nodeId, long incarnation, ClockReading reading, long uptimeMs) {
+        ClockSample latest = latestSamples[nodeId];
+        if (latest != null
+                && latest.incarnation() == incarnation
+                && reading.uptimeMs() < latest.reading().uptimeMs()) {
+            return;
+        }
+        long maxDelayMs = Math.max(0, uptimeMs - reading.receiverUptimeMs());
+        latestSamples[nodeId] = new ClockSample(nodeId, incarnation, reading, uptimeMs, maxDelayMs);
+        if (reading.receiverIncarnation() == context.incarnation() && maxDelayMs <= delayLimitMs) {
+            boundedSamples[nodeId] = latestSamples[nodeId];
+        }
+    }
+
+    /** Returns the samples that count now, including this node's reading {@code own}. */
+    SampleSet collectRecentSamples(ClockReading own) {
+        long uptimeMs = own.uptimeMs();
+        List<ClockSample> samples = new ArrayList<>(boundedSamples.length);
+        samples.add(new ClockSample(context.getNodeId(), context.incarnation(), own, uptimeMs, 0));
+        for (ClockSample sample : boundedSamples) {
+            if (sample != null && uptimeMs - sample.receivedUptimeMs() < ageLimitMs) {
+                samples.add(sample);
+            }
+        }
+        return new SampleSet(context.config(), samples, uptimeMs);
+    }
+
+    long getDelayLimitMs() {
+        return delayLimitMs;
+    }
+
+    long getAgeLimitMs() {
+        return ageLimitMs;
+    }
+
+    /** Returns by how much a local clock of any rate can make a recent sample appear ahead. */
+    long getMaxErrorMs() {
+        return delayLimitMs + ageLimitMs;
+    }
+}

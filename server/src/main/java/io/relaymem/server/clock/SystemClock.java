@@ -1,0 +1,39 @@
+package io.relaymem.server.clock;
+
+import io.relaymem.consensus.port.Clock;
+import io.relaymem.consensus.port.ClockAnchorStore;
+import io.relaymem.storage.ClockAnchorFile;
+import io.relaymem.storage.StorageConfig;
+import io.relaymem.storage.file.LocalDisk;
+import java.nio.file.Path;
+
+/** The clocks of a real machine. */
+public final class SystemClock implements Clock {
+    private final UptimeClock uptime = new UptimeClock(Path.of("/proc/uptime"), System::nanoTime);
+    private final ClockAnchorStore anchorStore;
+
+    /** Must precede the opening of the node's storage, as {@link ClockAnchorFile#open} requires. */
+    public SystemClock(StorageConfig config) {
+        anchorStore = ClockAnchorFile.open(new LocalDisk(), config, uptime.getUptimeMs());
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long getUptimeMs() {
+        return uptime.getUptimeMs();
+    }
+
+    @Override
+    public long getWallClockMs() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public ClockAnchorStore getAnchorStore() {
+        return anchorStore;
+    }
+}

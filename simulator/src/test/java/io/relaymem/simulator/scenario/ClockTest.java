@@ -1,0 +1,346 @@
+package io.relaymem.simulator.scenario;
+
+import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
+import static io.relaymem.simulator.event.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.relaymem.consensus.log.EntryType;
+import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.request.WriteOutcome;
+import io.relaymem.engine.WriteStatus;
+import io.relaymem.simulator.cluster.CrashKind;
+import io.relaymem.simulator.cluster.NodeClock;
+import io.relaymem.simulator.cluster.RecallAttempt;
+import io.relaymem.simulator.cluster.SimulatedNode;
+import io.relaymem.simulator.cluster.WriteAttempt;
+import io.relaymem.simulator.model.Memory;
+import io.relaymem.simulator.model.Requests;
+import io.relaymem.simulator.network.Interceptor;
+import io.relaymem.simulator.network.MessageFilter;
+import io.relaymem.simulator.script.Script;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Steps of the wall clocks and faulty monotonic clocks. The client's clock is always correct. */
+class ClockTest extends Scenario {
+    private static final long DAY_MS = 86_400_000;
+    private static final long LONG_TTL_MS = DAY_MS / 2;
+    private static final int[] ALL_NODES = {A, B, C, D, E};
+
+    @ParameterizedTest
+    @ValueSource(longs = {DAY_MS, -DAY_MS})
+    void shortStepOfAMajorityChangesNoExpiryTime(long stepMs) {
+        script.enterRaftPhase(A);
+        long expiresAtMs = rememberMemory("long", LONG_TTL_MS);
+
+        stepClocks(stepMs, A, B, C);
+        assertThat(getWallOffsetMs()).isEqualTo(stepMs);
+        assertTtlLastsAsAsked();
+        stepClocks(3, A, B, C);
+
+        assertThat(findExpiryMs("long")).contains(expiresAtMs);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {DAY_MS, -DAY_MS})
+    void stepWhileAllProcessesAreDownEndsOnlyTheTtlsOfTheDowntime(long stepMs) {
+        script.enterLegacyPhase(A);
+        script.runFor(SECOND);
+        rememberMemory("long", LONG_TTL_MS);
+        rememberMemory("short", 50_000);
+
+        restartAfterDowntime(CrashKind.PROCESS, stepMs, ALL_NODES);
+
+        assertThat(findExpiryMs("long")).isPresent();
+        assertThat(findExpiryMs("short")).isEmpty();
+    }
+
+    @Test
+    void oneSurvivingAnchorOutweighsTheWallClocks() {
+        script.enterRaftPhase(A);
+        script.runFor(SECOND);
+        rememberMemory("long", LONG_TTL_MS);
+        getNode(E).crashProcess(CrashKind.PROCESS);
+        getNode(D).crashProcess(CrashKind.REBOOT);
+        for (int nodeId : new int[] {A, B, C}) {
+            getNode(nodeId).restartProcess(CrashKind.REBOOT);
+        }
+        stepClocks(DAY_MS, ALL_NODES);
+        script.runFor(10 * SECOND);
+
+        getNode(E).startProcess();
+        waitForLeader();
+
+        assertThat(findExpiryMs("long")).isPresent();
+    }
+
+    @Test
+    void ttlEndsWhileAllMachinesAreOffAfterAnEarlierCorrection() {
+        stepClocks(-DAY_MS, ALL_NODES);
+        script.enterRaftPhase(A);
+        stepClocks(0, ALL_NODES);
+        long expiresAtMs = rememberMemory("long", LONG_TTL_MS);
+        rememberMemory("short", 50_000);
+
+        restartAfterDowntime(CrashKind.REBOOT, 0, ALL_NODES);
+
+        assertThat(findExpiryMs("long")).contains(expiresAtMs);
+        assertThat(findExpiryMs("short")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {DAY_MS, -DAY_MS})
+    void rebootThatRevertsARecentStepCountsOnlyTheDowntime(long stepMs) {
+        script.enterRaftPhase(A);
+        long expiresAtMs = rememberMemory("long", LONG_TTL_MS);
+        rememberMemory("short", 50_000);
+        stepClocks(stepMs, ALL_NODES);
+
+        restartAfterDowntime(CrashKind.REBOOT, 0, ALL_NODES);
+
+        assertThat(findExpiryMs("long")).contains(expiresAtMs);
+        assertThat(findExpiryMs("short")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {DAY_MS, -DAY_MS})
+    void clusterCreatedWithWrongClocksFollowsTheirCorrection(long errorMs) {
+        stepClocks(errorMs, ALL_NODES);
+        script.enterLegacyPhase(A);
+
+        stepClocks(0, ALL_NODES);
+
+        assertNewWritesAreCorrect();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {DAY_MS, -DAY_MS})
+    void clusterRebootedWithWrongClocksFollowsTheirCorrection(long errorMs) {
+        useSettings(FREQUENT_SNAPSHOTS);
+        script.enterRaftPhase(A);
+        restartAfterDowntime(CrashKind.REBOOT, errorMs, ALL_NODES);
+
+        stepClocks(0, ALL_NODES);
+        assertNewWritesAreCorrect();
+        commitWrites(getLeader().getId(), 30);
+        restartAfterDowntime(CrashKind.REBOOT, 0, ALL_NODES);
+
+        assertNewWritesAreCorrect();
+    }
+
+    @Test
+    void reportsOfStoppedNodesAgeOut() {
+        script.enterRaftPhase(A);
+        stepClocks(DAY_MS, D, E);
+        getNode(D).crashProcess(CrashKind.PROCESS);
+        getNode(E).crashProcess(CrashKind.PROCESS);
+        script.runFor(2 * SECOND);
+
+        stepClocks(DAY_MS, C);
+
+        assertNewWritesAreCorrect();
+    }
+
+    @Test
+    void writeTimeDoesNotLagBehindDelayedReports() {
+        script.enterRaftPhase(A);
+        script.runFor(SECOND);
+        Interceptor reports =
+                holdMessages(MessageFilter.ofType(Message.PeerReport.class).to(A));
+        script.runFor(300 * MILLISECOND);
+        reports.stopIntercepting();
+        holdMessages(MessageFilter.ofType(Message.PeerReport.class).to(A));
+        script.runFor(400 * MILLISECOND);
+        deliverHeldMessages(reports, A);
+
+        long requestTimeMs = getTrueTimeMs();
+        assertThat(rememberMemory("long", LONG_TTL_MS))
+                .isBetween(requestTimeMs + LONG_TTL_MS, getTrueTimeMs() + LONG_TTL_MS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {25, 300})
+    void leadersMonotonicClockRateDoesNotChangeATtl(int ratePercent) {
+        script.enterRaftPhase(A);
+        script.runFor(SECOND);
+        getNode(A).getClock().setRatePercent(ratePercent);
+        rememberMemory("minute", 60_000);
+
+        script.runFor(59 * SECOND);
+        assertThat(findExpiryMs("minute")).isPresent();
+        script.runFor(2 * SECOND);
+        assertThat(findExpiryMs("minute")).isEmpty();
+        assertThat(script.getCluster().getHistory()).noneMatch(entry -> entry.type() == EntryType.WALL_OFFSET);
+    }
+
+    @Test
+    void reportsFromBeforeAJumpOfTheMonotonicClockDoNotConfirmIt() {
+        script.enterLegacyPhase(A);
+        script.runFor(SECOND);
+        rememberMemory("minute", 60_000);
+        holdMessages(MessageFilter.ofType(Message.PeerReport.class).from(B));
+        getNode(B).pauseProcess();
+        advanceMonotonicClock(B);
+        getNode(B).resumeProcess();
+        script.runFor(SECOND);
+
+        getNode(A).callReplica(replica -> replica.transferLeadership(Layer.LEGACY, nodeId -> nodeId == B));
+        script.runFor(SECOND);
+
+        assertThat(getNode(B).isLeader(Layer.LEGACY)).isTrue();
+        assertThat(getNode(C).getEngine().getStatistics().memoryCount()).isEqualTo(1);
+    }
+
+    @Test
+    void rebootedNodesWaitForAQuorumBeforeTheyAdoptAnAnchor() {
+        script.enterRaftPhase(A);
+        script.runFor(SECOND);
+        rememberMemory("minute", 60_000);
+        script.getNetwork().isolateNodes(C, D, E);
+        getNode(D).crashProcess(CrashKind.REBOOT);
+        getNode(E).crashProcess(CrashKind.REBOOT);
+        advanceMonotonicClock(C);
+        script.getCluster().startNodes();
+        script.runFor(3 * SECOND);
+
+        script.getNetwork().unblockLinks();
+        waitForLeader();
+
+        assertThat(findExpiryMs("minute")).isPresent();
+    }
+
+    @Test
+    void rebootedNodesDoNotAdoptTheFirstAnchorThatArrives() {
+        script.enterRaftPhase(A);
+        script.runFor(SECOND);
+        rememberMemory("minute", 60_000);
+        script.getNetwork().isolateNodes(A);
+        script.getNetwork().isolateNodes(B);
+        advanceMonotonicClock(B);
+        for (int nodeId : new int[] {C, D, E}) {
+            getNode(nodeId).restartProcess(CrashKind.REBOOT);
+        }
+        script.runFor(6 * SECOND);
+        script.getNetwork().unblockLinks();
+        script.getNetwork().isolateNodes(A);
+        script.runFor(700 * MILLISECOND);
+
+        script.getNetwork().unblockLinks();
+        waitForLeader();
+
+        assertThat(findExpiryMs("minute")).isPresent();
+    }
+
+    @Test
+    void anchorBehindTheHistoryDoesNotStopTime() {
+        script.enterRaftPhase(A);
+        script.runFor(SECOND);
+        getNode(E).crashProcess(CrashKind.PROCESS);
+        restartAfterDowntime(CrashKind.REBOOT, DAY_MS, A, B, C, D);
+        rememberMemory("long", LONG_TTL_MS);
+
+        for (int nodeId : new int[] {A, B, C, D}) {
+            getNode(nodeId).restartProcess(CrashKind.REBOOT);
+        }
+        restartAfterDowntime(CrashKind.PROCESS, 0, ALL_NODES);
+
+        assertNewWritesAreCorrect();
+    }
+
+    /** Adds 100 s to the node's monotonic clock within 100 ms. */
+    private void advanceMonotonicClock(int nodeId) {
+        getNode(nodeId).getClock().setRatePercent(100_000);
+        script.runFor(100 * MILLISECOND);
+        getNode(nodeId).getClock().setRatePercent(100);
+    }
+
+    private void stepClocks(long offsetMs, int... nodeIds) {
+        for (int nodeId : nodeIds) {
+            getNode(nodeId).getClock().setWallClockOffsetMs(offsetMs);
+        }
+        script.runFor(60 * MILLISECOND);
+    }
+
+    private void restartAfterDowntime(CrashKind kind, long wallClockOffsetMs, int... nodeIds) {
+        for (int nodeId : nodeIds) {
+            getNode(nodeId).crashProcess(kind);
+        }
+        stepClocks(wallClockOffsetMs, nodeIds);
+        script.runFor(60 * SECOND);
+        for (int nodeId : nodeIds) {
+            getNode(nodeId).startProcess();
+        }
+        waitForLeader();
+    }
+
+    private void waitForLeader() {
+        script.allowElections();
+        script.runUntil("a node accepts writes", () -> findLeader().isPresent());
+        script.runFor(2 * SECOND);
+    }
+
+    private void assertNewWritesAreCorrect() {
+        assertThat(rememberMemory("new", LONG_TTL_MS)).isCloseTo(getTrueTimeMs() + LONG_TTL_MS, within(20L));
+        assertTtlLastsAsAsked();
+    }
+
+    private void assertTtlLastsAsAsked() {
+        rememberMemory("probe", 3_000);
+        script.runFor(2_950 * MILLISECOND);
+        assertThat(findExpiryMs("probe")).isPresent();
+        script.runFor(500 * MILLISECOND);
+        assertThat(findExpiryMs("probe")).isEmpty();
+    }
+
+    /** Returns the expiry time that a recall shows for the new memory. */
+    private long rememberMemory(String id, long ttlMs) {
+        WriteAttempt write = script.waitForAnswer(script.getCluster()
+                .submitWrite(
+                        getLeader().getId(),
+                        Requests.createWrite(
+                                Script.NAMESPACE,
+                                script.getCluster().generateRequestId(),
+                                Requests.createRemember(id, id, ttlMs)),
+                        false));
+        assertThat(write.getOutcome())
+                .isInstanceOfSatisfying(
+                        WriteOutcome.Applied.class,
+                        result -> assertThat(WriteStatus.fromCode(result.status()))
+                                .isEqualTo(WriteStatus.OK));
+        return findExpiryMs(id).orElseThrow();
+    }
+
+    private Optional<Long> findExpiryMs(String id) {
+        RecallAttempt recall =
+                script.waitForAnswer(script.submitRecall(getLeader().getId()));
+        if (!(recall.getOutcome() instanceof RecallAttempt.Served served)) {
+            throw new IllegalStateException(recall + " has the outcome " + recall.getOutcome());
+        }
+        return served.memories().stream()
+                .filter(memory -> memory.id().equals(id))
+                .map(Memory::expiresAtMs)
+                .findAny();
+    }
+
+    private Optional<SimulatedNode> findLeader() {
+        return script.getCluster().getNodes().stream()
+                .filter(node -> node.isRunning() && node.getView().acceptsWrites())
+                .findAny();
+    }
+
+    private SimulatedNode getLeader() {
+        return findLeader().orElseThrow();
+    }
+
+    private long getWallOffsetMs() {
+        return getLeader().getEngine().getWallOffsetMs();
+    }
+
+    private long getTrueTimeMs() {
+        return NodeClock.getTrueWallClockMs(script.getCluster().getEvents());
+    }
+}
