@@ -45,6 +45,7 @@ public final class CoverageRecorder implements ClusterObserver {
     private final Set<SimulatedNode> startedNodes = new HashSet<>();
     private final Set<SimulatedNode> nodesWithAppliedFence = new HashSet<>();
     private final Map<SimulatedNode, Position> durableEnds = new HashMap<>();
+    private final Map<Long, Long> memoryCountsByIndex = new HashMap<>();
     private @Nullable Fence lastAppendedFence;
     private int wallClockAnchorCount;
 
@@ -132,6 +133,7 @@ public final class CoverageRecorder implements ClusterObserver {
 
     @Override
     public void onApplied(SimulatedNode node, AppliedEntry entry) {
+        recordExpiry(node, entry);
         LayerState legacy = node.getState().getLayer(Layer.LEGACY);
         recordIf(
                 entry.index() > cluster.getHistory().size()
@@ -193,6 +195,7 @@ public final class CoverageRecorder implements ClusterObserver {
             coverage.countAcknowledgedWrite();
         } else if (attempt instanceof RecallAttempt recall && recall.isServed()) {
             coverage.countServedRecall();
+            recordIf(recall.getNode().getEngine().hasGarbage(), RareState.RECALL_SERVED_BEFORE_FREEING);
             recordIf(recall.getNode().getView().phase() == Phase.SEALING, RareState.RECALL_SERVED_WHILE_SEALING);
         } else if (attempt.getOutcome() instanceof RecallAttempt.Refused(Refusal refusal)) {
             recordIf(refusal == Refusal.REPLICA_BEHIND, RareState.RECALL_REFUSED_AS_BEHIND);
@@ -213,6 +216,17 @@ public final class CoverageRecorder implements ClusterObserver {
                     RareState.SECOND_FENCE_WITH_OTHER_LAST_LEGACY_ENTRY);
         }
         lastAppendedFence = fence;
+    }
+
+    private void recordExpiry(SimulatedNode node, AppliedEntry entry) {
+        long memoryCount = node.getEngine().getStatistics().memoryCount();
+        long removedCount = memoryCountsByIndex.getOrDefault(entry.index() - 1, 0L) - memoryCount;
+        memoryCountsByIndex.put(entry.index(), memoryCount);
+        recordIf(entry.type() == EntryType.EXPIRE && removedCount >= 150, RareState.ENTRY_EXPIRED_MANY_MEMORIES);
+        AppliedEntry.Write write = entry.write();
+        recordIf(
+                write != null && write.getStatus() != WriteStatus.OK && removedCount > 0,
+                RareState.FAILED_WRITE_EXPIRED_ITS_NAMESPACE);
     }
 
     private void recordIf(boolean reached, RareState state) {

@@ -19,6 +19,7 @@ public abstract class Invariant implements ClusterObserver {
                         new SubmissionOrder(),
                         new ExactlyOnce(cluster),
                         new WritesMatchModel(model),
+                        new SizesMatchModel(model),
                         new FreshExactRecalls(model),
                         new ConsistentViews(cluster),
                         new ReplacedLeaderYields(cluster),

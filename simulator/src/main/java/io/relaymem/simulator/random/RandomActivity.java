@@ -43,6 +43,13 @@ public final class RandomActivity {
         cluster.addObserver(maintenance);
     }
 
+    /** Adds a {@link MassExpiry} client, which draws its requests from {@code requestRandom}, until the faults end. */
+    void startMassExpiry(SeededRandom requestRandom) {
+        schedule.runRepeatedly(
+                cluster.getSettings().timeouts().electionNanos() / 4,
+                new MassExpiry(cluster, schedule, requestRandom)::submitRequest);
+    }
+
     /** Runs an election or requests among a random group of nodes. It causes no crash and no disk fault. */
     public void runCoarseStep() {
         coarseSteps.runStep();

@@ -45,7 +45,7 @@ public final class RandomRun {
             try {
                 ClockFaults clockFaults = new ClockFaults(cluster, seed);
                 clockFaults.startSteps();
-                boolean hadQuorum = runSchedule(new Script(cluster), clockFaults, hasMaintenanceFaults(seed));
+                boolean hadQuorum = runSchedule(new Script(cluster), clockFaults, seed);
                 coverage.recordState(hadQuorum ? RareState.LIVENESS_CHECKED : RareState.NO_QUORUM_LEFT);
             } catch (RuntimeException | AssertionError error) {
                 failure = error;
@@ -61,14 +61,17 @@ public final class RandomRun {
         return Math.floorMod(seed, 10) == 8;
     }
 
-    private static boolean runSchedule(Script script, ClockFaults clockFaults, boolean hasMaintenanceFaults) {
+    private static boolean runSchedule(Script script, ClockFaults clockFaults, long seed) {
         SeededRandom random = script.getCluster().getRandom();
         long electionNanos = script.getCluster().getSettings().timeouts().electionNanos();
         RandomActivity activity = new RandomActivity(script);
-        if (hasMaintenanceFaults) {
+        if (hasMaintenanceFaults(seed)) {
             activity.enableMaintenanceFaults();
         }
         activity.runRandomPrefix();
+        if (Math.floorMod(seed, 10) == 3) {
+            activity.startMassExpiry(new SeededRandom(~seed));
+        }
         int coarsePercent = random.drawChoice(0, 0, 50, 100, 100);
         int lengthFactor = random.drawEvent(20) ? 5 : 1;
         if (coarsePercent > 0) {

@@ -77,7 +77,7 @@ final class RequestGenerator {
     private Operation drawOperation() {
         operationCount++;
         byte[] text = Requests.toBytes(("t" + operationCount).repeat(random.drawEvent(20) ? 150 : 1));
-        // The operations of a batch have different times to live, so the order of their expiry is defined.
+        // The operations of a batch have different times to live, so that it can expire in part.
         long ttlMs =
                 random.drawEvent(ttlRate) ? random.drawChoice(10, 200, 1_000) + operationCount % 8L : Operation.NO_TTL;
         long ifVersion = random.drawEvent(850) ? Operation.ANY_VERSION : random.nextInt(2) * drawRecentIndex();
