@@ -35,7 +35,7 @@ variants that the committed study omits were computed from the same vectors by a
 - The tokenizer library queries a cloud metadata address and sends telemetry unless told not to. We found that in its bytecode
   before the first run. `LocalModel` turns it off before it loads the library.
 - The packaged tokenizer truncates after 126 tokens: texts that differ only later get equal vectors. The tool's description
-  says so.
+  said so; [long texts are now split](mcp-integrity.md).
 
 ## Mixing models
 

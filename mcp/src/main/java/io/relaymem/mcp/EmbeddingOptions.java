@@ -1,7 +1,9 @@
 package io.relaymem.mcp;
 
 import io.relaymem.mcp.embedding.Embedder;
+import io.relaymem.mcp.embedding.EndpointClient;
 import java.net.URI;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -20,7 +22,7 @@ final class EmbeddingOptions {
     @Option(names = "--embedding-model", paramLabel = "NAME", description = "The model at --embedding-url.")
     private @Nullable String modelName;
 
-    Embedder createEmbedder(int dimension) {
+    Embedder createEmbedder(int dimension, Duration retryTimeout) {
         if (baseUrl == null && modelName == null) {
             return Embedder.loadLocalModel(dimension);
         }
@@ -30,7 +32,7 @@ final class EmbeddingOptions {
         if (!baseUrl.toString().matches("https?://.+")) {
             throw new IllegalArgumentException("--embedding-url must start with http:// or https://");
         }
-        return Embedder.connectEndpoint(baseUrl, modelName, readApiKey(), dimension);
+        return Embedder.connectEndpoint(new EndpointClient(baseUrl, modelName, readApiKey(), retryTimeout), dimension);
     }
 
     private static @Nullable String readApiKey() {

@@ -9,6 +9,7 @@ import io.relaymem.client.Query;
 import io.relaymem.client.RelaymemClient;
 import io.relaymem.cluster.option.ConnectionOptions;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,10 @@ import picocli.CommandLine.Spec;
         description =
                 "Serves the tools remember, recall and forget for one namespace, by the Model Context Protocol on standard input and output.")
 public final class McpMain implements Callable<Void> {
-    private static final int PROGRESS_INTERVAL_COUNT = 500;
+    /** How long one text may wait for a rate-limited endpoint. An MCP client has its own timeout for a tool call. */
+    private static final Duration TOOL_RETRY_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final Duration REINDEX_RETRY_TIMEOUT = Duration.ofMinutes(5);
 
     @Spec
     private CommandSpec command;
@@ -48,8 +52,13 @@ public final class McpMain implements Callable<Void> {
 
     @Option(
             names = "--reindex",
-            description = "Embeds the memories that this model has not embedded, replacing their vectors, and exits.")
+            description = "Embeds the memories whose current text this model has not embedded, and exits.")
     private boolean reindex;
+
+    @Option(
+            names = "--replace-vectors",
+            description = "Lets --reindex also replace the vectors that an application wrote.")
+    private boolean replacesVectors;
 
     @Option(
             names = {"-h", "--help"},
@@ -75,30 +84,25 @@ public final class McpMain implements Callable<Void> {
 
     @Override
     public @Nullable Void call() throws IOException, InterruptedException {
+        if (replacesVectors && !reindex) {
+            throw new IllegalArgumentException("--replace-vectors requires --reindex");
+        }
+        Duration retryTimeout = reindex ? REINDEX_RETRY_TIMEOUT : TOOL_RETRY_TIMEOUT;
         String[] addresses = connection.listAddresses();
         try (RelaymemClient client = RelaymemClient.connect(
                 ClientOptions.DEFAULTS.withCredentials(connection.readCredentials()), addresses)) {
             client.count(namespace, Query.list()); // An invalid or forbidden namespace fails the start, not each call.
-            SemanticMemory memory =
-                    new SemanticMemory(client, namespace, embedding.createEmbedder(client.fetchDimension()));
+            SemanticMemory memory = new SemanticMemory(
+                    client, namespace, embedding.createEmbedder(client.fetchDimension(), retryTimeout));
             if (reindex) {
-                reindexMemories(memory);
+                Reindexer reindexer = new Reindexer(
+                        memory, replacesVectors, command.commandLine().getErr()::println);
+                command.commandLine().getOut().println(reindexer.reindexMemories());
             } else {
                 serveTools(new MemoryTools(memory));
             }
         }
         return null;
-    }
-
-    private void reindexMemories(SemanticMemory memory) {
-        long changedCount = memory.reindexMemories(count -> {
-            if (count % PROGRESS_INTERVAL_COUNT == 0) {
-                command.commandLine().getErr().println("reindex: " + count + " memories");
-            }
-        });
-        command.commandLine()
-                .getOut()
-                .println("memories embedded: " + changedCount + ", skipped: " + memory.countUnsearchable());
     }
 
     private static void serveTools(MemoryTools tools) throws IOException, InterruptedException {

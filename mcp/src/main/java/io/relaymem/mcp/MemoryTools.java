@@ -1,28 +1,30 @@
 package io.relaymem.mcp;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.modelcontextprotocol.server.McpServerFeatures.SyncToolSpecification;
 import io.modelcontextprotocol.spec.McpSchema.CallToolRequest;
 import io.modelcontextprotocol.spec.McpSchema.CallToolResult;
 import io.modelcontextprotocol.spec.McpSchema.Tool;
+import io.relaymem.api.Limits;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.WriteResult;
+import io.relaymem.api.parse.RequestErrors;
+import io.relaymem.api.parse.Utf8;
 import io.relaymem.client.Change;
 import io.relaymem.client.Memory;
 import io.relaymem.client.MemoryJson;
 import io.relaymem.client.Query;
+import io.relaymem.mcp.embedding.Embedder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
-import java.util.UUID;
 import java.util.stream.Stream;
 
 /** The tools that {@code tools.json} describes. The SDK has validated their arguments against those schemas. */
@@ -34,9 +36,11 @@ final class MemoryTools {
             .build();
 
     private final SemanticMemory memory;
+    private final VectorVerifier verifier;
 
     MemoryTools(SemanticMemory memory) {
         this.memory = memory;
+        this.verifier = new VectorVerifier(memory);
     }
 
     List<SyncToolSpecification> loadSpecifications() throws IOException {
@@ -66,47 +70,45 @@ final class MemoryTools {
     }
 
     private JsonNode rememberText(JsonNode arguments) {
-        String text = arguments.get("text").asText();
-        String id = arguments
-                .path("id")
-                .asText(UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).toString());
-        Change change = Change.remember(id, text);
-        if (arguments.has("metadata")) {
-            change = change.withMetadata(arguments.get("metadata").toString());
+        String text = readText(arguments, "text");
+        if (Embedder.isBlank(text)) {
+            throw RequestErrors.createInvalid("text must not be blank");
         }
-        if (arguments.has("ttl_seconds")) {
-            change = change.withTtl(
-                    Duration.ofSeconds(arguments.get("ttl_seconds").longValue()));
-        }
-        WriteResult result = memory.applyChange(memory.addEmbedding(change, text, readTags(arguments)));
-        return JSON.createObjectNode().put("id", id).put("version", result.index());
+        FactWriter.Fact fact = new FactWriter.Fact(
+                arguments.path("id").textValue(),
+                text,
+                readTags(arguments),
+                (ObjectNode) arguments.get("metadata"),
+                arguments
+                        .optional("ttl_seconds")
+                        .map(seconds -> Duration.ofSeconds(seconds.longValue()))
+                        .orElse(null));
+        FactWriter.Result result = new FactWriter(memory, fact).storeFact();
+        return addWarnings(
+                JSON.createObjectNode().put("id", result.id()).put("version", result.version()), result.warnings());
     }
 
     private JsonNode recallMemories(JsonNode arguments) {
-        String queryText = arguments.path("query").asText();
-        boolean isList = SemanticMemory.isBlank(queryText);
-        List<String> tags = readTags(arguments);
-        Query query =
-                isList ? Query.list().withTags(tags.toArray(String[]::new)) : memory.createSearch(queryText, tags);
-        if (arguments.has("filter")) {
-            query = query.withFilter(arguments.get("filter").toString());
+        String query = readText(arguments, "query");
+        int limit = arguments.path("limit").asInt(Limits.DEFAULT_RESULT_COUNT);
+        Selection selection = new Selection(
+                readTags(arguments), (ObjectNode) arguments.optional("filter").orElseGet(JSON::createObjectNode));
+        ObjectNode json = JSON.createObjectNode();
+        ArrayNode memories = json.putArray("memories");
+        if (Embedder.isBlank(query)) {
+            Query list = selection.restrictQuery(Query.list()).withLimit(limit);
+            memory.runQuery(list).memories().forEach(listed -> memories.add(encodeMemory(listed)));
+            return json;
         }
-        if (arguments.has("limit")) {
-            query = query.withLimit(arguments.get("limit").intValue());
+        MemorySearch.Result result = new MemorySearch(memory, verifier, query, selection, limit).findMatches();
+        for (MemorySearch.Match match : result.matches()) {
+            ObjectNode encoded = encodeMemory(match.memory());
+            if (match.isWordMatch()) {
+                encoded.put("match", "words").remove("score");
+            }
+            memories.add(encoded);
         }
-        ObjectNode result = JSON.createObjectNode();
-        result.putArray("memories")
-                .addAll(memory.runQuery(query.withAllFields()).memories().stream()
-                        .map(MemoryTools::encodeMemory)
-                        .toList());
-        long unsearchableCount = isList ? 0 : memory.countUnsearchable();
-        if (unsearchableCount > 0) {
-            result.put(
-                    "warning",
-                    "memories not searched, because this model has not embedded them: " + unsearchableCount
-                            + ". A recall without a query lists them, and `relaymem mcp --reindex` embeds them.");
-        }
-        return result;
+        return addWarnings(json, result.warnings());
     }
 
     private JsonNode forgetMemory(JsonNode arguments) {
@@ -115,14 +117,35 @@ final class MemoryTools {
         return JSON.createObjectNode().put("forgotten", result.count() > 0);
     }
 
-    private static JsonNode encodeMemory(Memory recalled) {
+    private static ObjectNode encodeMemory(Memory recalled) {
         return MemoryJson.encodeMemory(recalled)
-                .putPOJO("tags", SemanticMemory.removeModelTags(recalled.tags()))
+                .putPOJO("tags", EmbeddingTags.removeReservedTags(recalled.tags()))
                 .without("vector");
     }
 
+    private static JsonNode addWarnings(ObjectNode result, List<String> warnings) {
+        return warnings.isEmpty() ? result : result.put("warning", String.join(" ", warnings));
+    }
+
+    private static String readText(JsonNode arguments, String field) {
+        String text = arguments.path(field).asText();
+        if (Utf8.encodeText(field, text).length > Limits.MAX_TEXT_BYTES) {
+            throw RequestErrors.createTooLarge(field, Limits.MAX_TEXT_BYTES, "bytes");
+        }
+        return text;
+    }
+
     private static List<String> readTags(JsonNode arguments) {
-        return arguments.path("tags").valueStream().map(JsonNode::asText).toList();
+        List<String> tags = arguments
+                .path("tags")
+                .valueStream()
+                .map(JsonNode::asText)
+                .distinct()
+                .toList();
+        if (!EmbeddingTags.removeReservedTags(tags).equals(tags)) {
+            throw RequestErrors.createInvalid("a tag in tags must not start with " + EmbeddingTags.PREFIX);
+        }
+        return tags;
     }
 
     private static CallToolResult createError(String message) {

@@ -1,133 +1,77 @@
 package io.relaymem.mcp;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.relaymem.api.ErrorCode;
-import io.relaymem.api.Limits;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.WriteResult;
-import io.relaymem.api.parse.RequestErrors;
 import io.relaymem.client.Change;
 import io.relaymem.client.Memory;
-import io.relaymem.client.MemoryFilter;
 import io.relaymem.client.Query;
 import io.relaymem.client.Recall;
 import io.relaymem.client.RelaymemClient;
+import io.relaymem.mcp.EmbeddingTags.VectorState;
 import io.relaymem.mcp.embedding.Embedder;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.LongConsumer;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.Optional;
+import java.util.function.Consumer;
 
-/**
- * One namespace whose vectors are embeddings of the texts. Each such memory has a tag that names the model, and a search
- * requires that tag, so it never compares vectors from different models.
- */
-final class SemanticMemory {
-    private static final String MODEL_TAG_PREFIX = "embedding:";
-    private static final int REINDEX_PAGE_SIZE = 100;
-
-    /** The tokenizer drops all other characters, and the model fails on a text without tokens. */
-    private static final Pattern VISIBLE_CHARACTER = Pattern.compile("[^\\p{C}\\p{Z}\\p{M}\\x{FFFD}]");
-
-    private final RelaymemClient client;
-    private final String namespace;
-    private final Embedder embedder;
-    private final String modelTag;
+/** One namespace whose vectors are embeddings of the texts, as far as {@code tags} says so. */
+record SemanticMemory(RelaymemClient client, String namespace, Embedder embedder, EmbeddingTags tags) {
+    private static final int PAGE_SIZE = 200;
 
     SemanticMemory(RelaymemClient client, String namespace, Embedder embedder) {
-        this.client = client;
-        this.namespace = namespace;
-        this.embedder = embedder;
-        this.modelTag = MODEL_TAG_PREFIX + embedder.getName();
+        this(client, namespace, embedder, new EmbeddingTags(embedder.getName()));
     }
 
-    static boolean isBlank(String text) {
-        return !VISIBLE_CHARACTER.matcher(text).find();
-    }
-
-    static List<String> removeModelTags(List<String> tags) {
-        return tags.stream().filter(tag -> !tag.startsWith(MODEL_TAG_PREFIX)).toList();
-    }
-
-    /** Sets the tags of {@code change}, and the embedding of {@code text}. */
-    Change addEmbedding(Change change, String text, List<String> tags) {
-        return change.withTags(addModelTag(tags)).withVector(embedText("text", text));
-    }
-
-    Query createSearch(String query, List<String> tags) {
-        return Query.search(embedText("query", query)).withTags(addModelTag(tags));
+    /** Returns whether a conditional write failed because the memory has changed or is gone. */
+    static boolean isConflict(RequestException failure) {
+        return failure.getCode() == ErrorCode.VERSION_MISMATCH || failure.getCode() == ErrorCode.NOT_FOUND;
     }
 
     WriteResult applyChange(Change change) {
         return client.write(namespace, change);
     }
 
+    Optional<Memory> getMemory(String id) {
+        return client.get(namespace, id);
+    }
+
+    /** Returns the memories with all their fields. */
     Recall runQuery(Query query) {
-        return client.recall(namespace, query);
+        return client.recall(namespace, query.withAllFields());
     }
 
-    /** Returns the number of memories that a search cannot find, because this model has not embedded them. */
-    long countUnsearchable() {
-        return client.count(namespace, listUnsearchable()).count();
+    long countMemories(Query list) {
+        return client.count(namespace, list).count();
     }
 
-    /** Embeds the unsearchable memories, oldest first, so that they keep their order. Returns how many it changed. */
-    long reindexMemories(LongConsumer onProgress) {
-        List<String> ids = new ArrayList<>();
+    /** Visits the pages of {@code list} until it has seen {@code maxCount} memories. Returns whether it saw all. */
+    boolean visitMemories(Query list, long maxCount, Consumer<Memory> visitor) {
         String cursor = null;
+        long visitedCount = 0;
         do {
-            Recall page =
-                    runQuery(listUnsearchable().withLimit(REINDEX_PAGE_SIZE).withCursor(cursor));
-            page.memories().forEach(memory -> ids.add(memory.id()));
+            Recall page = runQuery(list.withLimit(PAGE_SIZE).withCursor(cursor));
+            page.memories().forEach(visitor);
+            visitedCount += page.memories().size();
             cursor = page.cursor();
-        } while (cursor != null);
-        long changedCount = 0;
-        for (String id : ids.reversed()) {
-            if (client.get(namespace, id).filter(this::tryReindex).isPresent()) {
-                onProgress.accept(++changedCount);
-            }
-        }
-        return changedCount;
+        } while (cursor != null && visitedCount < maxCount);
+        return cursor == null;
     }
 
-    /** Skips a memory that has a blank text or no room for the model's tag, or that another client has just changed. */
-    private boolean tryReindex(Memory memory) {
-        List<String> tags = removeModelTags(memory.tags());
-        if (isBlank(memory.text()) || tags.size() == Limits.MAX_TAG_COUNT) {
-            return false;
+    /**
+     * Returns the vector to store in {@code stored}, whose text has {@code embedding}. An application's vector is never
+     * replaced: it is returned if it equals {@code embedding}, and otherwise nothing is.
+     */
+    Optional<float[]> selectVector(Memory stored, float[] embedding) {
+        if (tags.classifyVector(stored) != VectorState.FOREIGN) {
+            return Optional.of(embedding);
         }
-        try {
-            applyChange(addEmbedding(Change.update(memory.id()), memory.text(), tags)
-                    .ifVersion(memory.version()));
-            return true;
-        } catch (RequestException e) {
-            if (e.getCode() == ErrorCode.VERSION_MISMATCH || e.getCode() == ErrorCode.NOT_FOUND) {
-                return false;
-            }
-            throw e;
-        }
+        return Optional.ofNullable(stored.vector()).filter(_ -> EmbeddingTags.hasVector(stored, embedding));
     }
 
-    private Query listUnsearchable() {
-        return Query.list().withFilter(new MemoryFilter().withoutTags(modelTag));
-    }
-
-    private float[] embedText(String field, String text) {
-        if (isBlank(text)) {
-            throw RequestErrors.createInvalid(field + " must not be blank");
-        }
-        if (text.getBytes(UTF_8).length > Limits.MAX_TEXT_BYTES) {
-            throw RequestErrors.createTooLarge(field, Limits.MAX_TEXT_BYTES, "bytes");
-        }
-        return embedder.embedText(text);
-    }
-
-    private String[] addModelTag(List<String> tags) {
-        if (!removeModelTags(tags).equals(tags)) {
-            throw RequestErrors.createInvalid("a tag in tags must not start with " + MODEL_TAG_PREFIX);
-        }
-        return Stream.concat(tags.stream(), Stream.of(modelTag)).toArray(String[]::new);
+    /** Returns an update that gives {@code stored} the {@code vector} of its text, and the tags that say so. */
+    Change createVectorUpdate(Memory stored, float[] vector) {
+        return Change.update(stored.id())
+                .withVector(vector)
+                .withTags(tags.addReservedTags(stored.tags(), stored.text(), vector)
+                        .toArray(String[]::new));
     }
 }

@@ -1,0 +1,102 @@
+package io.relaymem.mcp;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.relaymem.api.Limits;
+import io.relaymem.client.Memory;
+import io.relaymem.mcp.embedding.Vectors;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The reserved tags that say what a memory's vector represents. {@code embedding:MODEL} names the model, and a search
+ * requires it. {@code embedding:#VECTOR.TEXT} holds a hash of each, which reveals a later change by another client.
+ */
+final class EmbeddingTags {
+    static final String PREFIX = "embedding:";
+
+    private static final String FINGERPRINT_PREFIX = PREFIX + "#";
+    private static final int HASH_DIGIT_COUNT = 16;
+
+    /** Allows for the rounding differences between two embeddings of one text. */
+    private static final double MIN_EQUAL_SIMILARITY = 0.999;
+
+    /** What the tags prove about a memory's vector. */
+    enum VectorState {
+        /** This model's embedding of the current text. */
+        CURRENT,
+        /** Tagged with this model but without a fingerprint, so only embedding the text again verifies it. */
+        UNVERIFIED,
+        /** Absent, or the embedding of an earlier text or by another model. */
+        OUTDATED,
+        /** Written by an application, or its tags were replaced. */
+        FOREIGN
+    }
+
+    private final String modelTag;
+
+    EmbeddingTags(String modelName) {
+        modelTag = PREFIX + modelName;
+    }
+
+    static List<String> removeReservedTags(List<String> tags) {
+        return tags.stream().filter(tag -> !tag.startsWith(PREFIX)).toList();
+    }
+
+    static boolean hasVector(Memory memory, float[] embedding) {
+        return memory.vector() != null && Vectors.computeSimilarity(memory.vector(), embedding) >= MIN_EQUAL_SIMILARITY;
+    }
+
+    String getModelTag() {
+        return modelTag;
+    }
+
+    /** {@code memory} must have been recalled with all fields. */
+    VectorState classifyVector(Memory memory) {
+        float[] vector = memory.vector();
+        List<String> tags = memory.tags();
+        if (vector == null) {
+            return VectorState.OUTDATED;
+        }
+        if (hasTagWithPrefix(tags, FINGERPRINT_PREFIX)) {
+            String vectorPart = formatVectorPart(vector);
+            if (!hasTagWithPrefix(tags, vectorPart)) {
+                return VectorState.FOREIGN;
+            }
+            boolean isCurrent = tags.contains(modelTag) && tags.contains(vectorPart + hashText(memory.text()));
+            return isCurrent ? VectorState.CURRENT : VectorState.OUTDATED;
+        }
+        if (tags.contains(modelTag)) {
+            return VectorState.UNVERIFIED;
+        }
+        return hasTagWithPrefix(tags, PREFIX) ? VectorState.OUTDATED : VectorState.FOREIGN;
+    }
+
+    /** Replaces the reserved tags in {@code tags}. It omits the fingerprint if that would exceed the limit on tags. */
+    List<String> addReservedTags(List<String> tags, String text, float[] vector) {
+        List<String> result = new ArrayList<>(removeReservedTags(tags));
+        result.add(modelTag);
+        if (result.size() < Limits.MAX_TAG_COUNT) {
+            result.add(formatVectorPart(vector) + hashText(text));
+        }
+        return result;
+    }
+
+    private static boolean hasTagWithPrefix(List<String> tags, String prefix) {
+        return tags.stream().anyMatch(tag -> tag.startsWith(prefix));
+    }
+
+    private static String formatVectorPart(float[] vector) {
+        Hasher hasher = Hashing.sha256().newHasher();
+        for (float component : vector) {
+            hasher.putFloat(component + 0f); // A JSON tool may turn -0.0 into 0.
+        }
+        return FINGERPRINT_PREFIX + hasher.hash().toString().substring(0, HASH_DIGIT_COUNT) + ".";
+    }
+
+    private static String hashText(String text) {
+        return Hashing.sha256().hashString(text, UTF_8).toString().substring(0, HASH_DIGIT_COUNT);
+    }
+}

@@ -1,0 +1,86 @@
+package io.relaymem.mcp.embedding;
+
+import ai.djl.huggingface.tokenizers.HuggingFaceTokenizer;
+import java.text.Normalizer;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * What the local model can read. Its tokenizer maps every unknown word to one token and drops combining marks, so
+ * different texts could otherwise get equal vectors.
+ */
+final class Vocabulary {
+    private static final String UNKNOWN_TOKEN = "[UNK]";
+    private static final String NON_LATIN_LETTER = "[\\p{L}&&\\P{IsLatin}&&\\P{IsCommon}]";
+    private static final String VIETNAMESE_LETTER = "[\\x{1EA0}-\\x{1EF9}ƠơƯư]";
+    private static final int REGIONAL_INDICATOR_A = 0x1F1E6;
+
+    /** A text is unsupported if at least one of this many words is foreign. */
+    private static final int WORDS_PER_FOREIGN_WORD = 3;
+
+    private static final Pattern FLAG = Pattern.compile("[\\x{1F1E6}-\\x{1F1FF}]{2}");
+    private static final Pattern SYMBOL = Pattern.compile("[\\p{S}\\p{P}\\p{No}&&[^\\p{ASCII}\\x{FFFD}]]");
+    private static final Pattern WORD = Pattern.compile("\\p{L}[\\p{L}\\p{M}]*");
+    private static final Pattern FOREIGN_LETTERS = Pattern.compile(NON_LATIN_LETTER + "{2}|" + VIETNAMESE_LETTER);
+
+    /** Matches decomposed text. Outside the Latin script, a mark is often a vowel or changes the consonant. */
+    private static final Pattern DROPPED_CHARACTER =
+            Pattern.compile("[\\p{Co}\\p{Cn}]|" + NON_LATIN_LETTER + "\\p{Mn}");
+
+    private final HuggingFaceTokenizer tokenizer;
+
+    /** {@code tokenizer} must neither truncate nor pad. */
+    Vocabulary(HuggingFaceTokenizer tokenizer) {
+        this.tokenizer = tokenizer;
+    }
+
+    int countTokens(String text) {
+        return tokenizer.tokenize(text).size();
+    }
+
+    /** Replaces each unknown symbol, such as an emoji, by its English name, and rejects any other unreadable text. */
+    String prepareText(String text) {
+        String withoutFlags = FLAG.matcher(text).replaceAll(flag -> " " + getCountryName(flag.group()) + " flag ");
+        String prepared = SYMBOL.matcher(withoutFlags)
+                .replaceAll(symbol -> Matcher.quoteReplacement(nameIfUnknown(symbol.group())));
+        if (isForeignLanguage(text)
+                || hasUnknownToken(prepared)
+                || DROPPED_CHARACTER
+                        .matcher(Normalizer.normalize(text, Normalizer.Form.NFD))
+                        .find()) {
+            throw new UnsupportedTextException("the local model reads English, and cannot read some of these words");
+        }
+        return prepared;
+    }
+
+    private String nameIfUnknown(String symbol) {
+        return hasUnknownToken(symbol) || countTokens(symbol) == 0
+                ? " " + Character.getName(symbol.codePointAt(0)) + " "
+                : symbol;
+    }
+
+    private boolean hasUnknownToken(String text) {
+        return tokenizer.tokenize(text).contains(UNKNOWN_TOKEN);
+    }
+
+    /** The tokenizer spells many scripts letter by letter, and the model then finds unrelated texts similar. */
+    private static boolean isForeignLanguage(String text) {
+        List<String> words = WORD.matcher(Normalizer.normalize(text, Normalizer.Form.NFC))
+                .results()
+                .map(MatchResult::group)
+                .toList();
+        long foreignCount = words.stream().filter(FOREIGN_LETTERS.asPredicate()).count();
+        return foreignCount > 0 && foreignCount * WORDS_PER_FOREIGN_WORD >= words.size();
+    }
+
+    private static String getCountryName(String flag) {
+        String countryCode = flag.codePoints()
+                .mapToObj(indicator -> Character.toString('A' + indicator - REGIONAL_INDICATOR_A))
+                .collect(Collectors.joining());
+        return Locale.of("", countryCode).getDisplayCountry(Locale.ENGLISH);
+    }
+}

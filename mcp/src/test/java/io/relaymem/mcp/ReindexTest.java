@@ -1,0 +1,196 @@
+package io.relaymem.mcp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.relaymem.client.Change;
+import io.relaymem.client.Memory;
+import io.relaymem.cluster.support.Polling;
+import io.relaymem.mcp.MockEmbeddingEndpoint.Refusal;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReindexTest extends SharedNamespaceFixture {
+    private MockEmbeddingEndpoint endpoint;
+    private Path outputFile;
+
+    @BeforeEach
+    void startEndpoint(@TempDir Path directory) throws IOException {
+        endpoint = new MockEmbeddingEndpoint();
+        outputFile = directory.resolve("output.txt");
+    }
+
+    @AfterEach
+    void stopEndpoint() {
+        endpoint.close();
+    }
+
+    @Test
+    void skipsAndNamesRejectedTextsAndChangesNothingElse() throws Exception {
+        try (McpAgent agent = McpAgent.connect(cluster, NAMESPACE, endpoint.listOptions())) {
+            for (String id : List.of("oldest", "edited", "retagged", "replaced")) {
+                agent.callTool("remember", "{'id':'" + id + "','text':'aaa'}");
+            }
+            applyChanges(
+                    Change.update("edited").withText("zzz"),
+                    Change.update("retagged").withTags("t"),
+                    Change.update("replaced").withVector(createApplicationVector()),
+                    Change.remember("plain", "bbb")
+                            .withTags("t")
+                            .withMetadata("{\"n\":1e400}")
+                            .withTtl(Duration.ofHours(1)));
+            applyChanges(Change.remember("rejected", MockEmbeddingEndpoint.REFUSED_TEXT));
+            applyChanges(Change.remember("crashing", "crash"), Change.remember("zero", "123"));
+            applyChanges(Change.remember("own", "ccc").withVector(createApplicationVector()));
+            applyChanges(Change.remember("later", "ddd"));
+            agent.callTool("remember", "{'id':'newest','text':'eee'}");
+            List<Memory> before = listMemories();
+            endpoint.setInterceptor(text -> text.equals("crash") ? new Refusal(500, null) : null);
+
+            assertThat(runReindex(0))
+                    .contains("memories embedded: 4, skipped: 5", "the mock refuses")
+                    .contains("\"rejected\"", "\"crashing\"", "\"zero\"", "\"own\"", "\"replaced\"");
+
+            assertOnlyEmbeddingsChanged(before);
+            assertThat(getMemory("oldest").version()).isEqualTo(before.getLast().version());
+            assertThat(getMemory("own").vector()).isEqualTo(createApplicationVector());
+            assertThat(getMemory("replaced").vector()).isEqualTo(createApplicationVector());
+            assertThat(agent.recallTexts("{'query':'z'}")).hasSize(6).startsWith("zzz");
+        }
+        List<Memory> reindexed = listMemories();
+        assertThat(runReindex(0)).contains("memories embedded: 0, skipped: 5");
+        assertThat(listMemories()).usingRecursiveComparison().isEqualTo(reindexed);
+        assertThat(runReindex(0, "--replace-vectors")).contains("memories embedded: 2, skipped: 3");
+    }
+
+    @Test
+    void obeysRetryAfterInSecondsAndAsADate() throws Exception {
+        applyChanges(Change.remember("m1", "aaa"));
+        List<Long> requestNanos = new CopyOnWriteArrayList<>();
+        endpoint.setInterceptor(_ -> {
+            requestNanos.add(System.nanoTime());
+            return switch (requestNanos.size()) {
+                case 1 -> new Refusal(429, "2");
+                case 2 ->
+                    new Refusal(
+                            503,
+                            DateTimeFormatter.RFC_1123_DATE_TIME.format(
+                                    ZonedDateTime.now(ZoneOffset.UTC).plusSeconds(3)));
+                default -> null;
+            };
+        });
+
+        assertThat(runReindex(0)).contains("memories embedded: 1, skipped: 0");
+
+        assertThat(requestNanos).hasSize(3);
+        for (int i = 1; i < requestNanos.size(); i++) {
+            assertThat(Duration.ofNanos(requestNanos.get(i) - requestNanos.get(i - 1)))
+                    .isGreaterThanOrEqualTo(Duration.ofSeconds(2));
+        }
+    }
+
+    @Test
+    void keepsConcurrentChanges() throws Exception {
+        applyChanges(Change.remember("changed", "aaa"), Change.remember("deleted", "bbb"));
+        endpoint.setInterceptor(text -> {
+            applyChanges(
+                    text.equals("aaa")
+                            ? Change.update("changed").withText("zzz").withTags("t")
+                            : Change.forget("deleted"));
+            return null;
+        });
+
+        assertThat(runReindex(0)).contains("memories embedded: 0, skipped: 2", "\"changed\"", "\"deleted\"");
+
+        assertThat(listMemories()).map(Memory::text).containsExactly("zzz");
+        assertThat(getMemory("changed").tags()).containsExactly("t");
+        assertThat(getMemory("changed").vector()).isNull();
+    }
+
+    @Test
+    void endpointOutageStopsTheRunAndKeepsItsProgressAndTheOrder() throws Exception {
+        applyChanges(Change.remember("a", "aaa"), Change.remember("b", "bbb"), Change.remember("c", "ccc"));
+        List<Memory> before = listMemories();
+        AtomicInteger requestCount = new AtomicInteger();
+        endpoint.setInterceptor(_ -> requestCount.incrementAndGet() > 1 ? new Refusal(429, "86400") : null);
+
+        assertThat(runReindex(1)).contains("stopped at id \"b\"", "memories embedded: 1,", "retry after 86");
+
+        assertThat(requestCount).hasValue(2);
+        assertOnlyEmbeddingsChanged(before);
+        endpoint.setInterceptor(_ -> null);
+        assertThat(runReindex(0)).contains("memories embedded: 2, skipped: 0");
+    }
+
+    @Test
+    void terminationDuringTheWritesKeepsTheOrder() throws Exception {
+        applyChanges(IntStream.range(0, 300)
+                .mapToObj(i -> Change.remember("m" + i, "aaa"))
+                .toArray(Change[]::new));
+        List<Memory> before = listMemories();
+        Process process = startReindex();
+        try {
+            Polling.waitUntil(
+                    "the first write",
+                    McpAgent.TIMEOUT,
+                    () -> getMemory(before.getLast().id()).vector() != null);
+        } finally {
+            process.destroy();
+            waitForExit(process);
+        }
+
+        assertOnlyEmbeddingsChanged(before);
+    }
+
+    private void assertOnlyEmbeddingsChanged(List<Memory> before) {
+        List<Memory> after = listMemories();
+        assertThat(after)
+                .usingRecursiveComparison()
+                .ignoringFields("version", "vector", "tags")
+                .isEqualTo(before);
+        assertThat(listApplicationTags(after)).isEqualTo(listApplicationTags(before));
+    }
+
+    private static List<List<String>> listApplicationTags(List<Memory> memories) {
+        return memories.stream()
+                .map(memory -> EmbeddingTags.removeReservedTags(memory.tags()))
+                .toList();
+    }
+
+    private String runReindex(int expectedExitCode, String... options) throws IOException, InterruptedException {
+        int exitCode = waitForExit(startReindex(options));
+        String output = Files.readString(outputFile);
+        assertThat(exitCode).as(output).isEqualTo(expectedExitCode);
+        return output;
+    }
+
+    private Process startReindex(String... options) throws IOException {
+        ProcessBuilder builder = new ProcessBuilder().redirectErrorStream(true).redirectOutput(outputFile.toFile());
+        builder.command().addAll(McpAgent.createCommand(cluster, NAMESPACE, endpoint.listOptions()));
+        builder.command().add("--reindex");
+        builder.command().addAll(List.of(options));
+        builder.environment().putAll(MockEmbeddingEndpoint.ENVIRONMENT);
+        return builder.start();
+    }
+
+    private static int waitForExit(Process process) throws InterruptedException {
+        try {
+            assertThat(process.waitFor(McpAgent.TIMEOUT)).isTrue();
+            return process.exitValue();
+        } finally {
+            process.destroyForcibly();
+        }
+    }
+}

@@ -1,0 +1,151 @@
+package io.relaymem.mcp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.relaymem.api.Limits;
+import io.relaymem.client.Change;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A score is reported only for vectors that represent the query and the memory's current text. */
+class VectorValidityTest extends SharedNamespaceFixture {
+    private static final String UNRELATED_TEXT = "The user plays the violin.";
+
+    @AutoClose
+    private McpAgent agent;
+
+    @BeforeAll
+    void connectAgent() {
+        agent = McpAgent.connect(cluster, NAMESPACE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void textThatAnotherClientChangedMatchesOnlyByItsNewWords(boolean hasFingerprint) throws IOException {
+        rememberTexts(agent, UNRELATED_TEXT);
+        agent.callTool("remember", "{'id':'m1','text':'The user lives in Paris.'}");
+        if (!hasFingerprint) {
+            removeFingerprint("m1");
+        }
+        String oldQuery = "{'query':'The user lives in Paris.','limit':1}";
+        assertThat(agent.callTool("recall", oldQuery).at("/memories/0/score").asDouble())
+                .isGreaterThan(0.999);
+
+        applyChanges(Change.update("m1").withText("Allergic to peanuts."));
+
+        JsonNode result = agent.callTool("recall", oldQuery);
+        assertThat(result.findValuesAsText("text")).containsExactly(UNRELATED_TEXT);
+        assertThat(result.get("warning").asText()).contains(": 1.", "--reindex");
+        assertFirstIsWordMatch("{'query':'Peanuts'}", "Allergic to peanuts.");
+    }
+
+    @Test
+    void vectorThatAnotherClientReplacedGetsNoScore() throws IOException {
+        agent.callTool("remember", "{'id':'m1','text':'likes tea'}");
+        applyChanges(Change.update("m1").withVector(createApplicationVector()));
+
+        assertThat(agent.recallTexts("{'query':'like'}")).isEmpty();
+        assertFirstIsWordMatch("{'query':'tea'}", "likes tea");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "讨厌芹菜, 讨厌榴莲",
+        "The user said that she hates 芹, The user said that she hates 榴",
+        "The user asked what to do with がき, The user asked what to do with かぎ",
+        "Любит чай, Боится собак",
+        "ชอบกาแฟ, กลัวสุนัข",
+        "Tôi thích dưa, Tôi thích dừa"
+    })
+    void unreadableTextsMatchOnlyByTheirWords(String first, String second) throws IOException {
+        rememberTexts(agent, first, UNRELATED_TEXT);
+        JsonNode result = agent.callTool("remember", "{'text':'" + second + "'}");
+
+        assertThat(agent.recallTexts("{'query':'" + second + "'}")).containsExactly(second);
+        assertFirstIsWordMatch("{'query':'" + second + "'}", second);
+        assertThat(agent.recallTexts("{'query':'music'}")).containsExactly(UNRELATED_TEXT);
+        assertThat(result.get("warning").asText()).contains("only by its exact words");
+    }
+
+    @Test
+    void wordMatchesObeyTagsAndFilters() throws IOException {
+        agent.callTool("remember", "{'text':'Ann 讨厌榴莲','tags':['a'],'metadata':{'n':1}}");
+        agent.callTool("remember", "{'text':'Ann 喜欢榴莲','tags':['b'],'metadata':{'n':2}}");
+
+        for (String query : List.of("榴莲", "ann")) {
+            for (String selection :
+                    List.of("'tags':['a']", "'filter':{'tags':{'none':['b']}}", "'filter':{'metadata':{'n':1}}")) {
+                assertThat(agent.recallTexts("{'query':'" + query + "'," + selection + "}"))
+                        .containsExactly("Ann 讨厌榴莲");
+            }
+        }
+    }
+
+    @Test
+    void emojiAreComparedByTheirNames() throws IOException {
+        rememberTexts(agent, "Loves 🍕", "Loves 🐕", "Loves 🇩🇪", "Loves 🇯🇵");
+
+        assertThat(agent.recallTexts("{'query':'pizza','limit':1}")).containsExactly("Loves 🍕");
+        assertThat(agent.recallTexts("{'query':'🐶','limit':1}")).containsExactly("Loves 🐕");
+        assertThat(agent.recallTexts("{'query':'Tokyo','limit':1}")).containsExactly("Loves 🇯🇵");
+    }
+
+    @Test
+    void endOfALongTextOrQueryCounts() throws IOException {
+        String prefix = "The meeting notes cover the budget and the schedule. ".repeat(15);
+        assertEndCounts(agent, prefix + "The user has a beagle.", prefix + "The user is allergic to peanuts.");
+
+        assertThat(agent.recallTexts("{'query':'peanut allergy'}").getFirst()).endsWith("peanuts.");
+        assertThat(agent.recallTexts("{'query':'dog'}").getFirst()).endsWith("beagle.");
+    }
+
+    @Test
+    void endCountsAlthoughTheEndpointTruncatesSilently() throws IOException {
+        try (MockEmbeddingEndpoint endpoint = new MockEmbeddingEndpoint();
+                McpAgent other = McpAgent.connect(cluster, NAMESPACE, endpoint.listOptions())) {
+            String prefix = "a ".repeat(MockEmbeddingEndpoint.MAX_INPUT_LENGTH);
+            assertEndCounts(other, prefix + "b ".repeat(50), prefix + "c ".repeat(50));
+        }
+    }
+
+    @Test
+    void textsWithoutWordBoundariesAndFullTagSetsAreFound() throws IOException {
+        List<String> tags = IntStream.range(1, Limits.MAX_TAG_COUNT)
+                .mapToObj(i -> "'t" + i + "'")
+                .toList();
+        for (String text :
+                List.of("x".repeat(Limits.MAX_TEXT_BYTES), "?".repeat(300), " ".repeat(3_000) + "tea ".repeat(200))) {
+            agent.callTool("remember", "{'text':'" + text + "','tags':" + tags + "}");
+
+            assertThat(agent.recallTexts("{'query':'" + text + "','limit':1}")).containsExactly(text);
+        }
+    }
+
+    private static void assertEndCounts(McpAgent caller, String first, String second) throws IOException {
+        rememberTexts(caller, first, second);
+
+        assertThat(caller.recallTexts("{'query':'" + first + "'}")).containsExactly(first, second);
+        assertThat(caller.recallTexts("{'query':'" + second + "'}")).containsExactly(second, first);
+    }
+
+    private void assertFirstIsWordMatch(String arguments, String expectedText) throws IOException {
+        JsonNode first = agent.callTool("recall", arguments).at("/memories/0");
+        assertThat(first.path("text").asText()).isEqualTo(expectedText);
+        assertThat(first.path("match").asText()).isEqualTo("words");
+        assertThat(first.has("score")).isFalse();
+    }
+
+    private static void rememberTexts(McpAgent caller, String... texts) throws IOException {
+        for (String text : texts) {
+            caller.callTool("remember", "{'text':'" + text + "'}");
+        }
+    }
+}
