@@ -581,17 +581,9 @@
   rule: No load shortens the retention of request ids
   test: scenario.WriteOutcomeTest#retryOfAnEvictedRequestIdIsRefused
   edits:
-    - in: engine.store.RequestIdTable
-      from: "oldestTimestampMs < timestampMs - settings.requestIdRetentionMs() &&"
+    - in: engine.store.RequestIdPartition
+      from: "policy.isResultRetentionOver(oldestTimestampMs) &&"
       to: ""
-
-- name: evicted_id_is_new
-  rule: An evicted UUIDv7 request id is refused
-  test: scenario.WriteOutcomeTest#retryOfAnEvictedRequestIdIsRefused
-  edits:
-    - in: engine.WriteApplier
-      from: "requestTimeMs <= requestIds.getEvictedRequestTimeMs()"
-      to: "false"
 
 - name: hung_read_ignored
   rule: A leader that cannot read its snapshot steps down

@@ -7,9 +7,11 @@ import io.relaymem.engine.store.RequestIdTable;
 /**
  * The sizes of an engine's state.
  *
- * @param logicalBytes what counts towards {@code maxMemoryBytes}
+ * @param logicalBytes what the memories count towards {@code maxMemoryBytes}
  * @param offHeapBytes the native memory in use, including indexes and request ids
  * @param requestIdAgeMs the age of the oldest request id at the last write, in whole-second precision
+ * @param fingerprintCount the known request ids that are no UUIDv7
+ * @param fingerprintBytes what those count towards {@code maxMemoryBytes}
  */
 public record EngineStatistics(
         long memoryCount,
@@ -19,7 +21,9 @@ public record EngineStatistics(
         long offHeapBytes,
         long requestIdCount,
         long requestIdBytes,
-        long requestIdAgeMs) {
+        long requestIdAgeMs,
+        long fingerprintCount,
+        long fingerprintBytes) {
     static EngineStatistics of(EngineState state) {
         MemoryStore memories = state.getMemories();
         RequestIdTable requestIds = state.getRequestIds();
@@ -29,8 +33,10 @@ public record EngineStatistics(
                 memories.getLogicalBytes(),
                 state.getSettings().maxMemoryBytes(),
                 state.getAllocatedBytes(),
-                requestIds.getEntryCount(),
+                requestIds.getResultCount(),
                 requestIds.getLogicalBytes(),
-                Math.max(0, state.getLastTimestampMs() - requestIds.getOldestTimestampMs()));
+                Math.max(0, state.getLastTimestampMs() - requestIds.getOldestTimestampMs()),
+                requestIds.getFingerprintCount(),
+                requestIds.getFingerprintBytes());
     }
 }

@@ -249,7 +249,7 @@ public final class MemoryEngine implements AutoCloseable {
         snapshots.releaseFinishedSnapshot();
         // A write frees more than it stores, so garbage cannot take the memory in use beyond max-memory.
         current.getMemories().freeGarbage(2L * commandLength, RECLAIMED_BYTES_PER_ENTRY + 2L * commandLength);
-        current.getRequestIds().getEntries().freeDiscardedPages(RECLAIMED_BYTES_PER_ENTRY);
+        current.getRequestIds().freeDiscardedPages(RECLAIMED_BYTES_PER_ENTRY);
         current.getMemories().compactForWrite(commandLength);
         return current;
     }

@@ -71,7 +71,8 @@ final class Transaction {
         this.namespace = memories.findNamespace(namespaceName);
     }
 
-    WriteStatus execute(List<Mutation> mutations) {
+    /** {@code fingerprintBytes} is what the request id adds to the bytes that count towards max-memory. */
+    WriteStatus execute(List<Mutation> mutations, int fingerprintBytes) {
         for (int i = 0; i < mutations.size(); i++) {
             if (mutations.get(i).isForgetAll()) {
                 forgetAll(mutations.get(i));
@@ -83,9 +84,7 @@ final class Transaction {
                 return status;
             }
         }
-        // A write that frees space succeeds even if the limit was lowered below the current size.
-        long addedBytes = computeAddedBytes();
-        if (addedBytes > 0 && addedBytes > state.getSettings().maxMemoryBytes() - memories.getLogicalBytes()) {
+        if (!state.canAddBytes(computeAddedBytes() + fingerprintBytes)) {
             count = 0;
             return WriteStatus.MEMORY_FULL;
         }

@@ -1,10 +1,9 @@
 package io.relaymem.engine;
 
-import static io.relaymem.engine.offheap.NativeMemory.NULL;
-
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.store.EngineState;
-import io.relaymem.engine.store.RequestIdEntry;
+import io.relaymem.engine.store.EvictionPolicy;
+import io.relaymem.engine.store.FirstResult;
 import io.relaymem.engine.store.RequestIdTable;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -20,34 +19,51 @@ record WriteApplier(EngineState state, long epoch, long index, long timestampMs)
             return createResult(WriteStatus.INVALID_COMMAND, 0);
         }
         RequestIdTable requestIds = state.getRequestIds();
-        long entry = requestIds.findEntry(command.requestKey());
-        if (entry != NULL) {
-            return RequestIdEntry.hasSameContent(entry, command)
-                    ? readResult(entry)
+        EvictionPolicy policy = new EvictionPolicy(
+                state.getSettings(), timestampMs, state.getWallOffset().toWallClockMs(timestampMs));
+        FirstResult first = requestIds.findResult(command);
+        if (command.version() != Command.VERSION_2) {
+            requestIds.evictResults(command, index, policy);
+        } else if (first == null) {
+            requestIds.evictVersion2Results(policy);
+        }
+        if (first != null) {
+            return first.hasSameContent()
+                    ? new ApplyResult(first.status(), first.epoch(), first.index(), first.count())
                     : createResult(WriteStatus.REQUEST_ID_CONFLICT, 0);
         }
-        requestIds.evictEntries(timestampMs, state.getSettings());
+        if (requestIds.mayBeEvicted(command, policy)) {
+            return createResult(WriteStatus.REQUEST_ID_EXPIRED, computeAgeSeconds(command, policy.wallClockMs()));
+        }
+        return applyNewCommand(command);
+    }
+
+    private ApplyResult applyNewCommand(Command command) {
+        RequestIdTable requestIds = state.getRequestIds();
         WriteStatus admission = admitRequestId(command.requestTimeMs());
         if (admission != WriteStatus.OK) {
             return createResult(admission, 0);
         }
         Transaction transaction = new Transaction(state, command, index, timestampMs);
-        WriteStatus status = transaction.execute(command.mutations());
+        int fingerprintBytes = RequestIdTable.getFingerprintBytes(command);
+        WriteStatus status = transaction.execute(command.mutations(), fingerprintBytes);
+        boolean isUnchanged = status != WriteStatus.OK || transaction.getCount() == 0;
+        if (isUnchanged && !state.canAddBytes(fingerprintBytes)) {
+            return createResult(WriteStatus.MEMORY_FULL, 0);
+        }
         if (status != WriteStatus.MEMORY_FULL) {
-            requestIds.addEntry(command, timestampMs, status.getCode(), epoch, index, transaction.getCount());
+            requestIds.addResult(command, timestampMs, status.getCode(), epoch, index, transaction.getCount());
         }
         return createResult(status, transaction.getCount());
     }
 
     private WriteStatus admitRequestId(long requestTimeMs) {
         RequestIdTable requestIds = state.getRequestIds();
-        if (requestTimeMs != Command.NO_REQUEST_TIME && requestTimeMs <= requestIds.getEvictedRequestTimeMs()) {
-            return WriteStatus.REQUEST_ID_EXPIRED;
-        }
+
         if (requestTimeMs > state.getWallOffset().toLatestWallClockMs(timestampMs) + MAX_REQUEST_TIME_LEAD_MS) {
             return WriteStatus.REQUEST_ID_IN_FUTURE;
         }
-        return requestIds.getEntryCount() < state.getSettings().maxRequestIdCount()
+        return requestIds.getResultCount() < state.getSettings().maxRequestIdCount()
                 ? WriteStatus.OK
                 : WriteStatus.OVERLOADED;
     }
@@ -56,11 +72,8 @@ record WriteApplier(EngineState state, long epoch, long index, long timestampMs)
         return new ApplyResult(status.getCode(), epoch, index, count);
     }
 
-    private static ApplyResult readResult(long entry) {
-        return new ApplyResult(
-                RequestIdEntry.getStatus(entry),
-                RequestIdEntry.getEpoch(entry),
-                RequestIdEntry.getIndex(entry),
-                RequestIdEntry.getCount(entry));
+    private static int computeAgeSeconds(Command command, long wallClockMs) {
+        long ageMs = command.requestTimeMs() == Command.NO_REQUEST_TIME ? 0 : wallClockMs - command.requestTimeMs();
+        return Math.clamp(Duration.ofMillis(ageMs).toSeconds(), 0, Integer.MAX_VALUE);
     }
 }

@@ -4,6 +4,8 @@ import io.relaymem.api.ErrorCode;
 import io.relaymem.api.Operation;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.WriteRequest;
+import io.relaymem.engine.format.Command;
+import io.relaymem.engine.format.Uuid7;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
@@ -18,6 +20,9 @@ public enum WriteStatus {
     MEMORY_FULL,
     OVERLOADED,
     INVALID_COMMAND;
+
+    /** A correct cluster clock evicts no UUIDv7 that is younger. */
+    private static final int MIN_EVICTED_AGE_SECONDS = 300;
 
     private static final List<WriteStatus> VALUES = List.of(values());
 
@@ -45,9 +50,7 @@ public enum WriteStatus {
                 new RequestException(
                         ErrorCode.REQUEST_ID_CONFLICT, requestId + " was already used for a write with other contents");
             case REQUEST_ID_EXPIRED ->
-                new RequestException(
-                        ErrorCode.REQUEST_ID_EXPIRED,
-                        requestId + " is older than the retained results; this attempt was not applied");
+                new RequestException(ErrorCode.REQUEST_ID_EXPIRED, requestId + describeExpiredId(request, count));
             case REQUEST_ID_IN_FUTURE ->
                 new RequestException(
                         ErrorCode.INVALID_ARGUMENT,
@@ -64,6 +67,17 @@ public enum WriteStatus {
                         ErrorCode.INVALID_ARGUMENT,
                         "the write cannot be decoded; check that all nodes have the same version and dimension");
         };
+    }
+
+    private static String describeExpiredId(WriteRequest request, int ageSeconds) {
+        if (Uuid7.parseTimeMs(request.requestId()) == Command.NO_REQUEST_TIME) {
+            return " was used by an earlier write whose result is no longer kept; this attempt was not applied";
+        }
+        String cause = ageSeconds >= MIN_EVICTED_AGE_SECONDS
+                ? "the client's clock is " + ageSeconds + " s behind the cluster's; correct the clock"
+                : "that time was used while the cluster's clocks were ahead; send an id of another form, such as a UUIDv4";
+        return " is a UUIDv7 of a time whose results are no longer kept; this attempt was not applied. If the id is new, "
+                + cause;
     }
 
     private static boolean canOperationFail(WriteRequest request, int operationIndex) {

@@ -13,6 +13,7 @@ import io.relaymem.api.ErrorCode;
 import io.relaymem.api.HashSlots;
 import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
+import io.relaymem.api.RequestIds;
 import io.relaymem.api.WriteRequest;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
@@ -184,25 +185,32 @@ final class MemoryEngineTest {
     void releasesAllMemoryOfForgottenNamespaces() {
         try (EngineDriver churned =
                 new EngineDriver(OPTIONS.withRequestIdRetentionMs(0).withMaxRequestIdCount(1))) {
+            long emptyBytes = churned.engine.getStatistics().offHeapBytes();
             Set<Long> offHeapBytes = new HashSet<>();
             for (int round = 0; round < 3; round++) {
                 RequestGenerator generator = new RequestGenerator(new SplittableRandom(round), 2, 1, 3_000);
                 EngineSnapshot aborted = null;
                 for (int step = 0; step < 400; step++) {
                     churned.nowMs += 1_000;
-                    churned.applyWrite(generator.nextWrite(Map.of()));
+                    applyWithUuid7(churned, generator.nextWrite(Map.of()));
                     churned.recall(generator.nextRecall());
                     aborted = step == 200 ? churned.engine.beginSnapshot() : aborted;
                 }
                 assertThat(churned.engine.getStatistics().offHeapBytes()).isGreaterThan(100_000);
                 churned.nowMs += 1_000;
-                churned.applyOperations("n0", new Operation.ForgetAll());
+                applyWithUuid7(churned, createWrite("n0", "", new Operation.ForgetAll()));
                 aborted.abort();
                 // A committed snapshot empties the deletion log.
                 new SnapshotCopy(churned.engine, null).readAll();
                 offHeapBytes.add(churned.reclaimAll());
             }
-            assertThat(offHeapBytes).hasSize(1).allMatch(byteCount -> byteCount < 2_000);
+            assertThat(offHeapBytes).hasSize(1).allMatch(byteCount -> byteCount - emptyBytes < 1_000);
         }
+    }
+
+    /** Replaces the request id by one that leaves no fingerprint. */
+    private static void applyWithUuid7(EngineDriver target, WriteRequest write) {
+        String requestId = RequestIds.generateId(target.nowMs, new SplittableRandom(target.nowMs));
+        target.applyWrite(new WriteRequest(write.namespace(), toBytes(requestId), write.operations()));
     }
 }

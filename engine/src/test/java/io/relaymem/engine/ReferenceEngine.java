@@ -107,17 +107,26 @@ final class ReferenceEngine {
             Operation operation = request.operations().get(i);
             WriteStatus status = checkCondition(memories, operation);
             if (status != WriteStatus.OK) {
-                return new ApplyResult(status.getCode(), epoch, index, i);
+                return exceedsMaxMemory(0)
+                        ? new ApplyResult(WriteStatus.MEMORY_FULL.getCode(), epoch, index, 0)
+                        : new ApplyResult(status.getCode(), epoch, index, i);
             }
             count += applyOperation(memories, operation, index, timestampMs);
         }
         long addedBytes = computeLogicalBytes(name, memories) - logicalBytes.getOrDefault(name, 0L);
-        if (addedBytes > 0 && getLogicalBytes() + addedBytes > options.maxMemoryBytes()) {
+        if (exceedsMaxMemory(addedBytes)) {
             return new ApplyResult(WriteStatus.MEMORY_FULL.getCode(), epoch, index, 0);
         }
         namespaces.put(name, memories);
         logicalBytes.merge(name, addedBytes, Long::sum);
         return new ApplyResult(WriteStatus.OK.getCode(), epoch, index, count);
+    }
+
+    /** No request id of the tests is a UUIDv7, so each adds a fingerprint. */
+    private boolean exceedsMaxMemory(long addedMemoryBytes) {
+        long addedBytes = addedMemoryBytes + Long.BYTES;
+        long usedBytes = getLogicalBytes() + (long) attempts.size() * Long.BYTES;
+        return addedBytes > 0 && usedBytes + addedBytes > options.maxMemoryBytes();
     }
 
     private static WriteStatus checkCondition(Map<String, StoredMemory> memories, Operation operation) {

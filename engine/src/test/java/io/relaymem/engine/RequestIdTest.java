@@ -11,10 +11,10 @@ import io.relaymem.api.Operation;
 import io.relaymem.api.RequestIds;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.engine.format.Command;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -29,10 +29,10 @@ final class RequestIdTest {
     private static final long RETENTION_MS = 600_000;
     private static final Operation FORGET = createForget("m");
 
-    /** A tenth of this max-memory holds ten request ids. */
+    /** A tenth of this max-memory holds ten results in each of 16 partitions. */
     @AutoClose
     private final EngineDriver driver =
-            new EngineDriver(EngineOptions.of(2, 5_600).withMaxRequestIdCount(30));
+            new EngineDriver(EngineOptions.of(2, 89_600).withMaxRequestIdCount(400));
 
     @Test
     void repeatReturnsFirstResultAndDoesNotRestoreForgottenMemory() {
@@ -98,14 +98,13 @@ final class RequestIdTest {
         driver.nowMs += elapsedMs;
         applyWrites(1);
 
-        long expectedIndex = isEvicted ? driver.getNextIndex() : 1;
-        assertThat(driver.applyWrite(write).index()).isEqualTo(expectedIndex);
+        assertThat(applyWithId("r")).isEqualTo(isEvicted ? WriteStatus.REQUEST_ID_EXPIRED : WriteStatus.OK);
     }
 
     @Test
     void refusesNewWritesAtCapUntilRetentionPasses() {
         assertThat(applyWithId("first")).isEqualTo(WriteStatus.OK);
-        applyWrites(29);
+        applyWrites(399);
         driver.nowMs += RETENTION_MS;
 
         assertThat(applyWithId("late")).isEqualTo(WriteStatus.OVERLOADED);
@@ -116,19 +115,13 @@ final class RequestIdTest {
     }
 
     @Test
-    void refusesUuid7ThatIsNoNewerThanEvictedOneAlsoAfterRestore() {
-        long startMs = driver.nowMs;
-        String evictedId = createUuid7(startMs);
-        applyWithId(evictedId);
-        applyWrites(20);
-        driver.nowMs += RETENTION_MS + 1;
-        applyWrites(1);
-        new SnapshotCopy(driver.engine, null).readAll().restoreInto(driver.engine, 7);
+    void repeatReturnsIndexAndEpochOf53Bits() {
+        byte[] command = WriteCodec.encode(createWrite("n", "r", FORGET));
+        long epoch = (1L << 53) - 1;
+        long index = epoch - 1;
+        driver.engine.applyWrite(epoch, index, driver.nowMs, ByteBuffer.wrap(command), 0, command.length);
 
-        assertThat(applyWithId(evictedId)).isEqualTo(WriteStatus.REQUEST_ID_EXPIRED);
-        assertThat(applyWithId(createUuid7(startMs - 1).toUpperCase(Locale.ROOT)))
-                .isEqualTo(WriteStatus.REQUEST_ID_EXPIRED);
-        assertThat(applyWithId(createUuid7(startMs + 1))).isEqualTo(WriteStatus.OK);
+        assertThat(driver.applyCommand(command)).isEqualTo(new ApplyResult(WriteStatus.OK.getCode(), epoch, index, 0));
     }
 
     @Test

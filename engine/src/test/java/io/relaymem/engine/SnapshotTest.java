@@ -57,7 +57,7 @@ final class SnapshotTest {
 
     @Test
     void restoresRequestIdsThatAreEvictedDuringAndBetweenSnapshots() {
-        try (EngineDriver source = new EngineDriver(EngineOptions.of(2, 0).withRequestIdRetentionMs(100_000))) {
+        try (EngineDriver source = new EngineDriver(EngineOptions.of(2, 8_900).withRequestIdRetentionMs(100_000))) {
             SnapshotCopy latest = null;
             for (int round = 0; round < 30; round++) {
                 latest = new SnapshotCopy(source.engine, latest);
@@ -70,7 +70,8 @@ final class SnapshotTest {
                 assertThat(driver.engine.getDigest()).isEqualTo(expectedDigest);
             }
             assertThat(driver.engine.getStatistics().requestIdCount()).isEqualTo(101);
-            assertThat(latest.getTotalBytes()).isLessThan(150 * 40);
+            assertThat(latest.getTotalBytes())
+                    .isLessThan(150 * 40 + driver.engine.getStatistics().fingerprintBytes());
         }
     }
 

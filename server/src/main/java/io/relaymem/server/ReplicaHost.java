@@ -282,7 +282,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
                     config,
                     LOADING_VIEW,
                     new ReplicaProgress(0, 0, 0, 0, 0, 0, 0, 0, ClockStatus.INITIAL, List.of()),
-                    new EngineStatistics(0, 0, 0, config.settings().maxMemoryBytes(), 0, 0, 0, 0),
+                    new EngineStatistics(0, 0, 0, config.settings().maxMemoryBytes(), 0, 0, 0, 0, 0, 0),
                     tokenStatus,
                     true,
                     environment.getLoadProgress());

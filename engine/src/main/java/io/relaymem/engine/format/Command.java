@@ -1,5 +1,6 @@
 package io.relaymem.engine.format;
 
+import io.relaymem.api.HashSlots;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version the format version, which also selects the rules by which the command is applied
  * @param requestKey a fingerprint of the namespace and the request id
+ * @param slottedKey {@code requestKey}, with the namespace's hash slot in the low 14 bits of its first two bytes
  * @param requestTimeMs the time in a UUIDv7 request id, or {@link #NO_REQUEST_TIME}
  * @param contentHash a hash of the encoded mutations, which detects a request id that is reused with other contents
  */
@@ -17,6 +19,7 @@ public record Command(
         int version,
         byte[] namespace,
         byte[] requestKey,
+        byte[] slottedKey,
         long requestTimeMs,
         long contentHash,
         List<Mutation> mutations) {
@@ -75,10 +78,13 @@ public record Command(
             mutations.add(mutation);
             offset += mutation.getEncodedSize();
         }
+        byte[] namespace = Buffers.copyRange(input, HEADER_BYTES, namespaceLength);
+        byte[] requestKey = Buffers.copyRange(input, REQUEST_KEY, REQUEST_KEY_BYTES);
         return new Command(
                 input.getByte(0),
-                Buffers.copyRange(input, HEADER_BYTES, namespaceLength),
-                Buffers.copyRange(input, REQUEST_KEY, REQUEST_KEY_BYTES),
+                namespace,
+                requestKey,
+                toSlottedKey(requestKey, HashSlots.computeSlot(namespace)),
                 input.getLong(REQUEST_TIME),
                 input.getLong(CONTENT_HASH),
                 mutations);
@@ -87,5 +93,17 @@ public record Command(
     /** Returns whether this is a forget-all, with or without a filter. */
     public boolean isForgetAll() {
         return !mutations.isEmpty() && mutations.getFirst().isForgetAll();
+    }
+
+    public int getSlot() {
+        return ((slottedKey[1] << Byte.SIZE) | Byte.toUnsignedInt(slottedKey[0])) & (HashSlots.SLOT_COUNT - 1);
+    }
+
+    private static byte[] toSlottedKey(byte[] requestKey, int slot) {
+        int prefix = ((requestKey[1] << Byte.SIZE) & -HashSlots.SLOT_COUNT) | slot;
+        byte[] key = requestKey.clone();
+        key[0] = (byte) prefix;
+        key[1] = (byte) (prefix >>> Byte.SIZE);
+        return key;
     }
 }

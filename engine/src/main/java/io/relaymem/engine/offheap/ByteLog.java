@@ -87,6 +87,10 @@ public final class ByteLog {
         freeDiscardedPages(2 * MAX_PAGE_BYTES);
     }
 
+    public boolean hasDiscardedPages() {
+        return !deferredFrees.isEmpty();
+    }
+
     /** Frees discarded pages of up to about {@code byteCount} bytes, unless ranges are pinned. */
     public void freeDiscardedPages(long byteCount) {
         for (long remaining = byteCount;

@@ -15,10 +15,12 @@ enum FrameType {
     NAMESPACE,
     /** The image of a record, which replaces any record with its id. Records are in the version index's order. */
     RECORD,
-    /** An offset in the request-id table's log, then the entries from that offset. */
+    /** Only after a version 1 summary: like {@link #REQUEST_ID_LOG}, without the index, which is 0. */
     REQUEST_IDS,
     /** A time up to which the namespace's records have expired. In a delta, it follows the namespace's records. */
-    EXPIRY;
+    EXPIRY,
+    /** The index of a log of the request-id table, an offset in it, then the entries from that offset. */
+    REQUEST_ID_LOG;
 
     static final int HEADER_BYTES = Integer.BYTES + 1;
     static final int MAX_PAYLOAD_BYTES = 4 << 20;

@@ -20,14 +20,11 @@ record Manifest(
     /** The manifest of a state that has no snapshot. */
     static final Manifest EMPTY = new Manifest(0, 0, List.of(), List.of(), 0, 0);
 
-    /** A part that holds the request-id table's log from the end of the previous part to {@code endOffset}. */
-    record RequestIdPart(long id, long endOffset) {}
-
     List<Long> getPartIds() {
         List<Long> ids = new ArrayList<>();
         ids.add(summaryPartId);
 
-        requestIdParts.forEach(part -> ids.add(part.id()));
+        requestIdParts.forEach(part -> ids.add(part.getId()));
         ids.addAll(memoryPartIds);
         return ids;
     }

@@ -2,6 +2,7 @@ package io.relaymem.engine.snapshot;
 
 import io.relaymem.engine.offheap.ByteLog;
 import io.relaymem.engine.store.EngineState;
+import io.relaymem.engine.store.IndexedLog;
 import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.RequestIdTable;
 import java.nio.ByteBuffer;
@@ -24,13 +25,14 @@ public final class SnapshotLoader {
     private final SnapshotPlanner planner;
     private final FrameQueue frames = new FrameQueue();
     private final List<Long> memoryPartIds = new ArrayList<>();
-    private final Map<Long, Manifest.RequestIdPart> requestIdParts = new LinkedHashMap<>();
+    private final Map<Long, RequestIdPart> requestIdParts = new LinkedHashMap<>();
     private final MemoryLoader memoryLoader;
     private final TaskSequence requestIdIndexing = new TaskSequence();
     private final int threadCount;
     private @Nullable Summary summary;
     private long summaryPartId;
     private long partId;
+    private long requestIdBytes;
 
     /** {@code state} is empty, and has no reader until {@link #finish}. */
     public SnapshotLoader(EngineState state, SnapshotPlanner planner, int threadCount) {
@@ -85,7 +87,7 @@ public final class SnapshotLoader {
 
     private void applyFrame(FrameType type, ByteBuffer payload) {
         if ((summary == null) != (type == FrameType.SUMMARY)
-                || (type == FrameType.REQUEST_IDS && !memoryPartIds.isEmpty())) {
+                || ((type == FrameType.REQUEST_IDS || type == FrameType.REQUEST_ID_LOG) && !memoryPartIds.isEmpty())) {
             throw new IllegalArgumentException("unexpected " + type + " frame in snapshot part " + partId);
         }
         switch (type) {
@@ -97,20 +99,28 @@ public final class SnapshotLoader {
                 memoryPartIds.add(partId);
             }
             case DELETIONS, NAMESPACE, RECORD, EXPIRY -> memoryLoader.loadFrame(type, payload);
-            case REQUEST_IDS -> {
-                RequestIdTable requestIds = state.getRequestIds();
-                requestIds.restoreEntries(payload.getLong(), payload);
-                requestIdParts.put(
-                        partId,
-                        new Manifest.RequestIdPart(
-                                partId, requestIds.getEntries().getTailOffset()));
-            }
+            case REQUEST_IDS -> restoreRequestIds(0, payload);
+            case REQUEST_ID_LOG -> restoreRequestIds(Byte.toUnsignedInt(payload.get()), payload);
         }
+    }
+
+    private void restoreRequestIds(int logIndex, ByteBuffer payload) {
+        List<IndexedLog> logs = state.getRequestIds().getLogs();
+        if (logIndex >= logs.size()) {
+            throw new IllegalArgumentException(
+                    "request id log index is " + logIndex + ", expected below " + logs.size());
+        }
+        long offset = payload.getLong();
+        logs.get(logIndex).restoreEntries(offset, payload);
+        requestIdBytes += payload.remaining();
+        requestIdParts
+                .computeIfAbsent(partId, id -> new RequestIdPart(id, RequestIdTable.isResultLog(logIndex)))
+                .addRange(logIndex, offset, payload.remaining());
     }
 
     private void indexRequestIds() {
         RequestIdTable requestIds = state.getRequestIds();
-        if (threadCount > 1 || requestIds.getEntries().getByteCount() > MAX_INLINE_REQUEST_ID_BYTES) {
+        if (threadCount > 1 || requestIdBytes > MAX_INLINE_REQUEST_ID_BYTES) {
             requestIdIndexing.submitTask(requestIds::indexRestoredEntries);
         } else {
             requestIds.indexRestoredEntries();
@@ -126,7 +136,9 @@ public final class SnapshotLoader {
         summaryPartId = partId;
         state.setSettings(decoded.settings());
         state.setLastTimestampMs(decoded.lastTimestampMs());
-        state.getRequestIds().beginRestore(decoded.requestIdHeadOffset(), decoded.evictedRequestTimeMs());
+        state.getRequestIds()
+                .getVersion2Ids()
+                .beginRestore(decoded.requestIdHeadOffset(), decoded.evictedRequestTimeMs());
         state.getSections().restore(decoded.sections());
     }
 

@@ -1,20 +1,19 @@
 package io.relaymem.engine.snapshot;
 
-import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.offheap.ByteLog;
 import io.relaymem.engine.store.EngineState;
+import io.relaymem.engine.store.IndexedLog;
 import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.StoreCapture;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Starts the snapshots of one state on the writer thread, and decides which parts of the previous one they retain. */
 public final class SnapshotPlanner {
-    /** At this number of memory parts, or of request-id parts, they are rewritten as one. */
-    private static final int MAX_PARTS_PER_KIND = 256;
+    /** At this number of parts with memories, with results or with evicted request ids, they are rewritten as one. */
+    static final int MAX_PARTS_PER_KIND = 256;
 
     private final EngineState state;
     private Manifest previous = Manifest.EMPTY;
@@ -40,8 +39,8 @@ public final class SnapshotPlanner {
         });
         boolean isDelta = !full && canWriteDelta();
 
-        List<Manifest.RequestIdPart> requestIdParts = planRequestIdParts(summaryPartId + 1, encoders);
-        List<Long> memoryPartIds = planMemoryParts(isDelta, summaryPartId + 2, encoders);
+        List<RequestIdPart> requestIdParts = planRequestIdParts(summaryPartId + 1, encoders);
+        List<Long> memoryPartIds = planMemoryParts(isDelta, summaryPartId + 3, encoders);
         Manifest manifest = new Manifest(
                 memories.getAppliedIndex(),
                 summaryPartId,
@@ -65,7 +64,7 @@ public final class SnapshotPlanner {
         openStream = null;
         state.getMemories().endCapture();
         state.getMemories().getDeletions().unpinRanges();
-        state.getRequestIds().getEntries().unpinRanges();
+        state.getRequestIds().unpinLogs();
     }
 
     /** Aborts the open snapshot, if any. When this returns, its thread no longer reads the state. */
@@ -103,26 +102,12 @@ public final class SnapshotPlanner {
         return partIds;
     }
 
-    private List<Manifest.RequestIdPart> planRequestIdParts(long newPartId, List<PartEncoder> encoders) {
-        ByteLog entries = state.getRequestIds().getEntries();
-        List<Manifest.RequestIdPart> parts = new ArrayList<>(previous.requestIdParts());
-        parts.removeIf(part -> part.endOffset() <= entries.getHeadOffset());
-        if (parts.size() >= MAX_PARTS_PER_KIND) {
-            parts.clear();
-        }
-        Iterator<ByteLog.Range> ranges = entries.pinRanges(
-                        parts.isEmpty() ? 0 : parts.getLast().endOffset())
-                .iterator();
-        if (ranges.hasNext()) {
-            parts.add(new Manifest.RequestIdPart(newPartId, entries.getTailOffset()));
-            encoders.add(output -> {
-                ByteLog.Range range = ranges.next();
-                byte[] offset =
-                        Buffers.allocate(Long.BYTES).putLong(range.offset()).array();
-                output.addFrame(FrameType.REQUEST_IDS, offset, range.address(), range.length());
-                return ranges.hasNext();
-            });
-        }
+    private List<RequestIdPart> planRequestIdParts(long firstPartId, List<PartEncoder> encoders) {
+        List<IndexedLog> logs = state.getRequestIds().getLogs();
+        RequestIdPart results = new RequestIdPart(firstPartId, /* holdsResults= */ true);
+        RequestIdPart evictedIds = new RequestIdPart(firstPartId + 1, /* holdsResults= */ false);
+        List<RequestIdPart> parts = new ArrayList<>(results.planParts(previous.requestIdParts(), logs, encoders));
+        parts.addAll(evictedIds.planParts(previous.requestIdParts(), logs, encoders));
         return parts;
     }
 }

@@ -28,8 +28,8 @@ record Summary(
                 state.getMemories().getAppliedIndex(),
                 state.computeDigest(),
                 state.getLastTimestampMs(),
-                state.getRequestIds().getEntries().getHeadOffset(),
-                state.getRequestIds().getEvictedRequestTimeMs(),
+                state.getRequestIds().getVersion2Ids().getHeadOffset(),
+                state.getRequestIds().getVersion2Ids().getWatermarkMs(),
                 state.getSettings(),
                 state.getSections().encode());
     }

@@ -42,6 +42,7 @@ public final class EngineState implements AutoCloseable {
         this.memories = new MemoryStore(indexAllocator, recordAllocator, tableHasher, dimension);
         sections.addSection(SummarySection.Id.CLOCK, wallOffset);
         this.requestIds = new RequestIdTable(requestIdAllocator, tableHasher);
+        sections.addSection(SummarySection.Id.REQUEST_IDS, requestIds);
     }
 
     /** Returns an empty state with the same parameters, in which another thread can build memories for this one. */
@@ -67,6 +68,13 @@ public final class EngineState implements AutoCloseable {
         return indexAllocator.getReservedBytes()
                 + recordAllocator.getReservedBytes()
                 + requestIdAllocator.getReservedBytes();
+    }
+
+    /** Returns whether max-memory allows the change. One that frees space is allowed even above a lowered limit. */
+    public boolean canAddBytes(long addedBytes) {
+        return addedBytes <= 0
+                || addedBytes
+                        <= settings.maxMemoryBytes() - memories.getLogicalBytes() - requestIds.getFingerprintBytes();
     }
 
     public Allocator getRecordAllocator() {
@@ -117,7 +125,7 @@ public final class EngineState implements AutoCloseable {
     /** Combines the sums of the memories' and request ids' hashes with the settings and sections. Takes constant time. */
     public long computeDigest() {
         return StableHash.HASHER.hashLongLongLongToLong(
-                        memories.getDigest(), requestIds.getDigest(), settings.computeHash())
+                        memories.getDigest(), requestIds.getVersion2Ids().getDigest(), settings.computeHash())
                 + sections.computeDigest();
     }
 

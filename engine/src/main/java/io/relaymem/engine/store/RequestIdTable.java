@@ -1,166 +1,234 @@
 package io.relaymem.engine.store;
 
-import static io.relaymem.engine.offheap.NativeMemory.copyFromArray;
-
 import com.dynatrace.hash4j.hashing.Hasher64;
+import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.format.Command;
-import io.relaymem.engine.format.Settings;
-import io.relaymem.engine.format.StableHash;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.ByteLog;
-import io.relaymem.engine.offheap.HashIndex;
 import io.relaymem.engine.offheap.Prefetcher;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The first result of each recent write, by request key. Entries have a fixed size and leave oldest first, so they are
- * stored in a {@link ByteLog}, whose bytes are also their snapshot format. Only the writer thread changes the table.
+ * Every request id that has had a result, in {@link RequestIdPartition}s by hash slot. Only the writer thread changes
+ * the table.
  */
-public final class RequestIdTable {
-    /** What an entry counts towards the table's size: its own bytes and its mean share of the hash index. */
-    private static final int LOGICAL_ENTRY_BYTES = RequestIdEntry.BYTES + 16;
+public final class RequestIdTable implements SummarySection {
+    static final int PARTITION_COUNT = 16;
+    static final int LOGS_PER_PARTITION = 3;
+
+    private static final int MEAN_INDEX_BYTES = 16;
+
+    /** What a result counts towards the table's size: its own bytes and its share of the hash index. */
+    static final int LOGICAL_RESULT_BYTES = ResultLayout.ENTRY_BYTES + MEAN_INDEX_BYTES;
 
     /**
-     * More than the one entry that a write adds, so that the table shrinks after a burst. All entries of one second
+     * More than the one result that a write adds, so that a partition shrinks after a burst. All results of one second
      * expire together, so a higher limit concentrates their cache misses in a few batches, which delays recalls.
      */
-    private static final int MAX_EVICTIONS_PER_WRITE = 2;
+    private static final int EVICTIONS_PER_WRITE = 2;
 
-    /** The restored entries whose cache misses in the hash table overlap. */
-    private static final int RESTORE_BATCH_BYTES = 64 * RequestIdEntry.BYTES;
+    private final Version2RequestIds version2Ids;
 
-    private final ByteLog entries;
-    private final HashIndex keys;
-    private final long table;
-    private long evictedRequestTimeMs = Command.NO_REQUEST_TIME;
-    private long oldestTimestampMs = Long.MAX_VALUE;
-    private long entryCount;
-    private long digest;
+    /** The partition of {@link #version2Ids}, then one for each remainder of the slot by {@link #PARTITION_COUNT}. */
+    private final RequestIdPartition[] partitions = new RequestIdPartition[1 + PARTITION_COUNT];
+
+    private final List<IndexedLog> logs = new ArrayList<>();
+    private int unfreedLogIndex;
+    private long resultCount;
+    private long fingerprintCount;
+
+    /** The current commands applied while version 2 results exist. Each reduces the capacity for those by one. */
+    private long displacedResultCount;
 
     RequestIdTable(Allocator allocator, Hasher64 tableHasher) {
-        entries = new ByteLog(allocator);
-        keys = new HashIndex(allocator, tableHasher, RequestIdEntry.KEY, _ -> Command.REQUEST_KEY_BYTES);
-        table = allocator.allocateZeroed(HashIndex.HEADER_BYTES);
+        version2Ids = new Version2RequestIds(allocator, tableHasher);
+        ResultLayout layout = new SlottedResultLayout();
+        for (int i = 0; i < partitions.length; i++) {
+            partitions[i] =
+                    i == 0 ? version2Ids.getPartition() : new RequestIdPartition(allocator, tableHasher, layout);
+            logs.addAll(partitions[i].getLogs());
+        }
     }
 
-    public ByteLog getEntries() {
-        return entries;
+    /** Returns what the request id counts towards max-memory. It counts from the write on, so no eviction exceeds the limit. */
+    public static int getFingerprintBytes(Command command) {
+        return command.version() == Command.VERSION_2 || EvictedIntervals.canRepresent(command.requestTimeMs())
+                ? 0
+                : Fingerprints.BYTES;
     }
 
-    public long getEntryCount() {
-        return entryCount;
+    public long getFingerprintBytes() {
+        return fingerprintCount * Fingerprints.BYTES;
     }
 
+    public long getFingerprintCount() {
+        return fingerprintCount;
+    }
+
+    /** Returns whether the log at {@code logIndex} of {@link #getLogs} holds results, and not evicted ids. */
+    public static boolean isResultLog(int logIndex) {
+        return logIndex % LOGS_PER_PARTITION == 0;
+    }
+
+    /** Returns the logs of all partitions. Snapshots store their indexes. The first holds the version 2 results. */
+    public List<IndexedLog> getLogs() {
+        return logs;
+    }
+
+    public Version2RequestIds getVersion2Ids() {
+        return version2Ids;
+    }
+
+    public long getResultCount() {
+        return resultCount;
+    }
+
+    /** Returns the size of the results and the deferred UUIDv7 ids, which are outside max-memory. */
     public long getLogicalBytes() {
-        return entryCount * LOGICAL_ENTRY_BYTES;
+        long deferredCount = 0;
+        for (RequestIdPartition partition : partitions) {
+            deferredCount += partition.getDeferredCount();
+        }
+        return resultCount * LOGICAL_RESULT_BYTES + deferredCount * (EvictedUuids.ENTRY_BYTES + MEAN_INDEX_BYTES);
     }
 
-    /** Returns when the oldest entry was added, or {@link Long#MAX_VALUE} if the table is empty. */
+    /** Returns when the oldest result was added, or {@link Long#MAX_VALUE} if there is none. */
     public long getOldestTimestampMs() {
-        return oldestTimestampMs;
-    }
-
-    /** Returns the latest time in any evicted UUIDv7 request id, or {@link Command#NO_REQUEST_TIME}. */
-    public long getEvictedRequestTimeMs() {
-        return evictedRequestTimeMs;
-    }
-
-    /** Returns the {@link RequestIdEntry}, or null. */
-    public long findEntry(byte[] requestKey) {
-        return keys.findItem(table, requestKey);
-    }
-
-    public void addEntry(Command command, long timestampMs, int status, long epoch, long index, int count) {
-        long entry = entries.appendEntry(RequestIdEntry.BYTES);
-        RequestIdEntry.setRequest(entry, command, timestampMs);
-        RequestIdEntry.setResult(entry, command, status, epoch, index, count);
-        keys.addItem(table, entry, hashKey(command.requestKey()));
-        addToTotals(entry);
-    }
-
-    /** Evicts a few entries that are past the retention, if the table is full or exceeds a tenth of max-memory. */
-    public void evictEntries(long timestampMs, Settings settings) {
-        for (int i = 0; i < MAX_EVICTIONS_PER_WRITE && canEvict(timestampMs, settings); i++) {
-            long entry = entries.getHeadAddress();
-            evictedRequestTimeMs = Math.max(evictedRequestTimeMs, RequestIdEntry.getRequestTimeMs(entry));
-            digest -= RequestIdEntry.computeDigest(entry);
-            keys.removeItem(table, entry);
-            entries.discardBefore(entries.getHeadOffset() + RequestIdEntry.BYTES);
-            entryCount--;
-            oldestTimestampMs =
-                    entryCount == 0 ? Long.MAX_VALUE : RequestIdEntry.getTimestampMs(entries.getHeadAddress());
+        long oldestMs = Long.MAX_VALUE;
+        for (RequestIdPartition partition : partitions) {
+            oldestMs = Math.min(oldestMs, partition.getOldestTimestampMs());
         }
+        return oldestMs;
     }
 
-    /** Prepares an empty table for {@link #restoreEntries}. */
-    public void beginRestore(long headOffset, long restoredEvictedRequestTimeMs) {
-        entries.setInitialOffset(headOffset);
-        evictedRequestTimeMs = restoredEvictedRequestTimeMs;
+    public @Nullable FirstResult findResult(Command command) {
+        FirstResult result = getSlotPartition(command).findResult(command);
+        return result != null ? result : version2Ids.getPartition().findResult(command);
     }
 
-    /** Adds the remaining entries of a heap buffer, which start at {@code offset}, except those already evicted. */
-    public void restoreEntries(long offset, ByteBuffer input) {
-        long skipped = entries.getTailOffset() - offset;
-        if (skipped < 0 || input.remaining() % RequestIdEntry.BYTES != 0 || skipped % RequestIdEntry.BYTES != 0) {
-            throw new IllegalArgumentException(input.remaining() + " bytes of request ids at offset " + offset
-                    + " do not continue offset " + entries.getTailOffset());
+    /** Returns true for every request id whose result was evicted, unless a finite fingerprint retention has passed. */
+    public boolean mayBeEvicted(Command command, EvictionPolicy policy) {
+        return getSlotPartition(command).mayBeEvicted(command)
+                || version2Ids.getPartition().mayBeEvicted(command)
+                || version2Ids.isRefusedByWatermark(command, policy);
+    }
+
+    public void addResult(Command command, long timestampMs, int status, long epoch, long index, int count) {
+        RequestIdPartition partition =
+                command.version() == Command.VERSION_2 ? version2Ids.getPartition() : getSlotPartition(command);
+        partition.addResult(command, timestampMs, status, epoch, index, count);
+        resultCount++;
+        fingerprintCount += getFingerprintBytes(command) / Fingerprints.BYTES;
+    }
+
+    /**
+     * Runs the evictions of the current command at {@code index}: in its own partition, and in one that the index
+     * selects, so that a partition without writes shrinks too. Each depends only on the entry and that partition.
+     */
+    public void evictResults(Command command, long index, EvictionPolicy policy) {
+        long capacity = policy.getPartitionCapacity();
+        evictFromPartition(getSlotPartition(command), EVICTIONS_PER_WRITE, capacity, policy);
+        evictFromPartition(partitions[1 + (int) (index % PARTITION_COUNT)], 1, capacity, policy);
+        if (version2Ids.getPartition().getResults().getEntryCount() > 0) {
+            displacedResultCount++;
         }
-        int start = input.position() + (int) Math.min(skipped, input.remaining());
-        for (int position = start; position < input.limit(); position += RequestIdEntry.BYTES) {
-            long entry = entries.appendEntry(RequestIdEntry.BYTES);
-            copyFromArray(input.array(), input.arrayOffset() + position, entry, RequestIdEntry.BYTES);
-        }
+        // A version 2 id did not count towards max-memory when it was written.
+        int addedCount = evictFromPartition(
+                version2Ids.getPartition(),
+                EVICTIONS_PER_WRITE,
+                policy.getResultCapacity() - displacedResultCount,
+                policy);
+        fingerprintCount += addedCount;
     }
 
-    /** Builds the hash table after the last call of {@link #restoreEntries}. It uses nothing that the memories use. */
-    public void indexRestoredEntries() {
-        keys.presizeTable(table, entries.getByteCount() / RequestIdEntry.BYTES);
-        Prefetcher prefetcher = new Prefetcher();
-        for (ByteLog.Range range : entries.pinRanges(0)) {
-            long end = range.address() + range.length();
-            for (long start = range.address(); start < end; start += RESTORE_BATCH_BYTES) {
-                indexEntries(start, Math.min(end, start + RESTORE_BATCH_BYTES), prefetcher);
+    /** Runs the evictions of a version 2 command that is no repeat. */
+    public void evictVersion2Results(EvictionPolicy policy) {
+        IndexedLog results = version2Ids.getPartition().getResults();
+        long previousCount = results.getEntryCount();
+        version2Ids.evictToWatermark(policy);
+        resultCount -= previousCount - results.getEntryCount();
+    }
+
+    /** Ends a snapshot's access to the logs. */
+    public void unpinLogs() {
+        logs.forEach(log -> log.getEntries().unpinRanges());
+        unfreedLogIndex = 0;
+    }
+
+    /** Frees up to about {@code byteCount} bytes of the entries that were evicted during a snapshot. */
+    public void freeDiscardedPages(int byteCount) {
+        for (; unfreedLogIndex < logs.size(); unfreedLogIndex++) {
+            ByteLog entries = logs.get(unfreedLogIndex).getEntries();
+            if (entries.hasDiscardedPages()) {
+                entries.freeDiscardedPages(byteCount);
+                return;
             }
         }
-        entries.unpinRanges();
     }
 
-    private void indexEntries(long start, long end, Prefetcher prefetcher) {
-        for (long entry = start; entry < end; entry += RequestIdEntry.BYTES) {
-            keys.prefetchAddition(table, entry, prefetcher);
+    /** Builds the hash tables after the last {@link IndexedLog#restoreEntries}. It uses nothing that the memories use. */
+    public void indexRestoredEntries() {
+        Prefetcher prefetcher = new Prefetcher();
+        logs.forEach(log -> log.indexRestoredEntries(prefetcher));
+        for (RequestIdPartition partition : partitions) {
+            partition.updateOldestTimestamp();
+            resultCount += partition.getResults().getEntryCount();
         }
-        prefetcher.loadLines();
-        for (long entry = start; entry < end; entry += RequestIdEntry.BYTES) {
-            indexEntry(entry);
+    }
+
+    @Override
+    public byte[] encodeSection() {
+        int maxBytes = 2 * Long.BYTES;
+        for (RequestIdPartition partition : partitions) {
+            maxBytes += 1 + partition.getMaxSummaryBytes();
+        }
+        ByteBuffer output = Buffers.allocate(maxBytes).putLong(fingerprintCount).putLong(displacedResultCount);
+        for (int i = 0; i < partitions.length; i++) {
+            if (partitions[i].getResults().getEntries().getTailOffset() > 0) {
+                partitions[i].encodeSummary(output.put((byte) i));
+            }
+        }
+        return Buffers.readArray(output.flip(), output.limit());
+    }
+
+    @Override
+    public void restoreSection(ByteBuffer input) {
+        fingerprintCount = input.getLong();
+        displacedResultCount = input.getLong();
+        while (input.hasRemaining()) {
+            int partitionIndex = Byte.toUnsignedInt(input.get());
+            if (partitionIndex >= partitions.length) {
+                throw new IllegalArgumentException(
+                        "request id partition is " + partitionIndex + ", expected at most " + PARTITION_COUNT);
+            }
+            partitions[partitionIndex].restoreSummary(input);
         }
     }
 
-    long getTable() {
-        return table;
-    }
-
-    long hashKey(byte[] requestKey) {
-        return keys.hashKey(requestKey);
-    }
-
-    long getDigest() {
-        return StableHash.HASHER.hashLongLongToLong(digest, evictedRequestTimeMs);
-    }
-
-    private boolean canEvict(long timestampMs, Settings settings) {
-        return oldestTimestampMs < timestampMs - settings.requestIdRetentionMs()
-                && (getLogicalBytes() > settings.maxMemoryBytes() / 10 || entryCount >= settings.maxRequestIdCount());
-    }
-
-    private void indexEntry(long entry) {
-        keys.addItem(table, entry);
-        addToTotals(entry);
-    }
-
-    private void addToTotals(long entry) {
-        digest += RequestIdEntry.computeDigest(entry);
-        if (entryCount++ == 0) {
-            oldestTimestampMs = RequestIdEntry.getTimestampMs(entry);
+    /** Covers everything that {@link Version2RequestIds#getDigest} does not. */
+    @Override
+    public long getSectionDigest() {
+        long digest = fingerprintCount + (displacedResultCount << Integer.SIZE) + partitions[0].getEvictedDigest();
+        for (int i = 1; i < partitions.length; i++) {
+            digest += partitions[i].getResults().getDigest() + partitions[i].getEvictedDigest();
         }
+        return digest;
+    }
+
+    /** The remainder spreads the contiguous slot range of one cluster over all partitions. */
+    RequestIdPartition getSlotPartition(Command command) {
+        return partitions[1 + command.getSlot() % PARTITION_COUNT];
+    }
+
+    /** Returns the number of results that became fingerprints. */
+    private int evictFromPartition(RequestIdPartition partition, int maxCount, long capacity, EvictionPolicy policy) {
+        long previousCount = partition.getResults().getEntryCount();
+        int addedCount = partition.evictResults(maxCount, capacity, policy);
+        resultCount -= previousCount - partition.getResults().getEntryCount();
+        fingerprintCount -= partition.removeExpiredFingerprints(maxCount, policy);
+        return addedCount;
     }
 }

@@ -25,6 +25,7 @@ final class WritePrefetch {
 
     private final EngineState state;
     private final MemoryStore memories;
+    private final IndexedLog results;
     private final long requestKeyHash;
     private final long nameHash;
     private final long idHash;
@@ -40,7 +41,8 @@ final class WritePrefetch {
         Mutation mutation = command.mutations().getFirst();
         this.state = state;
         memories = state.getMemories();
-        requestKeyHash = state.getRequestIds().hashKey(command.requestKey());
+        results = state.getRequestIds().getSlotPartition(command).getResults();
+        requestKeyHash = results.hashKey(command.slottedKey());
         nameHash = memories.getNamespaces().hashName(command.namespace());
         idHash = memories.hashId(MemoryBody.decodeId(mutation.body()));
         insertedBodyLength =
@@ -64,14 +66,14 @@ final class WritePrefetch {
 
     private void queueNamespaceSlot(Prefetcher prefetcher) {
         HashIndex.prefetchSlots(memories.getNamespaces().getTableByHash(nameHash), nameHash, prefetcher);
-        HashIndex.prefetchDirectory(state.getRequestIds().getTable(), requestKeyHash, prefetcher);
+        HashIndex.prefetchDirectory(results.getTable(), requestKeyHash, prefetcher);
         if (insertedBodyLength > 0) {
             MemoryRecord.prefetchCreation(state.getRecordAllocator(), insertedBodyLength, prefetcher);
         }
     }
 
     private void queueNamespace(Prefetcher prefetcher) {
-        HashIndex.prefetchSlots(state.getRequestIds().getTable(), requestKeyHash, prefetcher);
+        HashIndex.prefetchSlots(results.getTable(), requestKeyHash, prefetcher);
         namespace = HashIndex.findProbableItem(memories.getNamespaces().getTableByHash(nameHash), nameHash);
         if (namespace != NULL) {
             Namespace.prefetchFields(namespace, prefetcher);

@@ -1,0 +1,117 @@
+package io.relaymem.engine.store;
+
+import static io.relaymem.engine.offheap.NativeMemory.NULL;
+import static io.relaymem.engine.offheap.NativeMemory.copyFromArray;
+import static io.relaymem.engine.offheap.NativeMemory.hashBytes;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import io.relaymem.engine.format.StableHash;
+import io.relaymem.engine.offheap.Allocator;
+import io.relaymem.engine.offheap.ByteLog;
+import io.relaymem.engine.offheap.HashIndex;
+import io.relaymem.engine.offheap.Prefetcher;
+import java.nio.ByteBuffer;
+
+/** A FIFO of fixed-size entries that start with their key, and its hash index. The bytes are the snapshot format. */
+public final class IndexedLog {
+    /** The restored entries whose cache misses in the hash table overlap. */
+    private static final int RESTORE_BATCH_SIZE = 64;
+
+    private final int entryBytes;
+    private final ByteLog entries;
+    private final HashIndex keys;
+    private final long table;
+    private long entryCount;
+    private long digest;
+
+    IndexedLog(Allocator allocator, Hasher64 tableHasher, int keyBytes, int entryBytes) {
+        this.entryBytes = entryBytes;
+        entries = new ByteLog(allocator);
+        keys = new HashIndex(allocator, tableHasher, 0, _ -> keyBytes);
+        table = allocator.allocateZeroed(HashIndex.HEADER_BYTES);
+    }
+
+    public ByteLog getEntries() {
+        return entries;
+    }
+
+    /** Adds the remaining entries of a heap buffer, which start at {@code offset}, except those before the head. */
+    public void restoreEntries(long offset, ByteBuffer input) {
+        long skipped = entries.getTailOffset() - offset;
+        if (skipped < 0 || input.remaining() % entryBytes != 0 || skipped % entryBytes != 0) {
+            throw new IllegalArgumentException(input.remaining() + " bytes of request ids at offset " + offset
+                    + " do not continue offset " + entries.getTailOffset());
+        }
+        int start = input.position() + (int) Math.min(skipped, input.remaining());
+        for (int position = start; position < input.limit(); position += entryBytes) {
+            copyFromArray(input.array(), input.arrayOffset() + position, appendEntry(), entryBytes);
+        }
+    }
+
+    void indexRestoredEntries(Prefetcher prefetcher) {
+        keys.presizeTable(table, entryCount);
+        int batchBytes = RESTORE_BATCH_SIZE * entryBytes;
+        for (ByteLog.Range range : entries.pinRanges(0)) {
+            long end = range.address() + range.length();
+            for (long start = range.address(); start < end; start += batchBytes) {
+                indexEntries(start, Math.min(end, start + batchBytes), prefetcher);
+            }
+        }
+        entries.unpinRanges();
+    }
+
+    long getEntryCount() {
+        return entryCount;
+    }
+
+    /** Returns the sum of the entries' hashes. */
+    long getDigest() {
+        return digest;
+    }
+
+    /** Returns the address of the entry, or null. */
+    long findEntry(byte[] key) {
+        return entryCount == 0 ? NULL : keys.findItem(table, key);
+    }
+
+    /** Returns an uninitialized entry, which the caller fills and passes to {@link #indexEntry}. */
+    long appendEntry() {
+        entryCount++;
+        return entries.appendEntry(entryBytes);
+    }
+
+    void indexEntry(long entry) {
+        keys.addItem(table, entry);
+        digest += hashBytes(StableHash.HASHER, entry, entryBytes);
+    }
+
+    long getFirstEntry() {
+        return entries.getHeadAddress();
+    }
+
+    void removeFirstEntry() {
+        long entry = getFirstEntry();
+        digest -= hashBytes(StableHash.HASHER, entry, entryBytes);
+        keys.removeItem(table, entry);
+        entries.discardBefore(entries.getHeadOffset() + entryBytes);
+        entryCount--;
+    }
+
+    long getTable() {
+        return table;
+    }
+
+    long hashKey(byte[] key) {
+        return keys.hashKey(key);
+    }
+
+    private void indexEntries(long start, long end, Prefetcher prefetcher) {
+        for (long entry = start; entry < end; entry += entryBytes) {
+            keys.prefetchAddition(table, entry, prefetcher);
+        }
+        prefetcher.loadLines();
+        for (long entry = start; entry < end; entry += entryBytes) {
+            indexEntry(entry);
+        }
+    }
+}

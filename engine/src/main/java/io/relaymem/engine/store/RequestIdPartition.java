@@ -1,0 +1,141 @@
+package io.relaymem.engine.store;
+
+import static io.relaymem.engine.offheap.NativeMemory.NULL;
+import static io.relaymem.engine.offheap.NativeMemory.copyFromArray;
+import static io.relaymem.engine.offheap.NativeMemory.getLong;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import io.relaymem.engine.format.Buffers;
+import io.relaymem.engine.format.Command;
+import io.relaymem.engine.offheap.Allocator;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The request ids of some hash slots. Results leave oldest first. A UUIDv7 then moves to the {@link EvictedUuids}, and
+ * any other id to the {@link Fingerprints}. Nothing here depends on another partition.
+ */
+final class RequestIdPartition {
+    /** A finite retention frees 512 bytes for each write, so that a full cluster soon accepts writes again. */
+    private static final int FINGERPRINTS_PER_EVICTION = 32;
+
+    private final ResultLayout layout;
+    private final IndexedLog results;
+    private final EvictedUuids evictedUuids;
+    private final Fingerprints fingerprints;
+    private long oldestTimestampMs = Long.MAX_VALUE;
+
+    RequestIdPartition(Allocator allocator, Hasher64 tableHasher, ResultLayout layout) {
+        this.layout = layout;
+        results = new IndexedLog(allocator, tableHasher, Command.REQUEST_KEY_BYTES, ResultLayout.ENTRY_BYTES);
+        evictedUuids = new EvictedUuids(allocator, tableHasher, layout);
+        fingerprints = new Fingerprints(allocator, tableHasher);
+    }
+
+    /** Returns {@link RequestIdTable#LOGS_PER_PARTITION} logs, in an order that is part of the snapshot format. */
+    List<IndexedLog> getLogs() {
+        return List.of(results, evictedUuids.getDeferredIds(), fingerprints.getLog());
+    }
+
+    IndexedLog getResults() {
+        return results;
+    }
+
+    long getDeferredCount() {
+        return evictedUuids.getDeferredIds().getEntryCount();
+    }
+
+    long getOldestTimestampMs() {
+        return oldestTimestampMs;
+    }
+
+    @Nullable
+    FirstResult findResult(Command command) {
+        long entry = results.findEntry(layout.getKey(command));
+        return entry == NULL ? null : layout.readResult(entry, command);
+    }
+
+    boolean mayBeEvicted(Command command) {
+        long fingerprint = Buffers.wrap(layout.getKey(command)).getLong(0);
+        return EvictedIntervals.canRepresent(command.requestTimeMs())
+                ? evictedUuids.containsId(fingerprint, command.requestTimeMs())
+                : fingerprints.containsFingerprint(fingerprint);
+    }
+
+    void addResult(Command command, long timestampMs, int status, long epoch, long index, int count) {
+        long entry = results.appendEntry();
+        copyFromArray(layout.getKey(command), 0, entry, Command.REQUEST_KEY_BYTES);
+        layout.writeResult(entry, command, status, epoch, index, count);
+        ResultLayout.setTimestampMs(entry, timestampMs);
+        results.indexEntry(entry);
+        if (results.getEntryCount() == 1) {
+            updateOldestTimestamp();
+        }
+    }
+
+    /** Evicts up to {@code maxCount} results beyond {@code capacity}, and returns how many became fingerprints. */
+    int evictResults(int maxCount, long capacity, EvictionPolicy policy) {
+        int fingerprintCount = 0;
+        for (int i = 0; i < maxCount && canEvict(capacity, policy); i++) {
+            long fingerprint = getLong(results.getFirstEntry());
+            long writtenAtMs = oldestTimestampMs;
+            long requestTimeMs = removeOldestResult();
+            if (EvictedIntervals.canRepresent(requestTimeMs)) {
+                evictedUuids.addId(fingerprint, requestTimeMs, policy);
+            } else {
+                fingerprints.addFingerprint(fingerprint, writtenAtMs, policy);
+                fingerprintCount++;
+            }
+        }
+        evictedUuids.mergeDeferredIds(2 * maxCount, policy);
+        return fingerprintCount;
+    }
+
+    /** Removes fingerprints that are past a finite retention, and returns their number. */
+    int removeExpiredFingerprints(int evictionCount, EvictionPolicy policy) {
+        return fingerprints.removeExpired(evictionCount * FINGERPRINTS_PER_EVICTION, policy);
+    }
+
+    boolean canEvict(long capacity, EvictionPolicy policy) {
+        return policy.isResultRetentionOver(oldestTimestampMs) && results.getEntryCount() > capacity;
+    }
+
+    /** Returns the time in the removed request id, or {@link Command#NO_REQUEST_TIME}. */
+    long removeOldestResult() {
+        long requestTimeMs = layout.getRequestTimeMs(results.getFirstEntry());
+        results.removeFirstEntry();
+        updateOldestTimestamp();
+        return requestTimeMs;
+    }
+
+    void updateOldestTimestamp() {
+        oldestTimestampMs =
+                results.getEntryCount() == 0 ? Long.MAX_VALUE : ResultLayout.getTimestampMs(results.getFirstEntry());
+    }
+
+    /** Returns a digest of everything but the results. It is 0 before the first eviction. */
+    long getEvictedDigest() {
+        return evictedUuids.getDeferredIds().getDigest()
+                + evictedUuids.getIntervals().getDigest()
+                + fingerprints.getDigest();
+    }
+
+    int getMaxSummaryBytes() {
+        return (RequestIdTable.LOGS_PER_PARTITION + 2) * Long.BYTES
+                + evictedUuids.getIntervals().getMaxEncodedBytes();
+    }
+
+    /** Writes everything but the entries of the logs. */
+    void encodeSummary(ByteBuffer output) {
+        getLogs().forEach(log -> output.putLong(log.getEntries().getHeadOffset()));
+        fingerprints.encodeMarkers(output);
+        evictedUuids.getIntervals().encode(output);
+    }
+
+    void restoreSummary(ByteBuffer input) {
+        getLogs().forEach(log -> log.getEntries().setInitialOffset(input.getLong()));
+        fingerprints.restoreMarkers(input);
+        evictedUuids.getIntervals().restore(input);
+    }
+}
