@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.MemoryRequests;
 import io.relaymem.cli.support.ProgramResult;
+import io.relaymem.cli.support.TmpfsDirectoryFactory;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
@@ -35,6 +36,9 @@ class BackupCommandTest {
 
     @TempDir
     Path backupDirectory;
+
+    @TempDir(factory = TmpfsDirectoryFactory.class)
+    Path witnessDirectory;
 
     @ParameterizedTest
     @EnumSource(names = {"SHADOW", "RAFT"})
@@ -103,7 +107,7 @@ class BackupCommandTest {
                 "its own cluster id");
 
         ObjectNode config = (ObjectNode) new ObjectMapper().readTree(sourceConfig.toFile());
-        config.put("cluster_id", UUID.randomUUID().toString()).put("witness_dir", "witness");
+        config.put("cluster_id", UUID.randomUUID().toString()).put("witness_dir", witnessDirectory.toString());
         Path newConfig = Files.writeString(backupDirectory.resolve("config.json"), config.toString());
         Commands.runCommand("fleet", "init-node", "--config", newConfig, "--restore", file)
                 .requireOutput();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.relaymem.api.Credentials;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.ProgramResult;
+import io.relaymem.cli.support.TmpfsDirectoryFactory;
 import io.relaymem.client.Change;
 import io.relaymem.client.ClientOptions;
 import io.relaymem.client.RelaymemClient;
@@ -39,6 +40,9 @@ class FleetConfigureCommandTest {
 
     @TempDir
     private Path directory;
+
+    @TempDir(factory = TmpfsDirectoryFactory.class)
+    Path witnessDirectory;
 
     @AfterEach
     void stopNodes() {
@@ -138,6 +142,24 @@ class FleetConfigureCommandTest {
     }
 
     @Test
+    void unitWaitsForTheMountOfTheDataDirectory() throws IOException {
+        Path hostsFile = Files.write(directory.resolve("hosts.txt"), HOSTS);
+        Commands.runCommand(
+                        "fleet",
+                        "configure",
+                        "--hosts",
+                        hostsFile,
+                        "--output",
+                        directory.resolve("out"),
+                        "--nodes=3",
+                        "--data-dir=/mnt/100% data/node")
+                .requireOutput();
+
+        assertThat(Files.readAllLines(getConfigFile(HOSTS.getFirst()).resolveSibling("relaymem.service")))
+                .contains("RequiresMountsFor=\"/mnt/100%% data/node\"");
+    }
+
+    @Test
     void aHostGetsOnlyTheSecretsOfItsClusterAndNothingIsOverwritten() throws IOException {
         runConfigure(String.join("\n", HOSTS), "out", 7400).requireOutput();
         String secret = readSecret(HOSTS.getFirst());
@@ -212,7 +234,9 @@ class FleetConfigureCommandTest {
         Path configFile = getConfigFile(host);
         Files.writeString(
                 configFile,
-                Files.readString(configFile).replace("/var/lib/relaymem/", "").replace("/dev/shm/", ""));
+                Files.readString(configFile)
+                        .replace("/var/lib/relaymem/", "")
+                        .replace("/dev/shm/", witnessDirectory + "/"));
     }
 
     private void startNode(String host) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.api.WriteResult;
 import io.relaymem.cli.support.ProgramResult;
+import io.relaymem.cli.support.TmpfsDirectoryFactory;
 import io.relaymem.client.Change;
 import io.relaymem.client.Memory;
 import io.relaymem.client.RelaymemClient;
@@ -33,6 +34,9 @@ class FleetRestoreTest {
 
     @TempDir
     Path backupDirectory;
+
+    @TempDir(factory = TmpfsDirectoryFactory.class)
+    Path witnessDirectory;
 
     @AfterEach
     void destroyClusters() {
@@ -73,7 +77,7 @@ class FleetRestoreTest {
     }
 
     private void assertInitNodeRefusesAnotherNameOrOtherSlots(ObjectNode config) throws IOException {
-        config.put("cluster_id", UUID.randomUUID().toString()).put("witness_dir", "witness");
+        config.put("cluster_id", UUID.randomUUID().toString()).put("witness_dir", witnessDirectory.toString());
         Commands.assertOneLineError(initializeNode(config, "c1.backup"), "of cluster c1", "this is cluster c2");
         config.put("cluster_name", "c1");
         Commands.assertOneLineError(initializeNode(config, "c1.backup"), "slots 0-8191", "slots 8192-16383");

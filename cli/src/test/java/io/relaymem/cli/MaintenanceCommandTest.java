@@ -8,6 +8,7 @@ import io.relaymem.cli.support.Concurrency;
 import io.relaymem.cli.support.JavaClientLoad;
 import io.relaymem.cli.support.MemoryRequests;
 import io.relaymem.cli.support.ProgramResult;
+import io.relaymem.cli.support.TmpfsDirectoryFactory;
 import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
@@ -25,6 +26,7 @@ import java.util.List;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Planned changes of leaders, processes and machines, on five node processes. The Java client sees no error. */
 class MaintenanceCommandTest {
@@ -32,6 +34,9 @@ class MaintenanceCommandTest {
 
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture();
+
+    @TempDir(factory = TmpfsDirectoryFactory.class)
+    Path witnessDirectory;
 
     @Test
     void transfersAndARollingRestartFailNoRequest() throws IOException {
@@ -114,13 +119,11 @@ class MaintenanceCommandTest {
         FileUtils.copyDirectory(fixture.getDirectory().resolve("node" + nodeId).toFile(), oldDirectory.toFile());
         Path configFile = oldDirectory.resolve("config.json");
         StorageConfig storage = NodeConfigFile.readConfig(configFile).toStorageConfig();
-        FileUtils.moveFileToDirectory(
-                storage.getWitnessFile().toFile(),
-                oldDirectory.resolve("witness").toFile(),
-                true);
+        FileUtils.moveFileToDirectory(storage.getWitnessFile().toFile(), witnessDirectory.toFile(), true);
         Files.writeString(
                 configFile,
-                Files.readString(configFile).replace(storage.witnessDirectory().toString(), "witness"));
+                Files.readString(configFile)
+                        .replace(storage.witnessDirectory().toString(), witnessDirectory.toString()));
         cluster.getDisk(nodeId).wipe();
 
         Commands.runCommand(

@@ -9,7 +9,10 @@ import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
 import io.relaymem.server.warmup.NodeWarmup;
+import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.StorageException;
+import io.relaymem.storage.WitnessDirectory;
+import io.relaymem.storage.file.LocalDisk;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -48,6 +51,9 @@ public final class NodeMain {
         Node node;
         try {
             NodeConfig config = NodeConfigFile.readConfig(configFile);
+            WitnessDirectory.requireVolatile(config.witnessDir());
+            // Before any port opens, so that a supervisor never takes this start for a success.
+            NodeStorage.requireNotDiverged(new LocalDisk(), config.toStorageConfig());
             CompletableFuture<?> warmup = CompletableFuture.runAsync(
                     () -> NodeWarmup.warmUp(config.settings().dimension()),
                     Thread.ofPlatform().name("warm-up").daemon()::start);
@@ -56,10 +62,10 @@ public final class NodeMain {
             ThreadPinner.start();
             node.startWithWarmup(warmup);
             ThreadPinner.setStarting(false);
-        } catch (ConfigException | StorageException e) {
+        } catch (ConfigException | StorageException | DivergedException e) {
             AsyncLogging.stopAppenders();
             System.err.println("relaymem: " + e.getMessage());
-            return EXIT_FAILURE;
+            return e instanceof DivergedException ? EXIT_DIVERGED : EXIT_FAILURE;
         } catch (RuntimeException | Error e) {
             haltProcess(e);
             return EXIT_FATAL_ERROR;

@@ -20,13 +20,15 @@ record DivergenceMarker(DataDirectory directory) {
         directory.sync();
     }
 
-    /** Throws {@link DivergedException} if the marker exists. A marker whose data files were removed is deleted. */
-    void requireAbsent() throws IOException {
-        if (!directory.disk().listFiles(directory.config().dataDirectory()).contains(FILE_NAME)) {
-            return;
-        }
-        if (directory.listDataFiles().isEmpty()) {
+    void deleteIfPresent() throws IOException {
+        if (isPresent()) {
             directory.deleteFile(FILE_NAME);
+        }
+    }
+
+    /** Throws {@link DivergedException} if the marker exists, unless the data files have been removed. */
+    void requireNotDiverged() throws IOException {
+        if (!isPresent() || directory.listDataFiles().isEmpty()) {
             return;
         }
         try (DiskFile file = directory.openRequiredFile(FILE_NAME)) {
@@ -35,5 +37,9 @@ record DivergenceMarker(DataDirectory directory) {
             throw new DivergedException(directory.resolve(FILE_NAME) + " exists: "
                     + StandardCharsets.UTF_8.decode(reason.flip()).toString().strip());
         }
+    }
+
+    private boolean isPresent() throws IOException {
+        return directory.disk().listFiles(directory.config().dataDirectory()).contains(FILE_NAME);
     }
 }

@@ -50,7 +50,9 @@ public final class NodeStorage implements AutoCloseable {
         this.resources = resources;
         DataDirectory directory = context.getDirectory();
         Witness witness = acquireLocks(directory, resources);
-        new DivergenceMarker(directory).requireAbsent();
+        DivergenceMarker marker = new DivergenceMarker(directory);
+        marker.requireNotDiverged();
+        marker.deleteIfPresent();
         quarantine = new Quarantine(directory);
         snapshots = new FileSnapshotStore(context, content);
         resources.push(snapshots);
@@ -138,6 +140,15 @@ public final class NodeStorage implements AutoCloseable {
             if (storage == null) {
                 closeAll(resources);
             }
+        }
+    }
+
+    /** Throws {@link io.relaymem.consensus.recovery.DivergedException} if {@link #open} would. Changes no file. */
+    public static void requireNotDiverged(Disk disk, StorageConfig config) {
+        try {
+            new DivergenceMarker(new DataDirectory(disk, config)).requireNotDiverged();
+        } catch (IOException error) {
+            throw new StorageException("cannot open " + config.dataDirectory(), error);
         }
     }
 

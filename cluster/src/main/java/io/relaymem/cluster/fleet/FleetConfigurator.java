@@ -18,6 +18,7 @@ import io.relaymem.server.config.PrivateFiles;
 import io.relaymem.server.config.SecurityConfig;
 import io.relaymem.storage.StorageConfig;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -99,9 +100,7 @@ public record FleetConfigurator(int nodeCount, int basePort, Path dataDirectory,
             PrivateFiles.writeText(hostDirectory.resolve(SECRET_FILE), secret);
             PrivateFiles.writeText(hostDirectory.resolve(TOKENS_FILE), Files.readString(security.getTokensFile()));
             Files.copy(outputDirectory.resolve(FLEET_FILE), hostDirectory.resolve(FLEET_FILE));
-            Files.write(
-                    hostDirectory.resolve(UNIT_FILE_NAME),
-                    IOUtils.resourceToByteArray("/io/relaymem/cluster/" + UNIT_FILE_NAME));
+            Files.writeString(hostDirectory.resolve(UNIT_FILE_NAME), createUnit());
             SecurityConfig securityConfig = new SecurityConfig(
                     TOKENS_FILE,
                     tls ? security.issueCertificate(List.of(node.host()), hostDirectory) : null,
@@ -109,6 +108,18 @@ public record FleetConfigurator(int nodeCount, int basePort, Path dataDirectory,
             NodeConfigFile.writeConfig(
                     hostDirectory.resolve("node.json"), createConfig(cluster, clusterId, node.id(), securityConfig));
         }
+    }
+
+    /** Returns the systemd unit, which waits for the mount that holds {@code dataDirectory}. */
+    private String createUnit() throws IOException {
+        String escapedPath = dataDirectory
+                .normalize()
+                .toString()
+                .replace("\\", "\\\\")
+                .replace("\"", "\\\"")
+                .replace("%", "%%");
+        return IOUtils.resourceToString("/io/relaymem/cluster/" + UNIT_FILE_NAME, StandardCharsets.UTF_8)
+                .replace("/var/lib/relaymem", escapedPath);
     }
 
     private NodeConfig createConfig(FleetCluster cluster, UUID clusterId, int nodeId, SecurityConfig security) {

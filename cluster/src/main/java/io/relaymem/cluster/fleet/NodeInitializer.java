@@ -10,6 +10,7 @@ import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.TlsConfig;
 import io.relaymem.storage.NodeStorage;
+import io.relaymem.storage.WitnessDirectory;
 import io.relaymem.storage.file.LocalDisk;
 import io.relaymem.storage.snapshot.BackupFile;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ public final class NodeInitializer {
      * node of its cluster is running.
      */
     public static void formatNode(NodeConfig config, @Nullable BackupFile backup) {
+        WitnessDirectory.requireVolatile(config.witnessDir());
         TlsConfig tls = config.security().tls();
         Credentials credentials = tls == null ? Credentials.NONE : Credentials.NONE.withCaFile(tls.caFile());
         ParallelTasks.runAll(config.nodes(), config.nodes().size(), node -> {

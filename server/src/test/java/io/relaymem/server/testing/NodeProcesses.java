@@ -5,6 +5,8 @@ import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
 import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.file.LocalDisk;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Runs one node in a JVM of its own. */
@@ -12,7 +14,8 @@ public final class NodeProcesses {
     private NodeProcesses() {}
 
     /** Writes {@code configFile}, formats the data directory, and returns the command of a node with little memory. */
-    public static ProcessBuilder prepareProcess(NodeConfig config, Path configFile) {
+    public static ProcessBuilder prepareProcess(NodeConfig config, Path configFile) throws IOException {
+        linkWitnessDirectoryToTmpfs(config);
         NodeConfigFile.writeConfig(configFile, config);
         NodeStorage.format(new LocalDisk(), config.toStorageConfig());
         return new ProcessBuilder(
@@ -30,5 +33,15 @@ public final class NodeProcesses {
                 NodeMain.class.getName(),
                 "--config",
                 configFile.toString());
+    }
+
+    /** A node process refuses a witness directory on a disk. */
+    private static void linkWitnessDirectoryToTmpfs(NodeConfig config) throws IOException {
+        Path target = Files.createTempDirectory(Path.of("/dev/shm"), "relaymem-test-");
+        target.toFile().deleteOnExit();
+        target.resolve(config.toStorageConfig().getWitnessFile().getFileName())
+                .toFile()
+                .deleteOnExit();
+        Files.createSymbolicLink(config.witnessDir(), target);
     }
 }

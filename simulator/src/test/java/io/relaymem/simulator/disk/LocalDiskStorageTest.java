@@ -93,6 +93,20 @@ class LocalDiskStorageTest {
     }
 
     @Test
+    void volumeThatIsMountedOverARunningNodeIsNotModified() throws IOException {
+        Path volume = Files.move(config.dataDirectory(), config.dataDirectory().resolveSibling("volume"));
+        try (StorageProcess process = new StorageProcess(disk, config, random)) {
+            Files.move(config.dataDirectory(), volume.resolveSibling("mount-point"));
+            Files.move(volume, config.dataDirectory());
+            List<String> fileNames = disk.listFiles(config.dataDirectory());
+
+            assertThat(process.createSnapshot(1)).isNull();
+            assertThat(disk.listFiles(config.dataDirectory())).isEqualTo(fileNames);
+        }
+        assertThat(openAndDiagnose(config).detectedStatus()).isEqualTo(DiskStatus.CURRENT);
+    }
+
+    @Test
     void secondProcessIsRefused() {
         try (StorageProcess process = new StorageProcess(disk, config, random)) {
             assertThatThrownBy(() -> openAndDiagnose(config)).hasMessageContaining("is locked by another process");

@@ -9,11 +9,14 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /** The file system of the operating system. Files and directories are created accessible only to their owner. */
@@ -38,8 +41,12 @@ public final class LocalDisk implements Disk {
     private static final Set<OpenOption> DIRECT_READ_OPTIONS = addDirectOption(Set.of(StandardOpenOption.READ));
     private static final Set<OpenOption> DIRECT_WRITE_OPTIONS = addDirectOption(WRITE_OPTIONS);
 
+    /** The device and inode of each directory at the last {@link #createDirectory} call for it. */
+    private final Map<Path, Object> directoryKeys = new ConcurrentHashMap<>();
+
     @Override
     public DiskFile openFile(Path file, OpenMode mode) throws IOException {
+        requireSameParent(file);
         return switch (mode) {
             case READ -> new LocalFile(FileChannel.open(file));
             case READ_WRITE, COMMIT -> new LocalFile(FileChannel.open(file, WRITE_OPTIONS, FILE_PERMISSIONS));
@@ -67,21 +74,19 @@ public final class LocalDisk implements Disk {
 
     @Override
     public void createDirectory(Path directory) throws IOException {
-        Path parent = directory.toAbsolutePath().getParent();
-        if (parent != null && !Files.isDirectory(directory)) {
-            createDirectory(parent);
-            Files.createDirectories(directory, DIRECTORY_PERMISSIONS);
-            syncDirectory(parent);
-        }
+        createMissingDirectories(directory);
+        directoryKeys.put(directory, readFileKey(directory));
     }
 
     @Override
     public void renameFile(Path source, Path target) throws IOException {
+        requireSameParent(source);
         Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
     }
 
     @Override
     public void deleteIfExists(Path path) throws IOException {
+        requireSameParent(path);
         Files.deleteIfExists(path);
     }
 
@@ -97,6 +102,29 @@ public final class LocalDisk implements Disk {
         return ByteBuffer.allocateDirect(byteCount + 2 * PAGE_BYTES)
                 .alignedSlice(PAGE_BYTES)
                 .slice(0, byteCount);
+    }
+
+    private void createMissingDirectories(Path directory) throws IOException {
+        Path parent = directory.toAbsolutePath().getParent();
+        if (parent != null && !Files.isDirectory(directory)) {
+            createMissingDirectories(parent);
+            Files.createDirectories(directory, DIRECTORY_PERMISSIONS);
+            syncDirectory(parent);
+        }
+    }
+
+    /** Protects a volume that is mounted over the directory in which a node has already started. */
+    private void requireSameParent(Path file) throws IOException {
+        Path directory = file.getParent();
+        if (directory != null
+                && directoryKeys.containsKey(directory)
+                && !readFileKey(directory).equals(directoryKeys.get(directory))) {
+            throw new IOException(directory + " was replaced or mounted over while the node ran; restart the node");
+        }
+    }
+
+    private static Object readFileKey(Path path) throws IOException {
+        return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
     }
 
     /** Uses reflection, because naming the option's class causes a compiler warning that cannot be suppressed. */

@@ -1,0 +1,73 @@
+package io.relaymem.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.relaymem.cli.support.ClusterFixture;
+import io.relaymem.cli.support.MemoryRequests;
+import io.relaymem.cli.support.ProgramResult;
+import io.relaymem.cluster.ClusterOptions;
+import io.relaymem.cluster.LocalCluster;
+import io.relaymem.cluster.support.Polling;
+import io.relaymem.consensus.view.Phase;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Beyond the tolerated faults, two of five nodes boot from old disks while the third holder of a write is cut off. */
+class DivergedNodeTest {
+    private static final int EXIT_DIVERGED = 65;
+
+    @RegisterExtension
+    final ClusterFixture fixture = new ClusterFixture();
+
+    @Test
+    void contradictedNodeExitsAndKeepsItsFiles() throws IOException {
+        try (LocalCluster cluster =
+                fixture.startCluster(ClusterOptions.builder().phase(Phase.RAFT).proxyPeers(true))) {
+            MemoryRequests requests = new MemoryRequests(cluster);
+            forkHistory(cluster, requests);
+
+            cluster.getNetwork().heal();
+            Polling.waitUntil("node 3 to exit", ClusterFixture.TIMEOUT, () -> !cluster.isRunning(3));
+
+            assertThat(cluster.getLogFile(3)).content().contains("node 3 has diverged");
+            Commands.assertOneLineError(
+                    Commands.runCommand("cluster", "start-node", "--dir", fixture.getDirectory(), "--node", 3),
+                    "node 3 has diverged");
+            ProgramResult restart = Commands.runInNewProcess("node", "--config", cluster.getConfigFile(3));
+            assertThat(restart.exitCode()).isEqualTo(EXIT_DIVERGED);
+            Path keptDirectory = Files.move(
+                    cluster.getNode(3).dataDir(), fixture.getDirectory().resolve("diverged-data"));
+            assertThat(keptDirectory.resolve("wal-000000000001"))
+                    .content(StandardCharsets.ISO_8859_1)
+                    .contains("held only by node 3");
+
+            cluster.startNode(3);
+            requests.assertRecallOnEveryNode("new", "written without node 3");
+        }
+    }
+
+    private static void forkHistory(LocalCluster cluster, MemoryRequests requests) {
+        cluster.killNodes(4, 5);
+        for (int nodeId : List.of(1, 2)) {
+            cluster.pauseNode(nodeId);
+            cluster.getDisk(nodeId).saveCopy();
+            cluster.resumeNode(nodeId);
+        }
+        for (int count = 0; count < 20; count++) {
+            requests.rememberText("lost" + count, "held only by node 3");
+        }
+        cluster.getNetwork().partition(List.of(3));
+        cluster.killNodes(1, 2);
+        for (int nodeId : List.of(1, 2)) {
+            cluster.getDisk(nodeId).restoreCopy();
+            cluster.getDisk(nodeId).removeWitness();
+        }
+        cluster.startNodes(1, 2, 4, 5);
+        requests.sendUntilSuccess(4, "remember", MemoryRequests.createRemember("new", "written without node 3"));
+    }
+}
