@@ -1,5 +1,7 @@
 package io.relaymem.consensus.log;
 
+import io.relaymem.consensus.request.NamespaceHashes;
+
 /**
  * Finds a namespace's last write in one log without reading the entries. A recall does this while its node has a
  * backlog, when the node can least afford a scan. The result may be too high, which only makes the recall wait longer.
@@ -26,7 +28,7 @@ final class RecentWrites {
     /** {@code bucketCount} must be a power of two. */
     RecentWrites(int bucketCount) {
         lastWriteBounds = new long[bucketCount];
-        lastExpiryBounds = new long[Math.min(bucketCount, ExpirySlots.SLOT_COUNT)];
+        lastExpiryBounds = new long[Math.min(bucketCount, NamespaceHashes.SLOT_COUNT)];
     }
 
     /** Records the log's new last entry, which is not an expiry entry. */
@@ -55,7 +57,7 @@ final class RecentWrites {
     /** Returns an index at or after the last write through {@code maxIndex}. The search stops at {@code minIndex}. */
     long findLastWrite(long namespaceHash, long minIndex, long maxIndex) {
         int expected = getFingerprint(namespaceHash);
-        long slotBound = lastExpiryBounds[ExpirySlots.getSlot(namespaceHash) & (lastExpiryBounds.length - 1)];
+        long slotBound = lastExpiryBounds[NamespaceHashes.getSlot(namespaceHash) & (lastExpiryBounds.length - 1)];
         long expiryBound = Math.max(slotBound, lastGlobalExpiryBound);
         long writeBound = lastWriteBounds[expected & (lastWriteBounds.length - 1)];
         long index = Math.min(Math.max(writeBound, expiryBound), maxIndex);

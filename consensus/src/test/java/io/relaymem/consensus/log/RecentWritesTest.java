@@ -2,6 +2,7 @@ package io.relaymem.consensus.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.consensus.request.NamespaceHashes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -15,13 +16,13 @@ class RecentWritesTest {
         writes.addExpiry(2, new int[] {5, 6});
         writes.addExpiry(3, new int[] {6});
 
-        assertThat(writes.findLastWrite(ExpirySlots.createNamespaceHash(99, 4), 0, 3))
+        assertThat(writes.findLastWrite(NamespaceHashes.createHash(99, 4), 0, 3))
                 .isEqualTo(1);
-        assertThat(writes.findLastWrite(ExpirySlots.createNamespaceHash(99, 5), 0, 3))
+        assertThat(writes.findLastWrite(NamespaceHashes.createHash(99, 5), 0, 3))
                 .isEqualTo(2);
-        assertThat(writes.findLastWrite(ExpirySlots.createNamespaceHash(99, 6), 0, 3))
+        assertThat(writes.findLastWrite(NamespaceHashes.createHash(99, 6), 0, 3))
                 .isEqualTo(3);
-        assertThat(writes.findLastWrite(ExpirySlots.createNamespaceHash(99, 6), 0, 2))
+        assertThat(writes.findLastWrite(NamespaceHashes.createHash(99, 6), 0, 2))
                 .isEqualTo(2);
     }
 
@@ -31,7 +32,7 @@ class RecentWritesTest {
         RecentWrites writes = new RecentWrites(64);
         writes.addEntry(1, EntryType.WRITE, nameHash);
 
-        assertThat(writes.findLastWrite(ExpirySlots.createNamespaceHash(nameHash, 7), 0, 1))
+        assertThat(writes.findLastWrite(NamespaceHashes.createHash(nameHash, 7), 0, 1))
                 .isEqualTo(1);
     }
 

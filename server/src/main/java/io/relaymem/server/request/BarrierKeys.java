@@ -4,7 +4,7 @@ import io.relaymem.api.HashSlots;
 import io.relaymem.api.NamespaceHash;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.Request;
-import io.relaymem.consensus.log.ExpirySlots;
+import io.relaymem.consensus.request.NamespaceHashes;
 import io.relaymem.consensus.request.ReadSubmission;
 
 /** Tells the read barrier which writes a request depends on. */
@@ -14,7 +14,7 @@ public final class BarrierKeys {
     public static long computeNamespaceHash(Request request) {
         return request instanceof RecallRequest.ListNamespaces
                 ? ReadSubmission.ALL_NAMESPACES
-                : ExpirySlots.createNamespaceHash(
+                : NamespaceHashes.createHash(
                         NamespaceHash.computeHash(request.namespace()), HashSlots.computeSlot(request.namespace()));
     }
 }
