@@ -30,6 +30,14 @@
       from: "!Expiry.isNamespaceExpired(namespace, slotTimes) &&"
       to: ""
 
+- name: filter_keeps_namespace_expiry
+  rule: A forget by filter updates when its namespace expires
+  test: scenario.ExpiryTest#namespaceExpiresOnceAFilterHasForgottenItsPermanentMemory
+  edits:
+    - in: engine.Transaction
+      from: "record)); memories.finishChanges(namespace);"
+      to: "record));"
+
 - name: count_includes_expired
   rule: Counts omit expired records
   test: scenario.ExpiryTest#storedExpiredMemoriesAreAbsent(int)
@@ -82,7 +90,7 @@
   rule: A recall waits for the expiry entries of its own slot
   test: scenario.ExpiryTest#undecidedExpiryDelaysOnlyTheRecallsOfItsSlots
   edits:
-    - in: consensus.log.ExpirySlots
+    - in: consensus.request.NamespaceHashes
       from: "((long) slot << SLOT_SHIFT) |"
       to: ""
 

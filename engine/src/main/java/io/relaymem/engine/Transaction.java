@@ -110,6 +110,7 @@ final class Transaction {
         } else {
             count = matches.size();
             matches.forEach((long record) -> memories.deleteRecord(namespace, record));
+            memories.finishChanges(namespace);
         }
     }
 
@@ -208,7 +209,7 @@ final class Transaction {
             }
         }
         if (namespace != NULL) {
-            memories.dropIfEmpty(namespace);
+            memories.finishChanges(namespace);
         }
     }
 }

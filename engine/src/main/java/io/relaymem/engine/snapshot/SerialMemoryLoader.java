@@ -55,7 +55,7 @@ final class SerialMemoryLoader implements MemoryLoader {
 
     private void closeNamespace() {
         if (namespace != NULL) {
-            memories.dropIfEmpty(namespace);
+            memories.finishChanges(namespace);
             namespace = NULL;
         }
     }

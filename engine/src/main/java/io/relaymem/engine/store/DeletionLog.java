@@ -33,7 +33,7 @@ public final class DeletionLog {
             long record = store.findRecord(namespace, id);
             if (record != NULL) {
                 store.deleteRecord(namespace, record);
-                store.dropIfEmpty(namespace);
+                store.finishChanges(namespace);
             } else if (namespace != NULL && id.length == 0) {
                 store.deleteNamespace(namespace);
             }

@@ -10,6 +10,14 @@ public final class Expirer {
     /** The least that freeing one record or namespace counts towards a budget, for the work on the indexes. */
     private static final int MIN_FREEING_COST_BYTES = 128;
 
+    /** Bounds the freeing for a large write. It exceeds the number of records that one write can store. */
+    private static final int MAX_FREED_COUNT = 1_024;
+
+    private static final int FREED_COUNT_PER_LOCK = 16;
+
+    /** A record and its namespace have up to two nodes, and freeing one takes up to two steps on average. */
+    private static final int TREE_STEPS_PER_RECORD = 4;
+
     private final MemoryStore store;
     private final ExpiryAccounting accounting;
     private final ExpiryIndex index;
@@ -66,11 +74,11 @@ public final class Expirer {
             store.subtractExpired(accounting.expireDedicatedGroup(header, timestampMs));
         } else {
             deleteRecordsThrough(namespace, timestampMs);
-            store.dropIfEmpty(namespace);
+            store.finishChanges(namespace);
         }
     }
 
-    /** Deletes each record that expires at or before {@code timeMs}. {@link MemoryStore#dropIfEmpty} must follow. */
+    /** Deletes each record that expires at or before {@code timeMs}. {@link MemoryStore#finishChanges} must follow. */
     public void deleteRecordsThrough(long namespace, long timeMs) {
         long header = Namespace.getExpiryHeader(namespace);
         while (header != NULL
@@ -95,11 +103,15 @@ public final class Expirer {
     /** Frees expired records of about {@code byteCount} logical bytes. No entry has an unpublished change. */
     void freeExpired(long byteCount) {
         long remaining = byteCount;
-        while (remaining > 0 && isFirstRecordExpired()) {
+        for (int count = 1; count <= MAX_FREED_COUNT && remaining > 0 && isFirstRecordExpired(); count++) {
             remaining -= Math.max(MIN_FREEING_COST_BYTES, deleteFirstRecord());
+            if (count % FREED_COUNT_PER_LOCK == 0) {
+                store.getNamespaces().unlockShards();
+            }
         }
         store.getNamespaces().unlockShards();
-        schedule.getTrees().freeDetachedNodes(4 * byteCount / MIN_FREEING_COST_BYTES);
+        long recordCount = Math.min(MAX_FREED_COUNT, byteCount / MIN_FREEING_COST_BYTES);
+        schedule.getTrees().freeDetachedNodes(TREE_STEPS_PER_RECORD * recordCount);
     }
 
     /** If it has not expired but a later record has, its slot is due, so freeing continues after the next entry. */
@@ -119,7 +131,7 @@ public final class Expirer {
         long record = index.getRecord(header, 0);
         int logicalBytes = MemoryRecord.getLogicalBytes(record);
         store.deleteRecord(namespace, record);
-        store.dropIfEmpty(namespace);
+        store.finishChanges(namespace);
         return logicalBytes;
     }
 }

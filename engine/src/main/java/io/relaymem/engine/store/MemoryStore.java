@@ -174,7 +174,7 @@ public final class MemoryStore {
         insertedBytes += MemoryRecord.getLogicalBytes(record);
     }
 
-    /** Deletes a memory. {@link #dropIfEmpty} must follow the entry's last change to the namespace. */
+    /** Deletes a memory. {@link #finishChanges} must follow the entry's last change to the namespace. */
     public void deleteRecord(long namespace, long record) {
         logDeletion(namespace, MemoryRecord.getIdAddress(record), MemoryRecord.getIdLength(record));
         changeRecord(namespace, record, NULL);
@@ -187,7 +187,7 @@ public final class MemoryStore {
     }
 
     /** Ends a series of changes: drops the namespace if it has no memory, and otherwise schedules its expiry. */
-    public void dropIfEmpty(long namespace) {
+    public void finishChanges(long namespace) {
         if (Namespace.getMemoryCount(namespace) == 0) {
             dropNamespace(namespace);
         } else if (countMemories(namespace) == 0) {

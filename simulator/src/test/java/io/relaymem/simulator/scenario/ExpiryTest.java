@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
+import io.relaymem.api.filter.Filter;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.consensus.view.DiskStatus;
@@ -85,6 +86,22 @@ class ExpiryTest extends Scenario {
         var served = (RecallAttempt.Served)
                 waitForRecall(A, Requests.createList(NAMESPACE, 0)).getOutcome();
         assertThat(served.memories()).map(Memory::id).containsExactly("kept");
+    }
+
+    @Test
+    void namespaceExpiresOnceAFilterHasForgottenItsPermanentMemory() {
+        script.enterRaftPhase(A);
+        List<byte[]> tags = List.of(toBytes("permanent"));
+        commitWrite(
+                NAMESPACE,
+                new Operation.Remember(
+                        toBytes("tagged"), toBytes("text"), tags, null, null, Operation.NO_TTL, Operation.ANY_VERSION));
+        commitWrite(NAMESPACE, createBatch(FEW, TTL_MS));
+        commitWrite(NAMESPACE, new Operation.ForgetMatching(Filter.ALL.withAllTags(tags)));
+        waitForExpiry();
+
+        assertThat(recallOnB(Requests.createNamespaceListing(LINEARIZABLE)).namespaces())
+                .doesNotContain(NAMESPACE);
     }
 
     @Test
