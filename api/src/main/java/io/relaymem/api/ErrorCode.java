@@ -10,6 +10,7 @@ public enum ErrorCode {
     VERSION_MISMATCH(409, false),
     REQUEST_ID_CONFLICT(409, false),
     REQUEST_ID_EXPIRED(409, false),
+    INDEX_LOST(409, false),
     MIGRATION_BLOCKED(409, false),
     WRONG_CLUSTER(421, false),
     OVERLOADED(429, true),

@@ -17,6 +17,7 @@ import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.message.RoundKind;
+import io.relaymem.consensus.numbering.IndexJump;
 import io.relaymem.consensus.port.ReplicaPorts;
 import io.relaymem.consensus.raft.VoteRules;
 import io.relaymem.consensus.read.ReadBarrier;
@@ -121,6 +122,7 @@ public final class Replica {
      */
     public void receive(Envelope envelope) {
         if (replacements.admitMessage(envelope)
+                && state.getOrigins().admitMessage(envelope)
                 && forks.admitMessage(envelope)
                 && diskGenerations.admitMessage(envelope)) {
             try {
@@ -216,6 +218,14 @@ public final class Replica {
     /** Compares all nodes' state digests at one index. */
     public void checkDigests(Consumer<MigrationOutcome> callback) {
         migrationRequests.submit(null, callback);
+    }
+
+    /** Appends {@code jump} to the history if this node accepts writes. It takes effect where it is applied. */
+    public void proposeIndexJump(IndexJump jump) {
+        ClusterView view = views.publishView(context.getNowNanos());
+        if (view.acceptsWrites()) {
+            getLeader(Layer.ofOwner(view.owner())).appendIndexJump(jump);
+        }
     }
 
     public StorageCommands getStorageCommands() {
@@ -326,6 +336,7 @@ public final class Replica {
                 context.incarnation(),
                 getGenerations(),
                 diskGenerations.getAnnouncedGenerations(),
+                state.getOrigins().getOwnOrigin(),
                 state.getApplied().getHistoryEnd(),
                 message);
     }

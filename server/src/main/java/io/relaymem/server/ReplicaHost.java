@@ -281,7 +281,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
             return new NodeReport(
                     config,
                     LOADING_VIEW,
-                    new ReplicaProgress(0, 0, 0, 0, 0, 0, 0, 0, ClockStatus.INITIAL, List.of()),
+                    new ReplicaProgress(0, 0, 0, 0, 0, 0, 0, 0, ClockStatus.INITIAL, 0, null, null, List.of()),
                     new EngineStatistics(0, 0, 0, config.settings().maxMemoryBytes(), 0, 0, 0, 0, 0, 0),
                     tokenStatus,
                     true,

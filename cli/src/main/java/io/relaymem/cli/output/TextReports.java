@@ -36,7 +36,14 @@ public final class TextReports {
                         + status.findQuorumProblem()
                                 .map(problem -> ": " + problem)
                                 .orElse(""));
+        List<NodeStatus> statuses = status.members().stream()
+                .map(ClusterStatus.Member::status)
+                .filter(Objects::nonNull)
+                .toList();
         return summary + "\n"
+                + NodeStatus.findOriginConflict(statuses)
+                        .map(conflict -> conflict + "\n")
+                        .orElse("")
                 + formatTable(CLUSTER_HEADER, status.members().stream().map(TextReports::formatMember))
                 + NodeStatus.listWarnings(status.getStatuses()).stream()
                         .map(warning -> "\nWarning: " + warning)

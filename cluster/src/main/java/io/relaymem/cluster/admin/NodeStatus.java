@@ -8,6 +8,7 @@ import io.relaymem.consensus.view.Phase;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,14 @@ public record NodeStatus(
     public static Optional<NodeStatus> findMostAdvanced(List<NodeStatus> statuses) {
         return statuses.stream()
                 .max(Comparator.comparing(NodeStatus::servesRecalls).thenComparingLong(NodeStatus::appliedIndex));
+    }
+
+    /** Returns which nodes refuse each other because they were initialized from different states, if any do. */
+    public static Optional<String> findOriginConflict(List<NodeStatus> statuses) {
+        return statuses.stream()
+                .map(status -> status.json.at("/recovery/origin_conflict").textValue())
+                .filter(Objects::nonNull)
+                .findFirst();
     }
 
     public String formatPhase() {

@@ -38,8 +38,7 @@ public record ClusterHealth(FleetCluster cluster, List<NodeStatus> statuses, Map
                         .path("peers")
                         .valueStream()
                         .filter(peer -> peer.path("reachable").asBoolean())
-                        .mapToLong(peer -> leader.commitIndex()
-                                - peer.path("applied_index").asLong())
+                        .mapToLong(peer -> peer.path("lag_entries").asLong())
                         .reduce(0, Math::max));
     }
 
@@ -62,6 +61,7 @@ public record ClusterHealth(FleetCluster cluster, List<NodeStatus> statuses, Map
                     .ifPresent(problems::add);
         }
         problems.addAll(listNodeProblems());
+        NodeStatus.findOriginConflict(statuses).ifPresent(problems::add);
         problems.addAll(NodeStatus.listWarnings(statuses));
         return problems;
     }

@@ -100,6 +100,7 @@ public final class Applier {
         prefetchWrites(layer, layerIndex);
         Entry entry = layerState.getLog().getEntry(layerIndex);
         applied.advance(new Position(layer, entry.getEpoch(), layerIndex), fence, entry.getTimestampMs());
+        applied.updateNumbering(entry);
         applied.extendHistory(entry);
         long index = applied.getClientIndex();
         switch (entry.getType()) {

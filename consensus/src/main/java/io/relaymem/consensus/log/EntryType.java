@@ -21,5 +21,7 @@ public enum EntryType {
     FENCE,
     MIGRATION_FINALIZE,
     /** Sets the wall offset to its key. It counts as a write to every namespace, whose expiry times it converts. */
-    WALL_OFFSET
+    WALL_OFFSET,
+    /** Raises the client index and the client epoch, from this entry on. Its payload is an {@code IndexJump}. */
+    INDEX_JUMP
 }

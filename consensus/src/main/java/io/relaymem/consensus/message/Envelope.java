@@ -3,6 +3,7 @@ package io.relaymem.consensus.message;
 import io.relaymem.consensus.config.DiskGenerations;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.log.HistoryEnd;
+import io.relaymem.consensus.numbering.HistoryOrigin;
 
 /** A message with the node id and the incarnation of the process that sent it, and what that process knew. */
 public record Envelope(
@@ -10,5 +11,6 @@ public record Envelope(
         long incarnation,
         Generations generations,
         DiskGenerations diskGenerations,
+        HistoryOrigin origin,
         HistoryEnd historyEnd,
         Message message) {}

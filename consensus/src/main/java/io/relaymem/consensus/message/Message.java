@@ -124,6 +124,7 @@ public sealed interface Message {
             DiskStatus raftStatus,
             Position applied,
             long appliedIndex,
+            long historyIndex,
             ClockReading clock,
             boolean logFull,
             boolean mayLead)

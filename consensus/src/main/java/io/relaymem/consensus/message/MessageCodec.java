@@ -4,6 +4,8 @@ import io.relaymem.consensus.config.DiskGenerations;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.HistoryEnd;
+import io.relaymem.consensus.numbering.HistoryOrigin;
+import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.WriteOutcome;
 import java.nio.BufferUnderflowException;
@@ -57,6 +59,7 @@ public final class MessageCodec {
         return MAX_FIXED_BYTES
                 + envelope.generations().getEncodedSize()
                 + envelope.diskGenerations().getEncodedSize()
+                + HistoryOrigin.MAX_ENCODED_BYTES
                 + HistoryEnd.ENCODED_BYTES
                 + switch (envelope.message()) {
                     case Message.Barrier request -> request.namespaceHashes().length * Long.BYTES;
@@ -67,9 +70,9 @@ public final class MessageCodec {
                     case Message.FetchReply reply -> reply.entries().getByteCount();
                     case Message.ChunkReply reply -> reply.bytes().length;
                     case Message.SnapshotOffer offer ->
-                        offer.snapshot().metadata().history().getEncodedSize();
+                        getEncodedSize(offer.snapshot().metadata());
                     case Message.FetchSnapshot reply ->
-                        reply.snapshot().metadata().history().getEncodedSize();
+                        getEncodedSize(reply.snapshot().metadata());
                     default -> 0;
                 };
     }
@@ -78,6 +81,7 @@ public final class MessageCodec {
         output.put((byte) envelope.sender()).putLong(envelope.incarnation());
         envelope.generations().encode(output);
         envelope.diskGenerations().encode(output);
+        envelope.origin().encode(output);
         envelope.historyEnd().encode(output);
         encodeMessage(envelope.message(), new MessageWriter(output));
     }
@@ -90,11 +94,16 @@ public final class MessageCodec {
                     input.getLong(),
                     Generations.decode(input),
                     DiskGenerations.decode(input),
+                    HistoryOrigin.decode(input),
                     HistoryEnd.decode(input),
                     decodeMessage(new MessageReader(input)));
         } catch (BufferUnderflowException | IndexOutOfBoundsException exception) {
             throw new IllegalArgumentException("malformed peer message at offset " + input.position(), exception);
         }
+    }
+
+    private static int getEncodedSize(SnapshotMetadata metadata) {
+        return metadata.getEncodedSize() + metadata.history().getEncodedSize();
     }
 
     private static void encodeMessage(Message message, MessageWriter out) {
@@ -140,6 +149,7 @@ public final class MessageCodec {
                         .putEnum(report.raftStatus())
                         .putPosition(report.applied())
                         .putLong(report.appliedIndex())
+                        .putLong(report.historyIndex())
                         .putClockReading(report.clock())
                         .putBoolean(report.logFull())
                         .putBoolean(report.mayLead());
@@ -290,6 +300,7 @@ public final class MessageCodec {
                         in.getStatus(),
                         in.getStatus(),
                         in.getPosition(),
+                        in.getLong(),
                         in.getLong(),
                         in.getClockReading(),
                         in.getBoolean(),

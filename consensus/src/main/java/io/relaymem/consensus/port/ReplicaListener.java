@@ -31,6 +31,7 @@ public interface ReplicaListener {
         DIGEST_MISMATCH,
         CLOCK_ANCHORED,
         WALL_CLOCK_STEPPED,
+        ORIGIN_CONFLICT,
         FILES_COMPACTED
     }
 }

@@ -4,6 +4,8 @@ import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.LeaderHistory;
 import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.numbering.ClientNumbering;
+import io.relaymem.consensus.numbering.HistoryOrigin;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,22 +22,40 @@ public record SnapshotMetadata(
         boolean raftEnabled,
         @Nullable Fence fence,
         boolean finalized,
+        ClientNumbering numbering,
         LeaderHistory history) {
-    /** The size of the encoded form. */
-    public static final int ENCODED_BYTES = 8 * Long.BYTES + 2;
+    private static final int VERSION_1_BYTES = 8 * Long.BYTES + 2;
+
+    /** Starts version 2, which adds the numbering. Version 1 starts with a Raft term, which is never negative. */
+    private static final long VERSION_2_TAG = Long.MIN_VALUE + 2;
 
     public SnapshotMetadata(
             Position position, long timestampMs, boolean raftEnabled, @Nullable Fence fence, boolean finalized) {
-        this(position, timestampMs, raftEnabled, fence, finalized, LeaderHistory.INITIAL);
+        this(position, timestampMs, raftEnabled, fence, finalized, ClientNumbering.INITIAL, LeaderHistory.INITIAL);
     }
 
     public SnapshotMetadata withHistory(LeaderHistory value) {
-        return new SnapshotMetadata(position, timestampMs, raftEnabled, fence, finalized, value);
+        return new SnapshotMetadata(position, timestampMs, raftEnabled, fence, finalized, numbering, value);
+    }
+
+    /**
+     * Returns the metadata with which a cluster starts from the backup {@code backupId}. Before the fence, Raft is disabled
+     * again, so that no fence can precede the jump.
+     */
+    public SnapshotMetadata toRestored(long backupId) {
+        ClientNumbering restored = numbering.withOrigin(new HistoryOrigin(getClientIndex(), backupId));
+        return new SnapshotMetadata(
+                position, timestampMs, fence != null, fence, finalized, restored, LeaderHistory.INITIAL);
     }
 
     /** Returns the client-visible index of the last entry. */
     public long getClientIndex() {
-        return fence == null ? position.index() : fence.toClientIndex(position.index());
+        return getHistoryIndex() + numbering.offsets().index();
+    }
+
+    /** Returns the number of entries of the history that the snapshot covers. */
+    public long getHistoryIndex() {
+        return fence == null ? position.index() : fence.toHistoryIndex(position.index());
     }
 
     /** Returns the last covered position of {@code layer}. Before the fence, no Raft entry is covered. */
@@ -46,8 +66,15 @@ public record SnapshotMetadata(
         return fence == null ? new Position(Layer.RAFT, 0, 0) : fence.lastLegacy();
     }
 
-    /** Writes {@link #ENCODED_BYTES} bytes at the position of {@code output}. A fence epoch of 0 means no fence. */
+    public int getEncodedSize() {
+        return VERSION_1_BYTES + (fitsVersion1() ? 0 : Long.BYTES + numbering.getEncodedSize());
+    }
+
+    /** Writes {@link #getEncodedSize} bytes at the position of {@code output}. A fence epoch of 0 means no fence. */
     public void encode(ByteBuffer output) {
+        if (!fitsVersion1()) {
+            numbering.encode(output.putLong(VERSION_2_TAG));
+        }
         Fence encoded = fence == null ? new Fence(Position.ORIGIN, 0, Position.ORIGIN) : fence;
         output.putLong(encoded.position().epoch())
                 .putLong(encoded.position().index())
@@ -59,6 +86,12 @@ public record SnapshotMetadata(
     }
 
     public static SnapshotMetadata decode(ByteBuffer input) {
+        ClientNumbering numbering = ClientNumbering.INITIAL;
+        if (input.mark().getLong() == VERSION_2_TAG) {
+            numbering = ClientNumbering.decode(input);
+        } else {
+            input.reset();
+        }
         Fence fence = new Fence(
                 new Position(Layer.RAFT, input.getLong(), input.getLong()),
                 input.getLong(),
@@ -66,6 +99,17 @@ public record SnapshotMetadata(
         boolean hasFence = fence.epoch() != 0;
         Position position = new Position(hasFence ? Layer.RAFT : Layer.LEGACY, input.getLong(), input.getLong());
         return new SnapshotMetadata(
-                position, input.getLong(), input.get() != 0, hasFence ? fence : null, input.get() != 0);
+                position,
+                input.getLong(),
+                input.get() != 0,
+                hasFence ? fence : null,
+                input.get() != 0,
+                numbering,
+                LeaderHistory.INITIAL);
+    }
+
+    /** Version 1 is written whenever it suffices, because a snapshot's id is a hash of the encoded form. */
+    private boolean fitsVersion1() {
+        return numbering.equals(ClientNumbering.INITIAL);
     }
 }

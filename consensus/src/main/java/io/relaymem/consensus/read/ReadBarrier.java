@@ -3,6 +3,7 @@ package io.relaymem.consensus.read;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.numbering.ClientNumbering;
 import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.state.AppliedState;
@@ -77,6 +78,10 @@ public final class ReadBarrier {
         long minIndex = read.getMinIndex();
         if (state.getStatus(Layer.LEGACY) != DiskStatus.CURRENT || isLoadingSnapshot.getAsBoolean()) {
             read.refuse(Refusal.RECOVERING);
+        } else if (state.getOrigins().isUnconfirmed()) {
+            read.refuse(Refusal.NO_QUORUM);
+        } else if (namesLostIndex(read)) {
+            read.refuse(Refusal.INDEX_LOST);
         } else if (nextRoundReads.size() + blockedReads.size() + committedReads.size() + indexReads.size()
                 >= MAX_WAITING_COUNT) {
             read.refuse(Refusal.OVERLOADED);
@@ -163,6 +168,13 @@ public final class ReadBarrier {
                 read -> refuseIfExpired(read.submission, read.blockedNanos, nowNanos, Refusal.REPLICA_BEHIND));
         indexReads.removeIf(
                 read -> refuseIfExpired(read.submission, read.submittedNanos, nowNanos, Refusal.REPLICA_BEHIND));
+    }
+
+    /** Only a history's first entry loses indexes, and no recall waits for that one, so one check suffices. */
+    private boolean namesLostIndex(ReadSubmission read) {
+        ClientNumbering numbering = applied.getNumbering();
+        return !numbering.lostRanges().isEmpty()
+                && (numbering.isLost(read.getMinIndex()) || numbering.isLost(read.getCursorIndex()));
     }
 
     private boolean refuseIfExpired(ReadSubmission read, long waitStartNanos, long nowNanos, Refusal refusal) {

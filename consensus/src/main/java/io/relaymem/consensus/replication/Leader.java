@@ -6,9 +6,12 @@ import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.numbering.IndexJump;
+import io.relaymem.consensus.numbering.RestoreJumps;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.request.WriteSubmission;
+import io.relaymem.consensus.state.AppliedState;
 import io.relaymem.consensus.state.LayerState;
 import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.ReplicaContext;
@@ -61,6 +64,7 @@ public final class Leader {
                 streams.put(nodeId, new FollowerStream(state, layer, nodeId, latestSnapshot));
             }
         }
+        appendJumpAfterRestore();
         startIndex = log.getLastIndex() + 1;
         commitProgressNanos = context.getNowNanos();
         appendControlEntry(
@@ -77,6 +81,10 @@ public final class Leader {
     public void appendControlEntry(EntryType type, long token, byte[] payload) {
         log.append(type, state.getEpoch(layer), peers.getClock().getTimestampMs(), token, payload);
         recordAppend(log.getLastIndex() - 1);
+    }
+
+    public void appendIndexJump(IndexJump jump) {
+        appendControlEntry(EntryType.INDEX_JUMP, 0, jump.encode());
     }
 
     /** Appends one entry for each of {@code writes}, in order. */
@@ -176,6 +184,19 @@ public final class Leader {
     /** Returns whether this node leads and has applied an entry of its own epoch. */
     public boolean isEstablished() {
         return state.isLeader(layer) && layerState.getAppliedIndex() >= startIndex;
+    }
+
+    /** Makes a jump the first entry after a backup in every log, so that no entry has an index of the lost history. */
+    private void appendJumpAfterRestore() {
+        AppliedState applied = state.getApplied();
+        if (applied.isAtEndOfBackup() && log.getEnd().equals(applied.getPosition())) {
+            appendIndexJump(RestoreJumps.chooseJump(
+                    applied.getClientIndex(),
+                    applied.getClientEpoch(),
+                    applied.getTimestampMs() + context.ports().stateMachine().getWallOffsetMs(),
+                    context.ports().clock().getWallClockMs(),
+                    context.ports().random()));
+        }
     }
 
     private void recordAppend(long previousIndex) {

@@ -14,6 +14,11 @@ public interface ReadSubmission {
     /** Returns the index that must be applied, or a negative number for a linearizable recall. */
     long getMinIndex();
 
+    /** Returns the highest index on which the recall's cursor depends, or a negative number without a valid cursor. */
+    default long getCursorIndex() {
+        return -1;
+    }
+
     /** Returns the monotonic time at which the replica stops waiting and refuses the recall. */
     long getDeadlineNanos();
 

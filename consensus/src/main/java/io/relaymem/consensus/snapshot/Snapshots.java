@@ -156,7 +156,7 @@ public final class Snapshots implements StorageCommands {
             return new CompactionOutcome.Failed(failure);
         }
         SnapshotDescriptor snapshot = Objects.requireNonNull(latest);
-        byte[] metadata = new byte[SnapshotMetadata.ENCODED_BYTES];
+        byte[] metadata = new byte[snapshot.metadata().getEncodedSize()];
         snapshot.metadata().encode(ByteBuffer.wrap(metadata).order(ByteOrder.LITTLE_ENDIAN));
         return new CompactionOutcome.Done(
                 snapshot.metadata().getClientIndex(), snapshot.id(), snapshot.byteCount(), metadata);
@@ -202,6 +202,7 @@ public final class Snapshots implements StorageCommands {
                 applied.isRaftEnabled(),
                 applied.hasFence() ? state.getFence() : null,
                 applied.getPhase() == Phase.FINALIZED,
+                applied.getNumbering(),
                 applied.getHistory());
         Consumer<CompactionOutcome> backup = backupCallback;
         backupCallback = null;

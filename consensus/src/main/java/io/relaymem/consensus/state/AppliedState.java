@@ -6,6 +6,8 @@ import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.HistoryEnd;
 import io.relaymem.consensus.log.LeaderHistory;
 import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.numbering.ClientNumbering;
+import io.relaymem.consensus.numbering.IndexJump;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.consensus.view.Owner;
 import io.relaymem.consensus.view.Phase;
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** What the applied entries have established, apart from the state machine's content. */
 public final class AppliedState {
     private Position position = Position.ORIGIN;
+    private ClientNumbering numbering = ClientNumbering.INITIAL;
+    private long historyIndex;
+    private long historyEpoch;
     private long clientIndex;
     private long clientEpoch;
     private long timestampMs;
@@ -29,6 +34,25 @@ public final class AppliedState {
     /** Returns the last applied entry of the history. Raft entries before the fence are not part of the history. */
     public Position getPosition() {
         return position;
+    }
+
+    public ClientNumbering getNumbering() {
+        return numbering;
+    }
+
+    /** Returns the number of applied entries of the history: the client index without any jump. */
+    public long getHistoryIndex() {
+        return historyIndex;
+    }
+
+    /** Returns the client epoch without any jump. It changes only with the write authority. */
+    public long getHistoryEpoch() {
+        return historyEpoch;
+    }
+
+    /** Returns whether this is the state of a restored backup, whose jump has not been applied. */
+    public boolean isAtEndOfBackup() {
+        return numbering.isEndOfBackup(historyIndex);
     }
 
     public long getClientIndex() {
@@ -76,9 +100,21 @@ public final class AppliedState {
     /** Moves to the next entry of the history. {@code fence} is null for a legacy entry. */
     public void advance(Position entryPosition, @Nullable Fence fence, long entryTimestampMs) {
         position = entryPosition;
-        clientIndex = fence == null ? position.index() : fence.toClientIndex(position.index());
-        clientEpoch = fence == null ? position.epoch() : fence.toClientEpoch(position.epoch());
+        historyIndex = fence == null ? position.index() : fence.toHistoryIndex(position.index());
+        historyEpoch = fence == null ? position.epoch() : fence.toHistoryEpoch(position.epoch());
+        deriveClientNumbers();
         timestampMs = Math.max(timestampMs, entryTimestampMs);
+    }
+
+    /** Applies the effect on the numbering of {@code entry}, to which {@link #advance} has just moved. */
+    public void updateNumbering(Entry entry) {
+        if (entry.getType() == EntryType.INDEX_JUMP) {
+            numbering = numbering.withJump(
+                    IndexJump.decode(entry.buffer(), entry.getPayloadOffset()), historyIndex, historyEpoch);
+            deriveClientNumbers();
+        } else if (entry.getType() == EntryType.FENCE) {
+            numbering = numbering.withFence();
+        }
     }
 
     public LeaderHistory getHistory() {
@@ -111,10 +147,16 @@ public final class AppliedState {
 
     void adoptSnapshot(SnapshotMetadata snapshot) {
         history = snapshot.history();
+        numbering = snapshot.numbering();
         advance(snapshot.position(), snapshot.fence(), snapshot.timestampMs());
         raftEnabled = snapshot.raftEnabled();
         if (snapshot.fence() != null) {
             phase = snapshot.finalized() ? Phase.FINALIZED : Phase.RAFT;
         }
+    }
+
+    private void deriveClientNumbers() {
+        clientIndex = historyIndex + numbering.offsets().index();
+        clientEpoch = historyEpoch + numbering.offsets().epoch();
     }
 }

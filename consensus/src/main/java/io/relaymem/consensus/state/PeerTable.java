@@ -12,7 +12,7 @@ import java.util.function.IntPredicate;
 /** Exchanges periodic reports with the peers. Their content guides timing and diagnosis, never a safety decision. */
 public final class PeerTable {
     private static final Message.PeerReport NO_REPORT = new Message.PeerReport(
-            DiskStatus.STALE, DiskStatus.STALE, Position.ORIGIN, 0, ClockReading.NONE, false, false);
+            DiskStatus.STALE, DiskStatus.STALE, Position.ORIGIN, 0, 0, ClockReading.NONE, false, false);
 
     private static final class Peer {
         Message.PeerReport report = NO_REPORT;
@@ -95,6 +95,13 @@ public final class PeerTable {
         return peers[nodeId].report;
     }
 
+    /** Returns whether {@code nodeId} has reported a jump of the client index that this node has not applied. */
+    public boolean hasLaterJump(int nodeId) {
+        Message.PeerReport report = getReport(nodeId);
+        return report.appliedIndex() - report.historyIndex()
+                > state.getApplied().getNumbering().offsets().index();
+    }
+
     /** Returns by how many entries a reachable node is known to have applied more than this one. */
     public long getApplyLag(long nowNanos) {
         long lag = 0;
@@ -102,7 +109,7 @@ public final class PeerTable {
             if (isReachable(nodeId, nowNanos)) {
                 lag = Math.max(
                         lag,
-                        peers[nodeId].report.appliedIndex() - state.getApplied().getClientIndex());
+                        peers[nodeId].report.historyIndex() - state.getApplied().getHistoryIndex());
             }
         }
         return lag;
@@ -119,6 +126,7 @@ public final class PeerTable {
                 state.getStatus(Layer.RAFT),
                 applied.getPosition(),
                 applied.getClientIndex(),
+                applied.getHistoryIndex(),
                 clock.createReading(receiverId),
                 state.getLogPressure().isFull(),
                 state.mayLead());

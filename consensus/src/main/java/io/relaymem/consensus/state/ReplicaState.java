@@ -22,6 +22,7 @@ public final class ReplicaState {
     private final ReplicaContext context;
     private final WriteAheadLog wal;
     private final SyncQueue syncQueue;
+    private final PeerOrigins origins;
     private final SnapshotReads snapshotReads;
     private final LayerState legacy;
     private final LayerState raft;
@@ -56,6 +57,7 @@ public final class ReplicaState {
         this.hardState = hardState;
         this.legacy = legacy;
         this.raft = raft;
+        this.origins = new PeerOrigins(context, applied, legacy.getLog(), hardState.legacyStatus());
         restartUnverifiedDelay();
         refreshFence();
         if (snapshot != null) {
@@ -67,6 +69,10 @@ public final class ReplicaState {
 
     public ReplicaContext getContext() {
         return context;
+    }
+
+    public PeerOrigins getOrigins() {
+        return origins;
     }
 
     public SyncQueue getSyncQueue() {

@@ -4,15 +4,20 @@ import io.relaymem.consensus.handoff.DigestTable;
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.numbering.HistoryOrigin;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.snapshot.Snapshots;
+import io.relaymem.consensus.state.AppliedState;
 import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.ReplicaProgress;
+import io.relaymem.consensus.view.RestoreStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the {@link ReplicaProgress}. */
 public final class ProgressReports {
@@ -21,6 +26,10 @@ public final class ProgressReports {
     public static ReplicaProgress createReport(
             ReplicaState state, PeerTable peers, Snapshots snapshots, DigestTable digests, ViewPublisher views) {
         ReplicaContext context = state.getContext();
+        AppliedState applied = state.getApplied();
+        long committedCount = IntStream.rangeClosed(1, context.getNodeCount())
+                .mapToLong(nodeId -> peers.getReport(nodeId).historyIndex())
+                .reduce(getCommittedHistoryIndex(state), Math::max);
         List<ReplicaProgress.Peer> peerProgress = new ArrayList<>();
         for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
             if (nodeId != context.getNodeId()) {
@@ -29,7 +38,8 @@ public final class ProgressReports {
                         nodeId,
                         peers.isReachable(nodeId, context.getNowNanos()),
                         DiskStatus.min(report.legacyStatus(), report.raftStatus()),
-                        report.appliedIndex()));
+                        report.appliedIndex(),
+                        committedCount - report.historyIndex()));
             }
         }
         long logBytes = 0;
@@ -38,8 +48,9 @@ public final class ProgressReports {
         }
         SnapshotDescriptor snapshot = snapshots.getLatest();
         return new ReplicaProgress(
-                getCommitIndex(state),
-                state.getApplied().getClientIndex(),
+                getCommittedHistoryIndex(state)
+                        + applied.getNumbering().offsets().index(),
+                applied.getClientIndex(),
                 snapshot == null ? 0 : snapshot.metadata().getClientIndex(),
                 logBytes,
                 snapshots.getDownloadedBytes(),
@@ -47,14 +58,28 @@ public final class ProgressReports {
                 digests.findKnownDifference(),
                 views.getPauseCount(),
                 peers.getClock().getStatus(),
+                Math.max(0, committedCount - applied.getHistoryIndex()),
+                createRestoreStatus(applied),
+                state.getOrigins().findConflict(),
                 peerProgress);
     }
 
-    private static long getCommitIndex(ReplicaState state) {
+    private static @Nullable RestoreStatus createRestoreStatus(AppliedState applied) {
+        HistoryOrigin origin = applied.getNumbering().origin();
+        if (!origin.isBackup()) {
+            return null;
+        }
+        long firstIndex = applied.isAtEndOfBackup()
+                ? 0
+                : applied.getNumbering().lostRanges().getLast().last() + 1;
+        return new RestoreStatus(origin.formatBackupId(), origin.backupIndex(), firstIndex);
+    }
+
+    private static long getCommittedHistoryIndex(ReplicaState state) {
         Fence fence = state.getFence();
         long raftCommitIndex = state.getLayer(Layer.RAFT).getCommitIndex();
         return fence != null && raftCommitIndex >= fence.position().index()
-                ? fence.toClientIndex(raftCommitIndex)
+                ? fence.toHistoryIndex(raftCommitIndex)
                 : state.getLayer(Layer.LEGACY).getCommitIndex();
     }
 }

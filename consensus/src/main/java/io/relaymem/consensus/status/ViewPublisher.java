@@ -2,6 +2,7 @@ package io.relaymem.consensus.status;
 
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.numbering.ClientNumbering;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.read.ReadBarrier;
 import io.relaymem.consensus.replication.Leader;
@@ -90,13 +91,19 @@ public final class ViewPublisher {
             } else {
                 leaderId = ClusterView.NO_NODE;
             }
+        } else if (leaderId != ClusterView.NO_NODE
+                && (state.getOrigins().isUnconfirmed() || peers.hasLaterJump(leaderId))) {
+            // The leader's client epoch is unknown until the jump is applied.
+            leaderId = ClusterView.NO_NODE;
         }
         Fence fence = applied.hasFence() ? state.getFence() : null;
-        long leaderEpoch = fence == null ? state.getEpoch(layer) : fence.toClientEpoch(state.getEpoch(layer));
+        long leaderEpoch = fence == null ? state.getEpoch(layer) : fence.toHistoryEpoch(state.getEpoch(layer));
         return new ClusterView(
                 version,
                 phase,
-                leaderId == ClusterView.NO_NODE ? applied.getClientEpoch() : leaderEpoch,
+                leaderId == ClusterView.NO_NODE
+                        ? applied.getClientEpoch()
+                        : leaderEpoch + applied.getNumbering().offsets().epoch(),
                 leaderId,
                 leaderId == context.getNodeId(),
                 canServeRecalls(nowNanos),
@@ -115,9 +122,11 @@ public final class ViewPublisher {
                 state.getStatus(Layer.RAFT));
     }
 
-    private static ClusterView.FenceView createFenceView(Fence fence) {
+    private ClusterView.FenceView createFenceView(Fence fence) {
+        ClientNumbering.Offsets offsets = state.getApplied().getNumbering().fenceOffsets();
         return new ClusterView.FenceView(
-                fence.epoch(), fence.toClientIndex(fence.position().index()));
+                fence.epoch() + offsets.epoch(),
+                fence.toHistoryIndex(fence.position().index()) + offsets.index());
     }
 
     /** A stale disk may have lost the fence, so only a working lease holder proves that there is none. */
@@ -131,6 +140,7 @@ public final class ViewPublisher {
     private boolean canServeRecalls(long nowNanos) {
         return state.getStatus(Layer.LEGACY) == DiskStatus.CURRENT
                 && !snapshots.isLoading()
+                && !state.getOrigins().isUnconfirmed()
                 && hasBarrierQuorum(nowNanos)
                 && peers.getApplyLag(nowNanos) <= ReadBarrier.MAX_LAG;
     }
@@ -172,7 +182,7 @@ public final class ViewPublisher {
                                             .getStatus(layer)
                                             .name()
                                             .toLowerCase(Locale.ROOT)
-                                    : "unreachable");
+                                    : state.getOrigins().isRefused(nodeId) ? "of another origin" : "unreachable");
         }
         return text.toString();
     }

@@ -1,6 +1,7 @@
 package io.relaymem.consensus.view;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counters that change with every write and are therefore not part of the {@link ClusterView}. Indexes use the
@@ -11,6 +12,8 @@ import java.util.List;
  * @param downloadTotalBytes the size of the snapshot in transfer, or 0 if there is none
  * @param digestDifferenceIndex the index of the digest check whose difference blocks a handoff, or 0
  * @param pauseCount how often the replica did not run for longer than a view is valid
+ * @param lagEntries the committed entries that are not applied; across a jump, that is no difference of indexes
+ * @param originConflict which nodes are refused because they were initialized from another state, or null
  */
 public record ReplicaProgress(
         long commitIndex,
@@ -22,7 +25,10 @@ public record ReplicaProgress(
         long digestDifferenceIndex,
         long pauseCount,
         ClockStatus clock,
+        long lagEntries,
+        @Nullable RestoreStatus restore,
+        @Nullable String originConflict,
         List<Peer> peers) {
     /** The last report of another node. */
-    public record Peer(int nodeId, boolean reachable, DiskStatus status, long appliedIndex) {}
+    public record Peer(int nodeId, boolean reachable, DiskStatus status, long appliedIndex, long lagEntries) {}
 }

@@ -12,7 +12,7 @@ final class PendingWrite {
     final WriteSubmission submission;
     final long holdEndNanos;
 
-    /** The client-visible epoch to which a peer forwarded the write. */
+    /** The history epoch to which a peer forwarded the write. */
     final long requiredEpoch;
 
     /** The index of the write's entry in its layer, while it is appended. */

@@ -4,7 +4,6 @@ import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.consensus.state.ReplicaContext;
-import io.relaymem.consensus.view.ClusterView;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -44,18 +43,18 @@ final class WriteForwarder {
         return forwardedById.size();
     }
 
-    void forward(PendingWrite write, ClusterView view, long leaderIncarnation) {
+    void forward(PendingWrite write, int leaderId, long historyEpoch, long leaderIncarnation) {
         if (pendingBytes >= MAX_PENDING_BYTES) {
             write.refuse(Refusal.OVERLOADED);
             return;
         }
         pendingBytes += write.submission.getCommand().length;
-        forwardedById.put(++lastForwardId, new Forwarded(write, view.epoch(), leaderIncarnation));
+        forwardedById.put(++lastForwardId, new Forwarded(write, historyEpoch, leaderIncarnation));
         context.send(
-                view.leader(),
+                leaderId,
                 new Message.Forward(
                         lastForwardId,
-                        view.epoch(),
+                        historyEpoch,
                         write.submission.getNamespaceHash(),
                         write.submission.getCommand()));
     }

@@ -186,7 +186,7 @@ public final class WriteRouter {
 
     /** Once a later epoch is applied without a write, that attempt can never commit, and the write is routed anew. */
     private void reclaimSupersededWrites() {
-        long appliedEpoch = state.getApplied().getClientEpoch();
+        long appliedEpoch = state.getApplied().getHistoryEpoch();
         if (appliedEpoch > reconciledEpoch) {
             reconciledEpoch = appliedEpoch;
             while (!appended.isEmpty()) {
@@ -196,12 +196,21 @@ public final class WriteRouter {
         }
     }
 
+    /** A jump raises the client epoch under one leader, and supersedes none of its writes. */
+    private long toHistoryEpoch(ClusterView view) {
+        return view.epoch() - state.getApplied().getNumbering().offsets().epoch();
+    }
+
     private void passToLeader(ClusterView view, Layer layer) {
         WriteOutcome redirect = new WriteOutcome.Redirected(view.leader());
         for (int remaining = held.size(); remaining > 0; remaining--) {
             PendingWrite write = held.removeFirst();
             if (write.submission.isForwardable()) {
-                forwarder.forward(write, view, state.getLayer(layer).getLeaderIncarnation());
+                forwarder.forward(
+                        write,
+                        view.leader(),
+                        toHistoryEpoch(view),
+                        state.getLayer(layer).getLeaderIncarnation());
             } else if (appended.isEmpty()) {
                 write.submission.complete(redirect);
             } else {
@@ -217,7 +226,7 @@ public final class WriteRouter {
         List<WriteSubmission> batch = new ArrayList<>(held.size());
         while (!held.isEmpty()) {
             PendingWrite write = held.removeFirst();
-            if (write.requiredEpoch != PendingWrite.ANY_EPOCH && write.requiredEpoch != view.epoch()) {
+            if (write.requiredEpoch != PendingWrite.ANY_EPOCH && write.requiredEpoch != toHistoryEpoch(view)) {
                 write.refuse(Refusal.NO_LEADER);
             } else if (unappliedBytes >= context.getLimits().unappliedBytes()
                     || state.getLogPressure().refusesWrites()) {

@@ -17,6 +17,9 @@ import io.relaymem.consensus.log.HistoryEnd;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.LeaderHistory;
 import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.numbering.ClientNumbering;
+import io.relaymem.consensus.numbering.HistoryOrigin;
+import io.relaymem.consensus.numbering.IndexRange;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.consensus.request.Refusal;
@@ -37,6 +40,12 @@ import org.junit.jupiter.api.Test;
 class MessageCodecTest {
     private static final DiskGenerations DISK_GENERATIONS =
             DiskGenerations.INITIAL.withGeneration(2, 5).withGeneration(7, 1L << 40);
+    private static final HistoryOrigin ORIGIN = new HistoryOrigin(5, -6);
+    private static final ClientNumbering NUMBERING = new ClientNumbering(
+            ORIGIN,
+            new ClientNumbering.Offsets(1L << 52, 2),
+            new ClientNumbering.Offsets(3, 4),
+            Collections.nCopies(100, new IndexRange(6, 7)));
     private static final HistoryEnd HISTORY_END = new HistoryEnd(1, -2, 3, -4);
     private static final LeaderHistory HISTORY =
             new LeaderHistory(Collections.nCopies(20, new LeaderHistory.Span(3, -4)));
@@ -50,7 +59,7 @@ class MessageCodecTest {
         for (Message message : createSamples()) {
             assertThat(MessageCodec.decode(encode(message)))
                     .usingRecursiveComparison()
-                    .isEqualTo(new Envelope(3, -17, GENERATIONS, DISK_GENERATIONS, HISTORY_END, message));
+                    .isEqualTo(new Envelope(3, -17, GENERATIONS, DISK_GENERATIONS, ORIGIN, HISTORY_END, message));
             coveredTypes.add(message.getClass());
         }
         assertThat(coveredTypes).containsExactlyInAnyOrder(Message.class.getPermittedSubclasses());
@@ -84,7 +93,7 @@ class MessageCodecTest {
     }
 
     private static ByteBuffer encode(Message message) {
-        Envelope envelope = new Envelope(3, -17, GENERATIONS, DISK_GENERATIONS, HISTORY_END, message);
+        Envelope envelope = new Envelope(3, -17, GENERATIONS, DISK_GENERATIONS, ORIGIN, HISTORY_END, message);
         ByteBuffer output =
                 ByteBuffer.allocate(MessageCodec.getMaxEncodedSize(envelope)).order(ByteOrder.LITTLE_ENDIAN);
         MessageCodec.encode(envelope, output);
@@ -118,7 +127,8 @@ class MessageCodecTest {
                 new Message.SnapshotOffer(
                         Layer.RAFT,
                         1,
-                        new SnapshotDescriptor(2, 3, new SnapshotMetadata(raft, 7, true, fence, true, HISTORY))),
+                        new SnapshotDescriptor(
+                                2, 3, new SnapshotMetadata(raft, 7, true, fence, true, NUMBERING, HISTORY))),
                 new Message.HistoryConflict(9),
                 new Message.ChunkRequest(1, 2),
                 new Message.ChunkReply(1, 2, new byte[] {5, 6}),
@@ -133,6 +143,13 @@ class MessageCodecTest {
                 new Message.TransferRequest(Layer.LEGACY, 1, 2),
                 new Message.Resignation(Layer.RAFT, 1, 2),
                 new Message.PeerReport(
-                        DiskStatus.CURRENT, DiskStatus.STALE, raft, 1, new ClockReading(2, 3, 4, 5, 6), true, false));
+                        DiskStatus.CURRENT,
+                        DiskStatus.STALE,
+                        raft,
+                        1,
+                        3,
+                        new ClockReading(2, 3, 4, 5, 6),
+                        true,
+                        false));
     }
 }

@@ -7,7 +7,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 
-/** The retryable errors. They are preallocated, so that refusing is much cheaper than serving. */
+/** The errors with fixed messages. They are preallocated, so that refusing is much cheaper than serving. */
 @SuppressWarnings("StaticAssignmentOfThrowable") // A RequestException is immutable and has no stack trace.
 public final class Refusals {
     public static final RequestException LOADING =
@@ -48,6 +48,8 @@ public final class Refusals {
             case NO_QUORUM -> "this node cannot reach a quorum; the request was not applied";
             case RECOVERING -> "this node is catching up after a restart; use another node";
             case REPLICA_BEHIND -> "this node has not yet applied the index that the recall needs";
+            case INDEX_LOST ->
+                "min_index or cursor names an index that was lost when this cluster was restored from a backup; repeat the recall without it";
             case OVERLOADED -> "the replica has too many requests queued";
             case OUTCOME_UNKNOWN -> "the write may still commit; retry with the same request_id";
         };

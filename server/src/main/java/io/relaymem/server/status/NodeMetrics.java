@@ -73,19 +73,14 @@ public final class NodeMetrics {
     }
 
     private static List<MetricSnapshot> createProgressMetrics(ReplicaProgress progress) {
-        long highestIndex = progress.peers().stream()
-                .mapToLong(ReplicaProgress.Peer::appliedIndex)
-                .reduce(progress.commitIndex(), Math::max);
+
         long reachableCount = progress.peers().stream()
                 .filter(ReplicaProgress.Peer::reachable)
                 .count();
         return List.of(
                 createGauge("commit_index", "Highest index known to be committed", progress.commitIndex()),
                 createGauge("applied_index", "Highest applied index", progress.appliedIndex()),
-                createGauge(
-                        "lag_entries",
-                        "Committed entries not applied here",
-                        Math.max(0, highestIndex - progress.appliedIndex())),
+                createGauge("lag_entries", "Committed entries not applied here", progress.lagEntries()),
                 createGauge("snapshot_index", "Index of the latest snapshot", progress.snapshotIndex()),
                 createGauge("log_bytes", "Size of the log in memory", progress.logBytes()),
                 createGauge("reachable_peers", "Peers with a recent report", reachableCount));

@@ -7,6 +7,7 @@ import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.Phase;
 import io.relaymem.consensus.view.ReplicaProgress;
+import io.relaymem.consensus.view.RestoreStatus;
 import io.relaymem.engine.EngineStatistics;
 import io.relaymem.server.config.NodeAddress;
 import java.util.HexFormat;
@@ -34,6 +35,7 @@ public final class StatusJson {
         putFenceAndLayers(status, report.view());
         status.put("cluster_id", report.config().clusterId().toString())
                 .put("snapshot_index", report.progress().snapshotIndex())
+                .put("lag_entries", report.progress().lagEntries())
                 .put("log_bytes", report.progress().logBytes());
         long differenceIndex = report.progress().digestDifferenceIndex();
         status.put("digest_difference_index", differenceIndex == 0 ? null : Long.valueOf(differenceIndex));
@@ -41,6 +43,7 @@ public final class StatusJson {
                 .put("offset_ms", report.progress().clock().offsetMs())
                 .put("cluster_offset_ms", report.progress().clock().clusterOffsetMs());
         putRecovery(status.putObject("recovery"), report);
+        putRestore(status, report.progress().restore());
         putAddresses(status.putArray("nodes"), report.config().nodes());
         ArrayNode peers = status.putArray("peers");
         for (ReplicaProgress.Peer peer : report.progress().peers()) {
@@ -48,7 +51,8 @@ public final class StatusJson {
                     .put("id", peer.nodeId())
                     .put("reachable", peer.reachable())
                     .put("disk", formatName(peer.status()))
-                    .put("applied_index", peer.appliedIndex());
+                    .put("applied_index", peer.appliedIndex())
+                    .put("lag_entries", peer.lagEntries());
         }
         putEngineStatistics(status, report.engine());
         NodeWarnings.listWarnings(report).forEach(status.putArray("warnings")::add);
@@ -111,6 +115,17 @@ public final class StatusJson {
         }
     }
 
+    private static void putRestore(ObjectNode status, @Nullable RestoreStatus restore) {
+        if (restore == null) {
+            status.putNull("restore");
+        } else {
+            status.putObject("restore")
+                    .put("backup_id", restore.backupId())
+                    .put("backup_index", restore.backupIndex())
+                    .put("first_index", restore.firstIndex() == 0 ? null : Long.valueOf(restore.firstIndex()));
+        }
+    }
+
     private static void putRecovery(ObjectNode recovery, NodeReport report) {
         ClusterView.Layers layers = report.view().layers();
         recovery.put("loading", report.loading());
@@ -120,6 +135,7 @@ public final class StatusJson {
         recovery.put("diagnosis", report.diagnosis())
                 .put("downloaded_bytes", report.progress().downloadedBytes())
                 .put("download_total_bytes", report.progress().downloadTotalBytes())
+                .put("origin_conflict", report.progress().originConflict())
                 .put("quorum_problem", report.view().quorumProblem());
     }
 

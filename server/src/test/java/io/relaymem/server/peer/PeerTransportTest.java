@@ -9,6 +9,7 @@ import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.log.HistoryEnd;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.numbering.HistoryOrigin;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
 import io.relaymem.server.config.PrivateFiles;
@@ -87,6 +88,7 @@ class PeerTransportTest {
                                 7,
                                 Generations.INITIAL,
                                 DiskGenerations.INITIAL,
+                                HistoryOrigin.EMPTY,
                                 new HistoryEnd(0, 0, 0, 0),
                                 new Message.DigestReport(1, 2)));
                 second.transport.flush();
@@ -192,6 +194,7 @@ class PeerTransportTest {
                             7,
                             Generations.INITIAL,
                             DiskGenerations.INITIAL,
+                            HistoryOrigin.EMPTY,
                             new HistoryEnd(0, 0, 0, 0),
                             message)));
         }

@@ -18,6 +18,7 @@ public record Packet(int sender, int receiver, Envelope envelope, int checksum) 
                 envelope.incarnation(),
                 envelope.generations(),
                 envelope.diskGenerations(),
+                envelope.origin(),
                 envelope.historyEnd(),
                 replacement);
         return new Packet(sender, receiver, replaced, checksum);

@@ -27,6 +27,7 @@ import io.relaymem.storage.StorageContext;
 import io.relaymem.storage.StorageException;
 import io.relaymem.storage.snapshot.BackupFile;
 import io.relaymem.storage.snapshot.BackupHeader;
+import io.relaymem.storage.snapshot.BackupOwner;
 import io.relaymem.storage.wal.WalReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -129,7 +130,8 @@ class ParserFuzzTest {
         StorageProcess source = fixture.process;
         SnapshotDescriptor snapshot = source.createSnapshot(1_000);
         BackupFile backup = new BackupFile(directory.resolve("backup"));
-        BackupHeader header = new BackupHeader(new UUID(1, 2), 64, 1 << 20, snapshot);
+        BackupHeader header =
+                new BackupHeader(new UUID(1, 2), 64, 1 << 20, snapshot, new BackupOwner("east 1", "0-9,20-29"));
         backup.writeBackup(
                 header,
                 offset -> source.awaitResult(

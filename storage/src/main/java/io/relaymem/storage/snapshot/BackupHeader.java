@@ -32,10 +32,6 @@ public record BackupHeader(
     private static final int VERSION_1_BYTES = 126;
     private static final int SIZE_OFFSET = Long.BYTES + Integer.BYTES;
 
-    public BackupHeader(UUID clusterId, int dimension, long maxMemoryBytes, SnapshotDescriptor snapshot) {
-        this(clusterId, dimension, maxMemoryBytes, snapshot, null);
-    }
-
     /** Decodes the header at the start of {@code input}, and leaves its position after the header. */
     static BackupHeader decode(ByteBuffer input) throws CorruptionException {
         if (input.remaining() < VERSION_1_BYTES || input.getLong() != MAGIC) {

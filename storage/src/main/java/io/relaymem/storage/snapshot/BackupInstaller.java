@@ -25,7 +25,9 @@ public final class BackupInstaller {
         try (PartWriter writer = new PartWriter(directory, 0)) {
             SnapshotDownload download = new SnapshotDownload(snapshot, writer);
             stream.copyTo(download::writeChunk);
-            SnapshotManifest manifest = download.createManifest();
+            SnapshotManifest manifest = new SnapshotManifest(
+                    snapshot.metadata().toRestored(snapshot.id()),
+                    download.createManifest().getParts());
             directory.stageManifest(DataDirectory.SNAPSHOT_MANIFEST, manifest.encode());
             directory.commitManifest(DataDirectory.SNAPSHOT_MANIFEST);
         }

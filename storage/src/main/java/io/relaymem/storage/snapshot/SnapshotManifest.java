@@ -59,8 +59,8 @@ public final class SnapshotManifest {
     ByteBuffer encode() {
         int partBytes = parts.stream().mapToInt(PartFile::getEncodedSize).sum();
         LeaderHistory history = descriptor.metadata().history();
-        ByteBuffer output =
-                Buffers.allocate(Long.BYTES + history.getEncodedSize() + SnapshotMetadata.ENCODED_BYTES + partBytes);
+        ByteBuffer output = Buffers.allocate(
+                Long.BYTES + history.getEncodedSize() + descriptor.metadata().getEncodedSize() + partBytes);
         history.encode(output.putLong(VERSION_2_TAG));
         descriptor.metadata().encode(output);
         parts.forEach(part -> part.encode(output));

@@ -41,7 +41,7 @@ final class StreamHeader {
 
     /** Returns the snapshot id, which covers the metadata and, through the remainder of {@code header}, all parts. */
     static long computeSnapshotId(SnapshotMetadata metadata, ByteBuffer header) {
-        byte[] input = new byte[header.remaining() + SnapshotMetadata.ENCODED_BYTES];
+        byte[] input = new byte[header.remaining() + metadata.getEncodedSize()];
         metadata.encode(ByteBuffer.wrap(input).order(ByteOrder.LITTLE_ENDIAN).put(header));
         return Hashing.komihash5_0().hashBytesToLong(input);
     }

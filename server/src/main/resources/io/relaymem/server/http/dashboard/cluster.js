@@ -63,9 +63,9 @@ function renderNodes(status) {
     reachable: true,
     disk: Object.keys(COLOR_BY_DISK_STATUS).find((disk) => ownDiskStatuses.includes(disk)),
     applied_index: status.applied_index,
+    lag_entries: status.lag_entries,
   };
   const reports = [self, ...status.peers].filter((report) => report.reachable);
-  const highestIndex = Math.max(status.commit_index, ...reports.map((report) => report.applied_index));
   const rows = status.nodes.map((node) =>
     createRow(
       node.id === status.node ? `${node.id} (this node)` : `${node.id}`,
@@ -73,7 +73,6 @@ function renderNodes(status) {
       ...createReportCells(
         reports.find((report) => report.id === node.id),
         status.leader,
-        highestIndex,
       ),
     ),
   );
@@ -86,7 +85,7 @@ function renderNodes(status) {
   );
 }
 
-function createReportCells(report, leaderId, highestIndex) {
+function createReportCells(report, leaderId) {
   if (report === undefined) {
     return [createBadge("unreachable", "failure"), "", "", ""];
   }
@@ -94,7 +93,7 @@ function createReportCells(report, leaderId, highestIndex) {
     report.id === leaderId ? createBadge("leader", "primary") : createBadge("follower", "muted"),
     createBadge(report.disk, COLOR_BY_DISK_STATUS[report.disk]),
     formatCount(report.applied_index),
-    formatCount(highestIndex - report.applied_index),
+    formatCount(report.lag_entries),
   ];
 }
 
