@@ -4,6 +4,7 @@
 declare -rA DEBIAN_PACKAGE_BY_PROGRAM=(
   [chromium]=chromium
   [curl]=curl
+  [faketime]=faketime
   [mvn]=maven
   [node]=nodejs
   [npm]=npm

@@ -10,6 +10,7 @@ import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.engine.WriteStatus;
+import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.NodeClock;
 import io.relaymem.simulator.cluster.RecallAttempt;
@@ -178,7 +179,7 @@ class ClockTest extends Scenario {
     }
 
     @Test
-    void reportsFromBeforeAJumpOfTheMonotonicClockDoNotConfirmIt() {
+    void reportsThatEchoTheTimeBeforeAJumpDoNotConfirmIt() {
         script.enterLegacyPhase(A);
         script.runFor(SECOND);
         rememberMemory("minute", 60_000);
@@ -188,11 +189,35 @@ class ClockTest extends Scenario {
         getNode(B).resumeProcess();
         script.runFor(SECOND);
 
-        getNode(A).callReplica(replica -> replica.transferLeadership(Layer.LEGACY, nodeId -> nodeId == B));
+        getNode(A).crashProcess(CrashKind.PROCESS);
+        script.electLeader(B, Layer.LEGACY);
         script.runFor(SECOND);
 
-        assertThat(getNode(B).isLeader(Layer.LEGACY)).isTrue();
         assertThat(getNode(C).getEngine().getStatistics().memoryCount()).isEqualTo(1);
+    }
+
+    @Test
+    void oneSlowClockOfTheTwoRemainingNodesDoesNotExtendATtl() {
+        ClusterSettings defaults = ClusterSettings.DEFAULT;
+        useSettings(new ClusterSettings(
+                3,
+                defaults.timeouts(),
+                defaults.logLimits(),
+                defaults.engine(),
+                defaults.requestTimeoutNanos(),
+                defaults.walLatencyNanos(),
+                defaults.backgroundLatencyNanos(),
+                defaults.inputDelayNanos()));
+        script.enterRaftPhase(A);
+        script.runFor(SECOND);
+        rememberMemory("minute", 60_000);
+        getNode(C).crashProcess(CrashKind.PROCESS);
+        getNode(B).getClock().setRatePercent(90);
+
+        script.runFor(59 * SECOND);
+        assertThat(findExpiryMs("minute")).isPresent();
+        script.runFor(2 * SECOND);
+        assertThat(findExpiryMs("minute")).isEmpty();
     }
 
     @Test

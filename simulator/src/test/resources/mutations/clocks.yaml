@@ -1,0 +1,153 @@
+# The rules of the cluster time.
+
+- name: wall_median_as_timestamp
+  rule: A step of the median wall clock moves no timestamp
+  test: scenario.ClockTest#shortStepOfAMajorityChangesNoExpiryTime(long)
+  edits:
+    - in: consensus.time.ClusterClock
+      from: "return isStep(wallClockTimeMs, timeMs) ? timeMs : wallClockTimeMs;"
+      to: "return wallClockTimeMs;"
+
+- name: no_wall_offset_entry
+  rule: The leader records a step of the wall clocks in the log
+  test: scenario.ClockTest#clusterCreatedWithWrongClocksFollowsTheirCorrection(long)
+  edits:
+    - in: consensus.write.WallOffsetProposer
+      from: "if (targetMs != appliedMs) {"
+      to: "if (false) {"
+
+- name: step_waits_for_next_report
+  rule: A node reports a step of its wall clock at once
+  test: scenario.ClockTest#shortStepOfAMajorityChangesNoExpiryTime(long)
+  edits:
+    - in: consensus.state.PeerTable
+      from: "|| clock.hasUnreportedStep()"
+      to: ""
+
+- name: inexact_revert
+  rule: A reverted step restores the exact former offset
+  test: scenario.ClockTest#shortStepOfAMajorityChangesNoExpiryTime(long)
+  edits:
+    - in: consensus.time.ClusterClock
+      from: "? stableMs : measuredWallOffsetMs"
+      to: "? measuredWallOffsetMs : measuredWallOffsetMs"
+
+- name: backward_step_refuses_ids
+  rule: A recent backward step does not put correct request ids in the future
+  test: scenario.ClockTest#shortStepOfAMajorityChangesNoExpiryTime(long)
+  edits:
+    - in: engine.store.WallOffset
+      from: "Math.max(offsetMs, getStableOffsetMs(timestampMs))"
+      to: "offsetMs"
+
+- name: no_stored_anchor
+  rule: The anchor survives a restart of the process
+  test: scenario.ClockTest#stepWhileAllProcessesAreDownEndsOnlyTheTtlsOfTheDowntime(long)
+  edits:
+    - in: consensus.time.ClusterClock
+      from: "this.anchor = clock.getAnchorStore().readAnchor();"
+      to: ""
+
+- name: wall_clocks_before_anchor
+  rule: The wall clocks give the time only if no node of a quorum has an anchor
+  test: scenario.ClockTest#oneSurvivingAnchorOutweighsTheWallClocks
+  edits:
+    - in: consensus.time.ClusterClock
+      from: "? median.getMidpointMs() : nearestMs"
+      to: "? wallClockTimeMs : nearestMs"
+
+- name: reboot_loses_downtime
+  rule: After all machines have rebooted, the wall clocks give the downtime
+  test: scenario.ClockTest#ttlEndsWhileAllMachinesAreOffAfterAnEarlierCorrection
+  edits:
+    - in: consensus.time.ClusterClock
+      from: "isWriteAuthority ? wallClockTimeMs :"
+      to: "isWriteAuthority ? (state.getApplied().getTimestampMs() == 0 ? wallClockTimeMs : state.getApplied().getTimestampMs()) :"
+
+- name: reboot_ignores_offset
+  rule: The downtime is computed with the wall offset
+  test: scenario.ClockTest#ttlEndsWhileAllMachinesAreOffAfterAnEarlierCorrection
+  edits:
+    - in: consensus.time.ClusterClock
+      from: "wallClockMs - stateMachine.getWallOffsetMs() - lastMs"
+      to: "wallClockMs - lastMs"
+
+- name: reverted_step_as_downtime
+  rule: A reboot that reverts a recent step adds no downtime
+  test: scenario.ClockTest#rebootThatRevertsARecentStepCountsOnlyTheDowntime(long)
+  edits:
+    - in: consensus.time.ClusterClock
+      from: "Math.abs(elapsedIfRevertedMs) < Math.abs(elapsedMs)"
+      to: "false"
+
+- name: clock_reports_never_age
+  rule: A silent node's clock report ages out
+  test: scenario.ClockTest#reportsOfStoppedNodesAgeOut
+  edits:
+    - in: consensus.time.PeerClocks
+      from: "&& uptimeMs - sample.receivedUptimeMs() < ageLimitMs"
+      to: ""
+
+- name: report_delay_ignored
+  rule: A report's delay does not make a write's time lag
+  test: scenario.ClockTest#writeTimeDoesNotLagBehindDelayedReports
+  edits:
+    - in: consensus.time.ClockSample
+      from: "minMs + maxDelayMs +"
+      to: "minMs +"
+
+- name: unbounded_report_delay
+  rule: A report counts only if its delay is bounded
+  test: scenario.ClockTest#reportsThatEchoTheTimeBeforeAJumpDoNotConfirmIt
+  edits:
+    - in: consensus.time.PeerClocks
+      from: "&& maxDelayMs <= delayLimitMs"
+      to: ""
+
+- name: unconfirmed_leader_clock
+  rule: A leader uses its clock only while recent reports of a majority confirm it
+  test: scenario.ClockTest#reportsThatEchoTheTimeBeforeAJumpDoNotConfirmIt
+  edits:
+    - in: consensus.time.ClusterClock
+      from: "samples.getMajorityUptimeMs() + peerClocks.getAgeLimitMs()"
+      to: "Long.MAX_VALUE"
+
+- name: own_monotonic_clock_as_time
+  rule: Each node corrects its cluster time towards the median
+  test: scenario.ClockTest#leadersMonotonicClockRateDoesNotChangeATtl(int)
+  edits:
+    - in: consensus.time.ClusterClock
+      from: "samples.estimateClusterTime(deriveTimeFromWallClocks(own, samples)) .clampTime(own.clusterTimeMs())"
+      to: "own.clusterTimeMs()"
+
+- name: anchor_without_quorum
+  rule: A rebooted node adopts an anchor only among a quorum
+  test: scenario.ClockTest#rebootedNodesWaitForAQuorumBeforeTheyAdoptAnAnchor
+  edits:
+    - in: consensus.time.ClusterClock
+      from: "!isQuorum.test(samples::containsNode)"
+      to: "false"
+
+- name: first_anchor_adopted
+  rule: A rebooted node waits for the anchors of further peers
+  test: scenario.ClockTest#rebootedNodesDoNotAdoptTheFirstAnchorThatArrives
+  edits:
+    - in: consensus.time.ClusterClock
+      from: "own.uptimeMs() < adoptionDeadlineMs"
+      to: "false"
+
+- name: anchor_behind_history
+  rule: A node's cluster time catches up with the history's
+  test: scenario.ClockTest#anchorBehindTheHistoryDoesNotStopTime
+  edits:
+    - in: consensus.time.ClusterClock
+      from: "timeMs = state.getApplied().getTimestampMs();"
+      to: ""
+
+- name: lower_of_two_clocks
+  rule: The wall clocks decide between two cluster times
+  test: scenario.ClockTest#oneSlowClockOfTheTwoRemainingNodesDoesNotExtendATtl
+  edits:
+    - in: consensus.time.ClusterClock
+      from: "samples.estimateClusterTime(deriveTimeFromWallClocks(own, samples))"
+      to: "samples.estimateClusterTime(Long.MIN_VALUE)"

@@ -1,0 +1,70 @@
+package io.relaymem.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.relaymem.consensus.port.ClockAnchorStore.Anchor;
+import io.relaymem.storage.file.LocalDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClockAnchorFileTest {
+    private static final Anchor ANCHOR = new Anchor(5_000, 1_800_000_000_000L);
+
+    @TempDir
+    Path directory;
+
+    private StorageConfig config;
+
+    @BeforeEach
+    void writeAnchor() throws IOException {
+        config = createConfig("first");
+        Files.createFile(config.getWitnessFile());
+        openFile(config, ANCHOR.uptimeMs()).writeAnchor(ANCHOR);
+    }
+
+    @Test
+    void laterProcessOfTheSameBootReadsTheAnchor() {
+        assertThat(openFile(config, 6_000).readAnchor()).isEqualTo(ANCHOR);
+    }
+
+    @Test
+    void anchorAboveTheUptimeIsDeleted() {
+        assertThat(openFile(config, 4_000).readAnchor()).isNull();
+        assertThat(openFile(config, 6_000).readAnchor()).isNull();
+    }
+
+    @Test
+    void anchorWithoutAWitnessIsDeleted() throws IOException {
+        Files.delete(config.getWitnessFile());
+
+        assertThat(openFile(config, 6_000).readAnchor()).isNull();
+        assertThat(ClockAnchorFile.getPath(config)).doesNotExist();
+    }
+
+    @Test
+    void anchorOfAnotherClusterIsNotUsed() {
+        assertThat(openFile(createConfig("second"), 6_000).readAnchor()).isNull();
+    }
+
+    @Test
+    void damagedAnchorIsReplacedByTheNextWrite() throws IOException {
+        Files.writeString(ClockAnchorFile.getPath(config), "garbage".repeat(100));
+
+        ClockAnchorFile file = openFile(config, 6_000);
+        assertThat(file.readAnchor()).isNull();
+        file.writeAnchor(ANCHOR);
+        assertThat(openFile(config, 6_000).readAnchor()).isEqualTo(ANCHOR);
+    }
+
+    private StorageConfig createConfig(String clusterId) {
+        return new StorageConfig(directory.resolve("data"), directory, clusterId, 1, StorageLimits.DEFAULT);
+    }
+
+    private static ClockAnchorFile openFile(StorageConfig storageConfig, long uptimeMs) {
+        return ClockAnchorFile.open(new LocalDisk(), storageConfig, uptimeMs);
+    }
+}
