@@ -29,6 +29,7 @@ import io.relaymem.consensus.recovery.Replacements;
 import io.relaymem.consensus.replication.ControlRequests;
 import io.relaymem.consensus.replication.Follower;
 import io.relaymem.consensus.replication.Leader;
+import io.relaymem.consensus.replication.SettingsRequests;
 import io.relaymem.consensus.request.MaintenanceOutcome;
 import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.request.MigrationStep;
@@ -43,6 +44,7 @@ import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.status.ProgressReports;
 import io.relaymem.consensus.status.ViewPublisher;
 import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.consensus.view.Phase;
 import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.consensus.write.WallOffsetProposer;
 import io.relaymem.consensus.write.WriteRouter;
@@ -73,6 +75,7 @@ public final class Replica {
     private final DigestTable digests;
     private final ControlRequests controlRequests;
     private final MigrationRequests migrationRequests;
+    private final SettingsRequests settingsRequests;
     private final Rejoin rejoin;
     private final Applier applier;
     private final BackgroundFreeing freeing;
@@ -99,15 +102,17 @@ public final class Replica {
         raftElection = new Election(state, new VoteRules(state), raftLeader);
         follower = new Follower(state, layer -> getElection(layer).onLeaderContact());
         handoff = new Handoff(state, raftLeader);
-        digests = new DigestTable(context);
+
         controlRequests = new ControlRequests(state, this::getLeader, this::isHandoffReady);
+        digests = new DigestTable(state, controlRequests);
+        settingsRequests = new SettingsRequests(context, controlRequests);
         migrationRequests = new MigrationRequests(state, peers, controlRequests, digests);
         freeing = new BackgroundFreeing(context);
         reads = new ReadBarrier(state, snapshots::isLoading);
         diskGenerations = new DiskGenerationTracker(state, this::discardReplies, reads::refuseWaitingReads);
         forks = new ForkDetector(state);
         rejoin = new Rejoin(state, controlRequests, diskGenerations);
-        applier = new Applier(state, writes, rejoin, digests, migrationRequests);
+        applier = new Applier(state, writes, rejoin, digests, migrationRequests, settingsRequests);
         views = new ViewPublisher(state, peers, this::getLeader, snapshots);
         replacements = new Replacements(state, peers, this::onPeerReplaced);
         transfers = new LeadershipTransfers(state, peers, this::transferLeadership);
@@ -155,7 +160,12 @@ public final class Replica {
             case Message.RoundReply reply -> getRound(reply.kind()).onReply(sender, envelope.incarnation(), reply);
             case Message.Resignation resignation ->
                 getElection(resignation.layer()).onResignation(resignation);
-            case Message.TransferRequest request -> transfers.onRequest(request);
+            case Message.TransferRequest request -> {
+                boolean isHandoffPreparation = request.layer() == Layer.RAFT && state.getFence() == null;
+                if (!isHandoffPreparation || mayPrepareHandoff()) {
+                    transfers.onRequest(request);
+                }
+            }
             case Message.Confirm request ->
                 context.send(
                         sender,
@@ -228,6 +238,11 @@ public final class Replica {
         }
     }
 
+    /** Commits an entry that passes {@code change} to the state machine. The outcome follows once this node has applied it. */
+    public void changeSettings(byte[] change, Consumer<MaintenanceOutcome> callback) {
+        settingsRequests.submitChange(change, callback);
+    }
+
     public StorageCommands getStorageCommands() {
         return snapshots;
     }
@@ -254,7 +269,7 @@ public final class Replica {
 
     /** Tries to make the lease holder Raft's leader, so that a handoff redirects no client. Returns false if that is not needed. */
     public boolean prepareHandoff() {
-        return transfers.moveRaftToLeaseHolder(views.getView());
+        return mayPrepareHandoff() && transfers.moveRaftToLeaseHolder(views.getView());
     }
 
     /** Resigns both layers for the rest of this process. {@code callback} runs once another node leads or none can. */
@@ -355,6 +370,7 @@ public final class Replica {
             getLeader(layer).discardAcknowledgement(nodeId);
         }
         reads.discardReplies(nodeId);
+        digests.discardReports(nodeId);
     }
 
     private void runTimers(long nowNanos) {
@@ -369,7 +385,9 @@ public final class Replica {
         }
         state.getLog(Layer.RAFT).freeIdleMemory();
         rejoin.requestEntries();
+        digests.requestEntries();
         migrationRequests.requestEntries();
+        settingsRequests.requestEntries(nowNanos);
         transfers.requestTransfers(views.getView());
         snapshots.runTimers(nowNanos);
         writes.expireWrites(views.getView(), nowNanos);
@@ -384,7 +402,14 @@ public final class Replica {
         boolean isCatchingUp = state.getLayer(Layer.LEGACY).getLeaderId() != ClusterView.NO_NODE
                 && peers.getApplyLag(context.getNowNanos())
                         > context.getLimits().applyBatchCount();
-        return digests.findKnownDifference() == 0 && !isCatchingUp;
+        return !digests.hasUnrecordedVerdict() && !isCatchingUp;
+    }
+
+    /** A blocked handoff must move no leadership. Raft's leader knows the phase and all verdicts once it is established. */
+    private boolean mayPrepareHandoff() {
+        return digests.findKnownDifference() == 0
+                && state.getApplied().getPhase() == Phase.SHADOW
+                && (raftLeader.isEstablished() || !state.isLeader(Layer.RAFT));
     }
 
     private Leader getLeader(Layer layer) {

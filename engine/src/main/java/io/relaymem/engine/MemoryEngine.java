@@ -83,10 +83,11 @@ public final class MemoryEngine implements AutoCloseable {
         current.getMemories().publishIndex(index);
     }
 
-    /** Adopts the settings that a leader obtained from {@link #encodeSettings}. */
+    /** Applies a result of {@link #encodeSettings} or {@link Settings#encodeChange}; see {@link Settings#applyEntry}. */
     public void applySettings(long index, ByteBuffer buffer, int offset, int length) {
         EngineState current = beginEntry(index, 0);
-        current.setSettings(Settings.decode(buffer.slice(offset, length).order(LITTLE_ENDIAN)));
+        current.setSettings(current.getSettings()
+                .applyEntry(buffer.slice(offset, length).order(LITTLE_ENDIAN), getAppliedIndex() == 0));
         current.getMemories().publishIndex(index);
     }
 
@@ -109,6 +110,11 @@ public final class MemoryEngine implements AutoCloseable {
     /** Advances the applied index over a control entry. */
     public void applyControl(long index) {
         beginEntry(index, 0).getMemories().publishIndex(index);
+    }
+
+    /** Returns the settings in force. Only the writer may call it. */
+    public Settings getSettings() {
+        return state.getSettings();
     }
 
     /** Returns this node's configured settings. */

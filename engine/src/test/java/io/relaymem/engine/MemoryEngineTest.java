@@ -39,10 +39,8 @@ final class MemoryEngineTest {
         driver.applyOperations(
                 "n", createRemember("a", "x".repeat(500), null), createRemember("b", "x".repeat(500), null));
         long previousDigest = driver.engine.getDigest();
-        try (MemoryEngine leader = new MemoryEngine(EngineOptions.of(2, 600))) {
-            byte[] settings = leader.encodeSettings();
-            driver.engine.applySettings(driver.getNextIndex(), ByteBuffer.wrap(settings), 0, settings.length);
-        }
+        byte[] change = driver.engine.getSettings().encodeChange(600L, null);
+        driver.engine.applySettings(driver.getNextIndex(), ByteBuffer.wrap(change), 0, change.length);
         assertThat(driver.engine.getDigest()).isNotEqualTo(previousDigest);
 
         WriteRequest write = createWrite("n", "r", createRemember("c", "x", null));

@@ -10,6 +10,7 @@ import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.StateMachine;
 import io.relaymem.consensus.recovery.Rejoin;
+import io.relaymem.consensus.replication.SettingsRequests;
 import io.relaymem.consensus.state.AppliedState;
 import io.relaymem.consensus.state.LayerState;
 import io.relaymem.consensus.state.ReplicaContext;
@@ -32,6 +33,7 @@ public final class Applier {
     private final Rejoin rejoin;
     private final DigestTable digests;
     private final MigrationRequests migrationRequests;
+    private final SettingsRequests settingsRequests;
 
     /** For each layer, the last index that was announced to the state machine. */
     private final long[] prefetchedIndexes = new long[Layer.values().length];
@@ -41,7 +43,8 @@ public final class Applier {
             WriteRouter writes,
             Rejoin rejoin,
             DigestTable digests,
-            MigrationRequests migrationRequests) {
+            MigrationRequests migrationRequests,
+            SettingsRequests settingsRequests) {
         this.state = state;
         this.stateMachine = state.getContext().ports().stateMachine();
         this.applied = state.getApplied();
@@ -51,6 +54,7 @@ public final class Applier {
         this.rejoin = rejoin;
         this.digests = digests;
         this.migrationRequests = migrationRequests;
+        this.settingsRequests = settingsRequests;
     }
 
     /** Applies committed entries for a bounded time, also in a JVM that is still cold. Returns whether more may remain. */
@@ -118,6 +122,10 @@ public final class Applier {
             case WALL_OFFSET -> stateMachine.applyWallOffset(index, applied.getTimestampMs(), entry.getKey());
             case LEADER_START ->
                 stateMachine.applySettings(index, entry.buffer(), entry.getPayloadOffset(), entry.getPayloadLength());
+            case SETTINGS_CHANGE -> {
+                stateMachine.applySettings(index, entry.buffer(), entry.getPayloadOffset(), entry.getPayloadLength());
+                settingsRequests.onEntryApplied(entry.getKey());
+            }
             default -> {
                 stateMachine.applyControl(index);
                 applyControlEntry(layer, entry);
@@ -144,7 +152,13 @@ public final class Applier {
         switch (entry.getType()) {
             case REJOIN -> rejoin.onRejoinApplied(layer, entry.getKey());
             case RAFT_ENABLED -> applied.enableRaft();
-            case DIGEST_CHECK -> digests.onCheckApplied(applied.getClientIndex());
+            case DIGEST_CHECK -> digests.onCheckApplied(applied.getClientIndex(), entry.getKey());
+            case DIGEST_VERDICTS -> digests.onVerdictsApplied(entry);
+            case HANDOFF_INTENT -> {
+                if (!digests.hasRecordedDifference()) {
+                    applied.applyMigrationEntry(entry.getType());
+                }
+            }
             default -> applied.applyMigrationEntry(entry.getType());
         }
         migrationRequests.onEntryApplied(entry.getType(), entry.getKey());

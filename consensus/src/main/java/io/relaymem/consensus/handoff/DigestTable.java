@@ -1,31 +1,63 @@
 package io.relaymem.consensus.handoff;
 
+import io.relaymem.consensus.handoff.DigestVerdicts.Result;
+import io.relaymem.consensus.handoff.DigestVerdicts.Verdict;
+import io.relaymem.consensus.log.Entry;
+import io.relaymem.consensus.log.EntryType;
+import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.ReplicaListener;
+import io.relaymem.consensus.replication.ControlRequests;
 import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.state.ReplicaContext;
+import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.consensus.view.Owner;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.IntStream;
 
-/** The state digests that the nodes reported for the most recent digest checks. */
+/**
+ * Derives verdicts from the nodes' digest reports, and records in the Raft log those that begin, repeat or end a difference.
+ * No snapshot replaces that log before the fence, so every node knows them when it applies the handoff's intent.
+ */
 public final class DigestTable {
     private static final int MAX_CHECK_COUNT = 64;
 
+    private final ReplicaState state;
     private final ReplicaContext context;
+    private final ControlRequests controlRequests;
 
     /** Client-visible index to node id to digest. */
     private final TreeMap<Long, Map<Integer, Long>> digestsByIndex = new TreeMap<>();
 
-    public DigestTable(ReplicaContext context) {
-        this.context = context;
+    /** The verdicts of the applied entries. */
+    private final DigestVerdicts recorded;
+
+    /** The recorded verdicts, and those that this process has derived. */
+    private final DigestVerdicts known;
+
+    /** Whether this process started without a usable disk, and has not applied a check of its own. */
+    private boolean hasUncheckedDisk;
+
+    public DigestTable(ReplicaState state, ControlRequests controlRequests) {
+        this.state = state;
+        this.context = state.getContext();
+        this.controlRequests = controlRequests;
+        this.recorded = new DigestVerdicts(context.getNodeCount());
+        this.known = new DigestVerdicts(context.getNodeCount());
+        this.hasUncheckedDisk = state.getHardState().getLowestStatus() == DiskStatus.STALE;
     }
 
     /** Reports this node's digest, just after it applied the check at {@code index}. */
-    public void onCheckApplied(long index) {
+    public void onCheckApplied(long index, long token) {
+        hasUncheckedDisk &= token != context.incarnation();
         Message.DigestReport report =
                 new Message.DigestReport(index, context.ports().stateMachine().getDigest());
         context.broadcast(report);
@@ -39,25 +71,70 @@ public final class DigestTable {
             context.reportEvent(
                     ReplicaListener.Event.DIGEST_MISMATCH, "index=" + report.index() + " digests=" + digests);
         }
+        deriveVerdicts(report.index(), digests);
         if (digestsByIndex.size() > MAX_CHECK_COUNT) {
             digestsByIndex.pollFirstEntry();
         }
     }
 
-    /** Returns the index of a check that showed a difference and is the latest comparison of some node, or 0. */
-    public long findKnownDifference() {
-        Set<Integer> verifiedNodes = new HashSet<>();
-        for (Map.Entry<Long, Map<Integer, Long>> check :
-                digestsByIndex.descendingMap().entrySet()) {
-            Set<Integer> nodes = check.getValue().keySet();
-            if (hasDifference(check.getValue()) && !verifiedNodes.containsAll(nodes)) {
-                return check.getKey();
-            }
-            if (nodes.size() > 1) {
-                verifiedNodes.addAll(nodes);
+    /** The old machine's digests must not count for its replacement. */
+    public void discardReports(int nodeId) {
+        digestsByIndex.values().forEach(digests -> digests.remove(nodeId));
+    }
+
+    public void onVerdictsApplied(Entry entry) {
+        for (DigestVerdicts verdicts : List.of(recorded, known)) {
+            verdicts.mergeEncoded(entry.buffer().slice(entry.getPayloadOffset(), entry.getPayloadLength()));
+        }
+    }
+
+    /** Asks for the unrecorded verdicts, and for a check of a disk that has replaced one with a difference. */
+    public void requestEntries() {
+        if (hasUnrecordedVerdict()) {
+            if (state.isRaftKnownEnabled()) {
+                byte[] payload = known.encode();
+                // Nodes with equal verdicts share one entry.
+                long token = UUID.nameUUIDFromBytes(payload).getLeastSignificantBits();
+                controlRequests.requestEntry(Layer.RAFT, EntryType.DIGEST_VERDICTS, token, payload);
+            } else {
+                controlRequests.requestEntry(Layer.LEGACY, EntryType.RAFT_ENABLED, 0);
             }
         }
-        return 0;
+        if (hasUncheckedDisk && known.getVerdict(context.getNodeId()).isBlocking()) {
+            controlRequests.requestEntry(
+                    controlRequests.getHistoryLayer(), EntryType.DIGEST_CHECK, context.incarnation());
+        }
+    }
+
+    /** Returns whether the applied entries forbid the handoff. At one entry, all nodes return the same. */
+    public boolean hasRecordedDifference() {
+        return recorded.hasBlockingVerdict();
+    }
+
+    /** Returns whether the log lacks a verdict that matters to a handoff that has not begun. */
+    public boolean hasUnrecordedVerdict() {
+        boolean isUnrecorded = false;
+        for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
+            Verdict latest = getKnownVerdict(nodeId);
+            Verdict logged = recorded.getVerdict(nodeId);
+            isUnrecorded |= (latest.isBlocking() || logged.isBlocking()) && latest.supersedes(logged);
+        }
+        return isUnrecorded && state.getRecordedPhase().getOwner() == Owner.LEGACY;
+    }
+
+    /** Returns the index of the latest check that found a difference that is not resolved, or 0. */
+    public long findKnownDifference() {
+        return listUnresolvedNodes().stream()
+                .mapToLong(nodeId -> known.getVerdict(nodeId).index())
+                .max()
+                .orElse(0);
+    }
+
+    List<Integer> listUnresolvedNodes() {
+        return IntStream.rangeClosed(1, context.getNodeCount())
+                .filter(nodeId -> getKnownVerdict(nodeId).isBlocking())
+                .boxed()
+                .toList();
     }
 
     /** Compares every node's digest at {@code index} with this node's. */
@@ -78,7 +155,34 @@ public final class DigestTable {
                         digest));
             }
         }
-        return new MigrationOutcome.Checked(index, nodes);
+        return new MigrationOutcome.Checked(index, nodes, listUnresolvedNodes());
+    }
+
+    /** A replacement of the machine ends its difference, even before the new one has started. */
+    private Verdict getKnownVerdict(int nodeId) {
+        known.mergeVerdict(nodeId, createVerdict(nodeId, 0, Result.EQUAL));
+        return known.getVerdict(nodeId);
+    }
+
+    /** A node that did not report keeps its verdict, and equal digests of a minority prove nothing. */
+    private void deriveVerdicts(long index, Map<Integer, Long> digests) {
+        Optional<Long> majorityDigest = digests.values().stream()
+                .filter(digest -> Collections.frequency(digests.values(), digest)
+                        >= context.config().getMajority())
+                .findFirst();
+        if (majorityDigest.isPresent() || hasDifference(digests)) {
+            digests.forEach((nodeId, digest) -> {
+                Result result = majorityDigest
+                        .map(expected -> digest.equals(expected) ? Result.EQUAL : Result.DIFFERENT)
+                        .orElse(Result.DISPUTED);
+                known.mergeVerdict(nodeId, createVerdict(nodeId, index, result));
+            });
+        }
+    }
+
+    private Verdict createVerdict(int nodeId, long index, Result result) {
+        return new Verdict(
+                state.getHardState().generations().getGeneration(nodeId).number(), index, result);
     }
 
     private static boolean hasDifference(Map<Integer, Long> digests) {

@@ -115,13 +115,12 @@ public final class MigrationRequests {
 
     private void requestEntry(Request request) {
         EntryType type = getEntryType(request);
-        if (request.appliedPhase != null || (type == EntryType.HANDOFF_INTENT && digests.findKnownDifference() != 0)) {
+        if (request.appliedPhase != null || (type == EntryType.HANDOFF_INTENT && digests.hasUnrecordedVerdict())) {
             return;
         }
         switch (type) {
             case RAFT_ENABLED -> controlRequests.requestEntry(Layer.LEGACY, type, 0);
-            case DIGEST_CHECK ->
-                controlRequests.requestEntry(applied.hasFence() ? Layer.RAFT : Layer.LEGACY, type, request.token);
+            case DIGEST_CHECK -> controlRequests.requestEntry(controlRequests.getHistoryLayer(), type, request.token);
             default -> controlRequests.requestEntry(Layer.RAFT, type, request.token);
         }
     }
@@ -149,11 +148,7 @@ public final class MigrationRequests {
                     : null;
         }
         if (appliedPhase == null) {
-            long differenceIndex = step == MigrationStep.HANDOFF ? digests.findKnownDifference() : 0;
-            return differenceIndex == 0
-                    ? null
-                    : new MigrationOutcome.Blocked("the state digests differ at index " + differenceIndex
-                            + "; replace the disk of the node that differs, then run the check again");
+            return null;
         }
         String phaseName = appliedPhase.name().toLowerCase(Locale.ROOT);
         return switch (step) {
@@ -163,7 +158,11 @@ public final class MigrationRequests {
                         : new MigrationOutcome.Blocked(
                                 "the phase is " + phaseName + ", and a handoff cannot be undone");
             case HANDOFF ->
-                new MigrationOutcome.Blocked("the phase is " + phaseName + "; start the migration before the handoff");
+                new MigrationOutcome.Blocked(
+                        appliedPhase == Phase.SHADOW
+                                ? describeDifference()
+                                        + "; replace the disk or the machine of the node that differs, then run the check again"
+                                : "the phase is " + phaseName + "; start the migration before the handoff");
             case FINALIZE ->
                 appliedPhase == Phase.FINALIZED
                         ? new MigrationOutcome.Done()
@@ -176,6 +175,14 @@ public final class MigrationRequests {
         if (request.appliedPhase == null) {
             return null;
         }
+        // An operator is told of a difference only once no restart can lose it.
+        if (digests.hasUnrecordedVerdict()) {
+            return isTimedOut && digests.findKnownDifference() != 0
+                    ? new MigrationOutcome.Unavailable(
+                            Refusal.NO_LEADER,
+                            describeDifference() + ", but no Raft leader has recorded that; repeat the check")
+                    : null;
+        }
         MigrationOutcome.Checked result = digests.compareAt(request.appliedIndex);
         boolean isReportExpected = result.nodes().stream()
                 .anyMatch(node -> node.comparison() == MigrationOutcome.Comparison.UNVERIFIED
@@ -186,6 +193,11 @@ public final class MigrationRequests {
                                 < 2 * context.getTimeouts().holdNanos()
                 ? null
                 : result;
+    }
+
+    private String describeDifference() {
+        return "the state digests differ at index " + digests.findKnownDifference() + " on nodes "
+                + digests.listUnresolvedNodes();
     }
 
     private static MigrationOutcome explainTimeout(ClusterView view) {

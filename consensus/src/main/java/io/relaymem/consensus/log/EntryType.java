@@ -2,7 +2,7 @@ package io.relaymem.consensus.log;
 
 /** The kinds of log entry. The ordinal is part of the WAL and peer formats: add new kinds at the end. */
 public enum EntryType {
-    /** A leader's first entry. Its payload holds the state machine's settings. */
+    /** A leader's first entry. Its payload proposes the settings of a new cluster. */
     LEADER_START,
     /** A client's write. Its key is the namespace hash. */
     WRITE,
@@ -23,5 +23,9 @@ public enum EntryType {
     /** Sets the wall offset to its key. It counts as a write to every namespace, whose expiry times it converts. */
     WALL_OFFSET,
     /** Raises the client index and the client epoch, from this entry on. Its payload is an {@code IndexJump}. */
-    INDEX_JUMP
+    INDEX_JUMP,
+    /** An operator's change of the state machine's settings, which is its payload. */
+    SETTINGS_CHANGE,
+    /** A Raft entry whose payload tells which nodes have a digest difference that blocks the handoff. */
+    DIGEST_VERDICTS
 }

@@ -104,7 +104,8 @@ public sealed interface Message {
             implements Message {}
 
     /** Asks the leader of {@code layer} for a control entry, unless its log has it above {@code appliedIndex}. */
-    record ControlRequest(Layer layer, EntryType type, long token, long appliedIndex) implements Message {}
+    record ControlRequest(Layer layer, EntryType type, long token, long appliedIndex, byte[] payload)
+            implements Message {}
 
     /** Passes a client's write to the leader, which may append it only in the client-visible {@code epoch}. */
     record Forward(long forwardId, long epoch, long namespaceHash, byte[] command) implements Message {}

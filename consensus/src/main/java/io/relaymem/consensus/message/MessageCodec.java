@@ -66,6 +66,7 @@ public final class MessageCodec {
                     case Message.BarrierReply reply -> reply.lastWrites().size() * POSITION_BYTES;
                     case Message.Append append -> append.entries().getByteCount();
                     case Message.Forward forward -> forward.command().length;
+                    case Message.ControlRequest request -> request.payload().length;
                     case Message.Copy copy -> copy.entries().getByteCount();
                     case Message.FetchReply reply -> reply.entries().getByteCount();
                     case Message.ChunkReply reply -> reply.bytes().length;
@@ -228,7 +229,8 @@ public final class MessageCodec {
                         .putEnum(request.layer())
                         .putEnum(request.type())
                         .putLong(request.token())
-                        .putLong(request.appliedIndex());
+                        .putLong(request.appliedIndex())
+                        .putBytes(request.payload());
             case Message.Resignation resignation ->
                 out.putEnum(Tag.RESIGNATION)
                         .putEnum(resignation.layer())
@@ -324,7 +326,8 @@ public final class MessageCodec {
             case CHUNK_REQUEST -> new Message.ChunkRequest(in.getLong(), in.getLong());
             case CHUNK_REPLY -> new Message.ChunkReply(in.getLong(), in.getLong(), in.getBytes());
             case CONTROL_REQUEST ->
-                new Message.ControlRequest(in.getLayer(), in.getEnum(EntryType.values()), in.getLong(), in.getLong());
+                new Message.ControlRequest(
+                        in.getLayer(), in.getEnum(EntryType.values()), in.getLong(), in.getLong(), in.getBytes());
             case RESIGNATION -> new Message.Resignation(in.getLayer(), in.getLong(), in.getInt());
             case HISTORY_CONFLICT -> new Message.HistoryConflict(in.getLong());
             case TRANSFER_REQUEST -> new Message.TransferRequest(in.getLayer(), in.getLong(), in.getInt());

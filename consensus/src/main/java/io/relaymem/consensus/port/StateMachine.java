@@ -24,7 +24,7 @@ public interface StateMachine {
      */
     void applyExpiry(long index, long timestampMs, int[] slots);
 
-    /** Adopts the settings that a new leader obtained from {@link #encodeSettings}. */
+    /** Applies an operator's change, or a new leader's {@link #encodeSettings}, which count only in the first entry. */
     void applySettings(long index, ByteBuffer buffer, int offset, int length);
 
     /** Sets the wall offset: what is added to a timestamp to obtain the time that clients see. */

@@ -21,10 +21,20 @@ public final class ControlRequests {
         this.isHandoffReady = isHandoffReady;
     }
 
-    /** Asks the leader of {@code layer}, if one is known. The caller repeats this until it has applied the entry. */
+    /** Returns the layer whose next entry is part of the history. */
+    public Layer getHistoryLayer() {
+        return state.getApplied().hasFence() ? Layer.RAFT : Layer.LEGACY;
+    }
+
     public void requestEntry(Layer layer, EntryType type, long token) {
+        requestEntry(layer, type, token, new byte[0]);
+    }
+
+    /** Asks the leader of {@code layer}, if one is known. The caller repeats this until it has applied the entry. */
+    public void requestEntry(Layer layer, EntryType type, long token, byte[] payload) {
         LayerState layerState = state.getLayer(layer);
-        Message.ControlRequest request = new Message.ControlRequest(layer, type, token, layerState.getAppliedIndex());
+        Message.ControlRequest request =
+                new Message.ControlRequest(layer, type, token, layerState.getAppliedIndex(), payload);
         if (state.isLeader(layer)) {
             onRequest(request);
         } else if (layerState.getLeaderId() != ClusterView.NO_NODE) {
@@ -39,7 +49,7 @@ public final class ControlRequests {
                                 .findControlEntry(request.type(), request.token(), request.appliedIndex())
                         == 0
                 && (request.type() != EntryType.HANDOFF_INTENT || isHandoffReady.getAsBoolean())) {
-            leaders.apply(request.layer()).appendControlEntry(request.type(), request.token());
+            leaders.apply(request.layer()).appendControlEntry(request.type(), request.token(), request.payload());
         }
     }
 }

@@ -7,8 +7,12 @@ public sealed interface MigrationOutcome {
     /** The step is done, and the published view shows it. */
     record Done() implements MigrationOutcome {}
 
-    /** The result of a digest check: every node's state at {@code index}, compared with the answering node's. */
-    record Checked(long index, List<NodeDigest> nodes) implements MigrationOutcome {}
+    /**
+     * The result of a digest check: every node's state at {@code index}, compared with the answering node's.
+     *
+     * @param unresolvedNodeIds the nodes whose difference, in this check or an earlier one, blocks the handoff
+     */
+    record Checked(long index, List<NodeDigest> nodes, List<Integer> unresolvedNodeIds) implements MigrationOutcome {}
 
     /** The phase or a known digest difference forbids the step. */
     record Blocked(String reason) implements MigrationOutcome {}
