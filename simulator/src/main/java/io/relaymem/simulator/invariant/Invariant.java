@@ -18,6 +18,7 @@ public abstract class Invariant implements ClusterObserver {
                         new TruthfulWriteOutcomes(),
                         new SubmissionOrder(),
                         new ExactlyOnce(cluster),
+                        new JustifiedRequestIdRefusals(cluster),
                         new WritesMatchModel(model),
                         new SizesMatchModel(model),
                         new FreshExactRecalls(model),

@@ -7,9 +7,13 @@ import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.WriteRequest;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.UUID;
 
 /** Creates simple requests from text. */
 public final class Requests {
+    private static final int UUID_LENGTH = 36;
+
     private Requests() {}
 
     public static byte[] toBytes(String text) {
@@ -18,6 +22,15 @@ public final class Requests {
 
     public static WriteRequest createWrite(String namespace, String requestId, Operation... operations) {
         return new WriteRequest(toBytes(namespace), toBytes(requestId), List.of(operations));
+    }
+
+    /** Returns the second of a request id that is a UUID. The simulated clients create no other version than 7. */
+    public static OptionalLong parseUuid7Second(WriteRequest request) {
+        if (request.requestId().length != UUID_LENGTH) {
+            return OptionalLong.empty();
+        }
+        return OptionalLong.of(
+                (UUID.fromString(Memory.toText(request.requestId())).getMostSignificantBits() >>> 16) / 1000);
     }
 
     public static Operation createRemember(String id, String text, long ttlMs) {

@@ -20,6 +20,7 @@ public final class RandomActivity {
     private final Faults faults;
     private final TriggeredFaults triggeredFaults;
     private final CoarseSteps coarseSteps;
+    private Runnable lateRetries = () -> {};
 
     public RandomActivity(Script script) {
         this.script = script;
@@ -48,6 +49,13 @@ public final class RandomActivity {
         schedule.runRepeatedly(
                 cluster.getSettings().timeouts().electionNanos() / 4,
                 new MassExpiry(cluster, schedule, requestRandom)::submitRequest);
+    }
+
+    /** Adds the {@link RequestIdFaults}, whose late retries follow the liveness check. */
+    public void enableRequestIdFaults(long seed) {
+        RequestIdFaults requestIdFaults = new RequestIdFaults(script, seed);
+        workload.getRequests().setRequestIdMapper(requestIdFaults::drawRequestId);
+        lateRetries = requestIdFaults::retryEarlierWrites;
     }
 
     /** Runs an election or requests among a random group of nodes. It causes no crash and no disk fault. */
@@ -108,6 +116,7 @@ public final class RandomActivity {
             check.requireCompleteMigration(healthyNodes);
         }
         check.endFaults().requireProgress();
+        lateRetries.run();
         return true;
     }
 

@@ -4,6 +4,7 @@ import io.relaymem.simulator.cluster.SimulatedCluster;
 import io.relaymem.simulator.coverage.Coverage;
 import io.relaymem.simulator.coverage.CoverageRecorder;
 import io.relaymem.simulator.coverage.RareState;
+import io.relaymem.simulator.coverage.RequestIdCoverage;
 import io.relaymem.simulator.event.EventQueue;
 import io.relaymem.simulator.event.SeededRandom;
 import io.relaymem.simulator.script.Script;
@@ -41,6 +42,7 @@ public final class RandomRun {
             Coverage coverage = new Coverage();
             cluster.addObserver(traceHash);
             cluster.addObserver(new CoverageRecorder(cluster, coverage));
+            cluster.addObserver(new RequestIdCoverage(coverage));
             Throwable failure = null;
             try {
                 ClockFaults clockFaults = new ClockFaults(cluster, seed);
@@ -67,6 +69,9 @@ public final class RandomRun {
         RandomActivity activity = new RandomActivity(script);
         if (hasMaintenanceFaults(seed)) {
             activity.enableMaintenanceFaults();
+        }
+        if (Math.floorMod(seed, 3) == 1) {
+            activity.enableRequestIdFaults(seed);
         }
         activity.runRandomPrefix();
         if (Math.floorMod(seed, 10) == 3) {

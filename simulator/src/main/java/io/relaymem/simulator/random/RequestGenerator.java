@@ -9,6 +9,7 @@ import io.relaymem.simulator.event.SeededRandom;
 import io.relaymem.simulator.model.Requests;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Draws requests over a few namespaces, ids and tags, so that they often meet each other's memories. */
@@ -25,6 +26,7 @@ final class RequestGenerator {
     private final int namespaceCount;
     private final int ttlRate;
     private final List<WriteRequest> earlierWrites = new ArrayList<>();
+    private UnaryOperator<String> requestIdMapper = UnaryOperator.identity();
     private int operationCount;
 
     RequestGenerator(SimulatedCluster cluster) {
@@ -32,6 +34,11 @@ final class RequestGenerator {
         this.random = cluster.getRandom();
         this.namespaceCount = random.drawChoice(1, 2, 4);
         this.ttlRate = random.drawChoice(0, 0, 100, 500);
+    }
+
+    /** Sets the function that may replace the UUIDv7 of each new write. */
+    void setRequestIdMapper(UnaryOperator<String> mapper) {
+        requestIdMapper = mapper;
     }
 
     /** Returns a new write, a late repeat of an earlier one, or other content under an earlier request id. */
@@ -47,7 +54,8 @@ final class RequestGenerator {
                 : Stream.generate(this::drawOperation)
                         .limit(random.drawChoice(1, 1, 1, 1, 3))
                         .toList();
-        earlierWrites.add(new WriteRequest(drawNamespace(), Requests.toBytes(cluster.generateRequestId()), operations));
+        earlierWrites.add(new WriteRequest(
+                drawNamespace(), Requests.toBytes(requestIdMapper.apply(cluster.generateRequestId())), operations));
         return earlierWrites.getLast();
     }
 

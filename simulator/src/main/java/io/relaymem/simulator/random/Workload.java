@@ -37,6 +37,10 @@ final class Workload {
                 Phase.FINALIZED));
     }
 
+    RequestGenerator getRequests() {
+        return requests;
+    }
+
     /** Sends one write, or several at once as a pipelined connection does. */
     void submitWrites(SimulatedNode node) {
         boolean forwardable = random.nextBoolean();
