@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +28,11 @@ public final class NodeStorage implements AutoCloseable {
 
     /** Formatting writes no client data, so its writer id need not be unpredictable. */
     private static final long FORMAT_WRITER_ID = 1;
+
+    /** Writes the first snapshot, if any, of a directory that has no data files. */
+    public interface SnapshotInstaller {
+        void installSnapshot(DataDirectory directory) throws IOException;
+    }
 
     private final StorageContext context;
     private final Deque<Closeable> resources;
@@ -81,19 +85,21 @@ public final class NodeStorage implements AutoCloseable {
      * @throws StorageException if the node has data or a witness already, or on an I/O error
      */
     public static void format(Disk disk, StorageConfig config) {
-        formatDirectory(disk, config, null);
+        formatDirectory(disk, config, _ -> {});
     }
 
     /** Like {@link #format}, with the state of {@code backup}. Every node of the new cluster needs the same backup. */
     public static void restoreBackup(Disk disk, StorageConfig config, BackupFile backup) {
         if (backup.readHeader().clusterId().toString().equals(config.clusterId())) {
-            throw new StorageException("cannot restore %s under its own cluster id %s; configure a new cluster"
-                    .formatted(backup.path(), config.clusterId()));
+            throw new StorageException(
+                    "cannot restore %s under its own cluster id %s; replace that id by one new UUID in the configuration of every node"
+                            .formatted(backup.path(), config.clusterId()));
         }
-        formatDirectory(disk, config, backup);
+        formatDirectory(disk, config, backup::installSnapshot);
     }
 
-    private static void formatDirectory(Disk disk, StorageConfig config, @Nullable BackupFile backup) {
+    /** Like {@link #format}, with the snapshot that {@code installer} writes. */
+    public static void formatDirectory(Disk disk, StorageConfig config, SnapshotInstaller installer) {
         DataDirectory directory = new DataDirectory(disk, config);
         Deque<Closeable> resources = new ArrayDeque<>();
         try {
@@ -107,9 +113,7 @@ public final class NodeStorage implements AutoCloseable {
                         "cannot format %s: the witness %s shows that this node exists; start it, and it recovers from its peers"
                                 .formatted(config.dataDirectory(), config.getWitnessFile()));
             }
-            if (backup != null) {
-                installBackup(directory, backup);
-            }
+            installSnapshot(directory, installer);
             try (WalWriter writer = new WalWriter(directory, witness, FORMAT_WRITER_ID)) {
                 writer.startWriting(null, HardState.INITIAL);
             }
@@ -203,9 +207,9 @@ public final class NodeStorage implements AutoCloseable {
     }
 
     /** A failure leaves no data files, so that the restore can be repeated. */
-    private static void installBackup(DataDirectory directory, BackupFile backup) throws IOException {
+    private static void installSnapshot(DataDirectory directory, SnapshotInstaller installer) throws IOException {
         try {
-            backup.installSnapshot(directory);
+            installer.installSnapshot(directory);
         } catch (StorageException error) {
             for (String name : directory.listDataFiles()) {
                 directory.deleteFile(name);
