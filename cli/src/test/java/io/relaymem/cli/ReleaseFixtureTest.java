@@ -1,0 +1,154 @@
+package io.relaymem.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.relaymem.cli.support.ClusterFixture;
+import io.relaymem.cli.support.MemoryRequests;
+import io.relaymem.cli.support.ProgramResult;
+import io.relaymem.cluster.FreePorts;
+import io.relaymem.cluster.LocalCluster;
+import io.relaymem.cluster.support.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Opens the files that a release wrote, and expects its answers. {@code src/test/fixtures} has their generator. */
+class ReleaseFixtureTest {
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+    private static final Pattern PORT = Pattern.compile("(_port\" ?: )(\\d+)");
+
+    @RegisterExtension
+    final ClusterFixture archive = new ClusterFixture();
+
+    @RegisterExtension
+    final ClusterFixture fixture = new ClusterFixture();
+
+    @ParameterizedTest
+    @ValueSource(strings = {"shadow", "raft"})
+    void dataDirectoriesOpenWithEveryMemoryAndRequestId(String phase) throws IOException {
+        JsonNode expected = extractArchive(phase);
+        Files.move(archive.getDirectory().resolve("cluster"), fixture.getDirectory());
+        assignFreePorts();
+        installWitnesses();
+
+        assertThat(runOnCluster("cluster", "up")).startsWith("phase " + phase);
+        assertReleasedState(expected);
+
+        // The state must also survive its conversion to the current formats.
+        new MemoryRequests(LocalCluster.open(fixture.getDirectory())).rememberText("new", "after the upgrade");
+        runOnCluster("migrate", "handoff");
+        Commands.runCommand("compact", "--dir", fixture.getDirectory()).requireOutput();
+        runOnCluster("cluster", "down");
+        runOnCluster("cluster", "up");
+        assertReleasedState(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"shadow", "raft"})
+    void backupRestoresEveryMemoryAndRequestId(String phase) throws IOException {
+        JsonNode expected = extractArchive(phase);
+
+        Commands.runCommand(
+                        "cluster",
+                        "up",
+                        "--dir=" + fixture.getDirectory(),
+                        "--restore=" + archive.getDirectory().resolve("backup"),
+                        "--nodes=3",
+                        "--phase=" + phase,
+                        "--base-port=" + FreePorts.findBasePort())
+                .requireOutput();
+
+        assertReleasedState(expected);
+    }
+
+    private JsonNode extractArchive(String phase) throws IOException {
+        Path directory = Files.createDirectories(archive.getDirectory());
+        String file = "src/test/fixtures/f513f7e-" + phase + ".tar.gz";
+        ProgramResult.runProgram(new ProcessBuilder("tar", "--no-same-owner", "-xzf", file, "-C", directory.toString()))
+                .requireOutput();
+        return MAPPER.readTree(directory.resolve("expected.json").toFile());
+    }
+
+    private void assignFreePorts() throws IOException {
+        int basePort = FreePorts.findBasePort();
+        for (String name : List.of(
+                "options.json", "cluster.json", "node1/config.json", "node2/config.json", "node3/config.json")) {
+            Path file = fixture.getDirectory().resolve(name);
+            Files.writeString(
+                    file,
+                    PORT.matcher(Files.readString(file))
+                            .replaceAll(match -> match.group(1) + (basePort + Integer.parseInt(match.group(2)) % 100)));
+        }
+    }
+
+    private void installWitnesses() throws IOException {
+        JsonNode config = MAPPER.readTree(
+                fixture.getDirectory().resolve("node1/config.json").toFile());
+        Path witnessDirectory = Path.of(config.required("witness_dir").asText());
+        FileUtils.deleteDirectory(witnessDirectory.toFile());
+        FileUtils.moveDirectory(archive.getDirectory().resolve("witness").toFile(), witnessDirectory.toFile());
+    }
+
+    private String runOnCluster(String command, String subcommand) {
+        return Commands.runCommand(command, subcommand, "--dir", fixture.getDirectory())
+                .requireOutput();
+    }
+
+    private void assertReleasedState(JsonNode expected) {
+        LocalCluster cluster = LocalCluster.open(fixture.getDirectory());
+        MemoryRequests requests = new MemoryRequests(cluster);
+        Polling.waitForValue(
+                "the removal of the memory that expired during the downtime",
+                ClusterFixture.TIMEOUT,
+                () -> Optional.of(listMemories(requests, 1, "expired")).filter(JsonNode::isEmpty));
+        for (JsonNode write : expected.required("writes")) {
+            assertThat(extractResult(repeatWrite(requests, write)))
+                    .as("repeat of %s", write)
+                    .isEqualTo(extractResult(write.required("reply")));
+        }
+        for (int nodeId : cluster.getNodeIds()) {
+            for (Map.Entry<String, JsonNode> namespace :
+                    expected.required("memories").properties()) {
+                assertThat(listMemories(requests, nodeId, namespace.getKey()))
+                        .as("namespace %s on node %d", namespace.getKey(), nodeId)
+                        .isEqualTo(namespace.getValue());
+            }
+        }
+        assertThat(requests.sendUntilSuccess(1, "migration/check", MAPPER.createObjectNode())
+                        .findValuesAsText("result"))
+                .containsExactly("equal", "equal", "equal");
+    }
+
+    private static JsonNode listMemories(MemoryRequests requests, int nodeId, String namespace) {
+        JsonNode request = MAPPER.createObjectNode()
+                .put("namespace", namespace)
+                .put("limit", 1_000)
+                .put("with_vector", true);
+        return requests.sendUntilSuccess(nodeId, "list", request).required("memories");
+    }
+
+    private static JsonNode repeatWrite(MemoryRequests requests, JsonNode write) {
+        return Polling.waitForValue(
+                "a final reply to " + write,
+                ClusterFixture.TIMEOUT,
+                () -> Optional.of(
+                                requests.sendOnce(1, write.required("operation").asText(), write.required("request"))
+                                        .parseJson())
+                        .filter(reply -> !reply.at("/error/retryable").asBoolean()));
+    }
+
+    /** Omits an error's message, which may change between releases. */
+    private static JsonNode extractResult(JsonNode reply) {
+        return reply.has("error") ? reply.at("/error/code") : reply;
+    }
+}
