@@ -168,7 +168,7 @@ class RespProtocolTest extends SingleNodeTestBase {
 
     @Test
     void appliesADeepPipelineInOrderAfterTheClientHalfCloses() throws IOException {
-        int roundCount = 10;
+        int roundCount = 200;
         // More replies than a connection may have open wait behind each write, so reading pauses in every round.
         int pingCount = 2_500;
         client.sendLines(IntStream.range(0, roundCount)

@@ -309,6 +309,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
 
     /** Keeps {@code recall} until the client has read enough of the earlier replies. */
     final void suspendRecall(PendingRecall recall) {
+        recall.queuedNanos = processor.getNowNanos();
         suspendedRecalls.add(recall);
     }
 
@@ -426,6 +427,8 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     private boolean tryResumeRecall(PendingRecall recall) {
         boolean hasSpace = hasSpaceForReply(recall);
         if (hasSpace) {
+            long nowNanos = processor.getNowNanos();
+            recall.recordSuspension(nowNanos - recall.queuedNanos, nowNanos);
             processor.recalls.enqueueRecall(recall);
         }
         return hasSpace;
@@ -449,6 +452,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     private boolean isSaturated() {
         return replies.getOpenSlotCount() >= openReplyLimit
                 || backgroundParse != null
+                || (order.hasBlockedRequests() && processor.admission.isMemoryHalfFull())
                 || inFlightBytes >= MAX_REQUEST_HEAP_BYTES
                 || output.getQueuedBytes() + replies.getHeldBytes() >= MAX_REPLY_BYTES;
     }

@@ -20,13 +20,20 @@ final class PendingRecall extends PendingRequest implements ReadSubmission {
 
     boolean prefetched;
 
-    private final long minIndex;
+    private long minIndex;
 
     PendingRecall(
             ClientConnection connection, RequestKind kind, RecallRequest request, ReplyFormat format, int wireBytes) {
         super(connection, kind, request, format, wireBytes);
         this.request = request;
         this.minIndex = ListCursor.computeMinIndex(request);
+    }
+
+    /** Raises {@code min_index} to {@code index}. A linearizable recall includes every answered write without that. */
+    void requireIndex(long index) {
+        if (minIndex >= 0) {
+            minIndex = Math.max(minIndex, index);
+        }
     }
 
     @Override

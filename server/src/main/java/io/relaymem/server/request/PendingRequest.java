@@ -18,7 +18,7 @@ abstract sealed class PendingRequest permits PendingWrite, PendingRecall {
     final ReplyQueue.Slot slot;
     final long namespaceHash;
     final long receivedNanos;
-    final long deadlineNanos;
+    long deadlineNanos;
     private final boolean isBacklog;
     private long replicaDeadlineNanos;
 
@@ -37,6 +37,12 @@ abstract sealed class PendingRequest permits PendingWrite, PendingRecall {
 
     boolean started;
     boolean followsUnknownOutcome;
+
+    /** Shared with the predecessors and successors; null if the request never had any. */
+    private @Nullable PipelineDelay pipelineDelay;
+
+    /** The part of the pipeline's delay that preceded this request or is already in its deadline. */
+    private long countedDelayNanos;
 
     PendingRequest(ClientConnection connection, RequestKind kind, Request request, ReplyFormat format, int wireBytes) {
         this.connection = connection;
@@ -60,6 +66,40 @@ abstract sealed class PendingRequest permits PendingWrite, PendingRecall {
     /** Returns the time until which the replica may hold the request. Requires {@link #recordSubmission}. */
     public final long getDeadlineNanos() {
         return replicaDeadlineNanos;
+    }
+
+    /** Links this request behind {@code last}. */
+    final void followRequest(PendingRequest last) {
+        last.successor = this;
+        predecessor = last;
+        if (last.pipelineDelay == null) {
+            last.pipelineDelay = new PipelineDelay(receivedNanos);
+        }
+        pipelineDelay = last.pipelineDelay;
+        countedDelayNanos = pipelineDelay.getTotalNanos();
+    }
+
+    final void recordServed(long nowNanos) {
+        if (pipelineDelay != null) {
+            pipelineDelay.recordServedRequest(nowNanos);
+        }
+    }
+
+    /** Postpones the deadline by the time for which the client did not read its replies. */
+    final void recordSuspension(long durationNanos, long nowNanos) {
+        deadlineNanos += durationNanos;
+        countedDelayNanos += durationNanos;
+        if (pipelineDelay != null) {
+            pipelineDelay.recordSuspension(durationNanos, nowNanos);
+        }
+    }
+
+    /** Postpones the deadline by the {@link PipelineDelay}, once the predecessors have finished. */
+    final void excludePipelineDelay() {
+        if (pipelineDelay != null) {
+            deadlineNanos += pipelineDelay.getTotalNanos() - countedDelayNanos;
+            countedDelayNanos = pipelineDelay.getTotalNanos();
+        }
     }
 
     /** Runs on the replica's thread. */

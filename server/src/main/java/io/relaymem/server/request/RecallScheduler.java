@@ -68,6 +68,7 @@ final class RecallScheduler {
     /** A deferred recall has been through the queue already, so it runs next. */
     void resumeDeferredRecall(PendingRecall recall) {
         recall.deferred = false;
+        recall.excludePipelineDelay();
         recall.queuedNanos = processor.getNowNanos();
         (isExpired(recall) ? expiredQueue : busyQueue).addFirst(recall);
     }

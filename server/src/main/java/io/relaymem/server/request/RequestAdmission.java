@@ -41,6 +41,10 @@ final class RequestAdmission {
         return admitted ? null : Refusals.OVERLOADED;
     }
 
+    boolean isMemoryHalfFull() {
+        return inFlightBytes >= maxInFlightBytes / 2;
+    }
+
     boolean hasOpenRequests() {
         return activeConnectionCount > 0;
     }

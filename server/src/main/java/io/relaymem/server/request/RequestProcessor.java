@@ -96,6 +96,9 @@ public final class RequestProcessor {
         if (!format.isOrdered() || connection.order.addRequest(pending)) {
             startRequest(pending);
         }
+        if (kind == RequestKind.NAMESPACES && format.isOrdered()) {
+            connection.pauseUntilAnswered();
+        }
     }
 
     /** Accepts a request of {@code wireBytes}, or answers it with the result of {@link #findRefusal}. */
@@ -187,12 +190,14 @@ public final class RequestProcessor {
     /** Answers {@code request} with what was encoded since {@link #beginReply}. */
     void sendEncodedReply(PendingRequest request) {
         request.connection.replies.fillSlot(request.slot, replyBuffer);
+        request.recordServed(nowNanos);
         finishRequest(request);
     }
 
     /** Answers {@code request} with {@code reply}, and takes ownership of it. */
     void sendReply(PendingRequest request, ByteBuf reply) {
         request.connection.replies.fillSlot(request.slot, reply);
+        request.recordServed(nowNanos);
         finishRequest(request);
     }
 
@@ -231,6 +236,9 @@ public final class RequestProcessor {
 
     private void startRequest(PendingRequest request) {
         request.queuedNanos = nowNanos;
+        if (request instanceof PendingRecall recall && request.format.isOrdered()) {
+            recall.requireIndex(request.connection.order.getLastWriteIndex());
+        }
         submissions.add(request);
     }
 
@@ -284,7 +292,7 @@ public final class RequestProcessor {
             }
             case WriteOutcome.Refused(Refusal refusal) -> {
                 if (refusal == Refusal.OUTCOME_UNKNOWN) {
-                    NamespaceOrder.markUnknownOutcome(write);
+                    write.connection.order.markUnknownOutcome(write);
                 }
                 handleRefusal(write, refusal);
             }
@@ -292,12 +300,16 @@ public final class RequestProcessor {
     }
 
     private void handleAppliedWrite(PendingWrite write, WriteOutcome.Applied applied) {
-        admission.recordDelay(write.kind, nowNanos - write.receivedNanos, nowNanos);
+        admission.recordDelay(write.kind, nowNanos - write.queuedNanos, nowNanos);
+        if (write.isForwardable()) {
+            write.connection.order.recordWriteIndex(applied.index());
+        }
         WriteStatus status = WriteStatus.fromCode(applied.status());
         if (status == WriteStatus.OK) {
             write.format.encodeWriteResult(beginReply(), applied.epoch(), applied.index(), applied.count());
             sendEncodedReply(write);
         } else {
+            write.recordServed(nowNanos);
             failRequest(write, status.toException(write.request, applied.count()));
         }
     }

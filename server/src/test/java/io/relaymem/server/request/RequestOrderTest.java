@@ -180,6 +180,32 @@ class RequestOrderTest {
     }
 
     @Test
+    void servesAChainThatTakesLongerThanTheRequestTimeout() throws Exception {
+        int pairCount = 100;
+        client.sendText("MEM.FORGET a m REQID 1\r\nMEM.GET a m\r\n".repeat(pairCount));
+        for (long index = 1; index <= pairCount; index++) {
+            WriteSubmission write = takeWrite();
+            TimeUnit.NANOSECONDS.sleep(new RequestTimeout(0).getTimeoutNanos() / pairCount);
+            applyWrite(write, index);
+            loop.execute(takeRead()::allow);
+            assertThat(client.readValues(2)).containsExactly(List.of(1L, index, 0L), List.of(0L, "$-1", List.of()));
+        }
+    }
+
+    @Test
+    void listsNamespacesBetweenTheWritesThatSurroundIt() throws Exception {
+        client.sendLines("MEM.FORGET a m REQID 1", "MEM.NAMESPACES", "MEM.FORGET b m REQID 2");
+        applyWrite(takeWrite(), 1);
+        ReadSubmission listing = takeRead();
+        assertThat(client.readValue()).isEqualTo(List.of(1L, 1L, 0L));
+        assertThat(submissions).isEmpty();
+
+        loop.execute(listing::allow);
+        applyWrite(takeWrite(), 2);
+        assertThat(client.readValues(2)).containsExactly(List.of(0L, "$-1", List.of()), List.of(1L, 2L, 0L));
+    }
+
+    @Test
     void answersEveryRecallOfABurstOnce() throws Exception {
         int recallCount = 500;
         assertThat(client.callInline("CLIENT UNORDERED ON")).isEqualTo("+OK");
