@@ -13,6 +13,7 @@ import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.cluster.support.Polling;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.view.Phase;
+import io.relaymem.server.config.SettingsChange;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalCluster implements MigrationTarget, AutoCloseable {
     private static final Duration SERVING_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration SETTINGS_REPORT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
 
     private final ClusterDirectory directory;
@@ -216,6 +218,19 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
         return callAnyNode(AdminClient::checkDigests);
     }
 
+    /** Changes the settings in force, and then the directory's files. Waits briefly until every node reports both. */
+    public NodeStatus changeSettings(SettingsChange change) {
+        NodeStatus status = callAnyNode(admin -> admin.changeSettings(change));
+        long maxMemoryBytes = status.getMaxMemoryBytes();
+        new SettingsFiles(directory).storeMaxMemory(maxMemoryBytes);
+        Polling.pollUntil(
+                SETTINGS_REPORT_TIMEOUT,
+                () -> getStatuses().stream()
+                        .allMatch(node -> node.getMaxMemoryBytes() == maxMemoryBytes
+                                && node.getFileMaxMemoryBytes() == maxMemoryBytes));
+        return status;
+    }
+
     /** Stops all nodes and keeps their files. */
     public void stop() {
         supervisor.stopNodes(getNodeIds());
@@ -253,10 +268,24 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
         Duration timeout = SERVING_TIMEOUT.plusMillis(2 * options.leaseMs());
         supervisor.startNodes(getNodeIds());
         waitUntilServing(timeout, this::requireAllRunning);
+        reconcileMaxMemory();
         if (isInitializing()) {
             listStepsTo(options.phase()).forEach(this::migrate);
             waitUntilServing(timeout, this::requireAllRunning);
             directory.runLocked(directory::deleteInitializationMarker);
+        }
+    }
+
+    /** A cluster that is created from a backup gets the requested limit. The files of an existing one follow its setting. */
+    private void reconcileMaxMemory() {
+        long maxMemoryBytes = callAnyNode(AdminClient::getStatus).getMaxMemoryBytes();
+        if (maxMemoryBytes == options.maxMemoryBytes()) {
+            return;
+        }
+        if (isInitializing()) {
+            changeSettings(new SettingsChange(options.maxMemoryBytes(), null));
+        } else {
+            new SettingsFiles(directory).storeMaxMemory(maxMemoryBytes);
         }
     }
 

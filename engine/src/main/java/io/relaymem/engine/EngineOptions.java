@@ -65,7 +65,7 @@ public record EngineOptions(
                 dimension, maxMemoryBytes, requestIdRetentionMs, maxRequestIdCount, maxExpiriesPerEntry, value);
     }
 
-    Settings toSettings() {
+    public Settings toSettings() {
         return new Settings(
                 maxMemoryBytes,
                 requestIdRetentionMs,

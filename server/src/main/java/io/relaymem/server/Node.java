@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import io.netty.channel.Channel;
 import io.relaymem.api.Futures;
 import io.relaymem.consensus.port.ReplicaListener;
+import io.relaymem.server.config.ConfigFileWatcher;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.fleet.FleetRouter;
@@ -24,6 +25,7 @@ import io.relaymem.server.warmup.BusyClusterWarmup;
 import io.relaymem.server.warmup.NodeWarmup;
 import io.relaymem.server.warmup.RequestWarmup;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -115,6 +117,11 @@ public final class Node implements AutoCloseable {
         Futures.waitForResult(listenDelay);
         listenForClients();
         Futures.waitForResult(loading);
+    }
+
+    /** Makes status compare the settings in force with the present content of {@code configFile}. */
+    void watchConfigFile(Path configFile) {
+        ConfigFileWatcher.startWatching(configFile, host::setFileMaxMemoryBytes);
     }
 
     /** Starts the event loops and the peer connections. */

@@ -58,6 +58,7 @@ public final class NodeMain {
                     () -> NodeWarmup.warmUp(config.settings().dimension()),
                     Thread.ofPlatform().name("warm-up").daemon()::start);
             node = new Node(config, NodeMain::haltProcess);
+            node.watchConfigFile(configFile);
             ThreadPinner.setStarting(true);
             ThreadPinner.start();
             node.startWithWarmup(warmup);

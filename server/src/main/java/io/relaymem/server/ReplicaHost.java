@@ -7,6 +7,7 @@ import io.relaymem.consensus.request.MaintenanceOutcome;
 import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.ReadSubmission;
+import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.ReplacementRequest;
 import io.relaymem.consensus.request.StorageCommands;
 import io.relaymem.consensus.request.WriteSubmission;
@@ -15,10 +16,12 @@ import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.Phase;
 import io.relaymem.consensus.view.ReplicaProgress;
+import io.relaymem.engine.EngineOptions;
 import io.relaymem.engine.EngineStatistics;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.config.SettingsChange;
 import io.relaymem.server.core.NodeCore;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.loop.WakeupGrid;
@@ -68,6 +71,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     private final @Nullable TokenStore tokens;
     private final IdleDetector idleDetector = new IdleDetector();
     private volatile @Nullable NodeCore core;
+    private volatile long fileMaxMemoryBytes;
 
     /** Has the addresses of {@link #appliedGenerations}. */
     private volatile NodeConfig config;
@@ -82,10 +86,15 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
             @Nullable TokenStore tokens,
             Consumer<Throwable> onFatalError) {
         this.tokens = tokens;
+        this.fileMaxMemoryBytes = config.settings().maxMemoryBytes();
         this.config = config;
         this.loop = loop;
         transport = new PeerTransport(config, loop, this);
         environment = new CoreEnvironment(events, onFatalError);
+    }
+
+    void setFileMaxMemoryBytes(long value) {
+        fileMaxMemoryBytes = value;
     }
 
     void connectPeers() {
@@ -237,6 +246,20 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     }
 
     @Override
+    public void changeSettings(SettingsChange change, Consumer<MaintenanceOutcome> callback) {
+        getReplica().changeSettings(change.encodeEntry(getEngine().getSettings()), outcome -> {
+            boolean isSuperseded = outcome instanceof MaintenanceOutcome.Done
+                    && !change.matchesSettings(getEngine().getSettings());
+            callback.accept(
+                    isSuperseded
+                            ? new MaintenanceOutcome.Unavailable(
+                                    Refusal.REPLICA_BEHIND,
+                                    "another change of the settings committed first; this one is safe to repeat")
+                            : outcome);
+        });
+    }
+
+    @Override
     public void requestTransfer(int targetId, Consumer<MaintenanceOutcome> callback) {
         getReplica().requestTransfer(targetId, callback);
     }
@@ -283,6 +306,11 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
                     LOADING_VIEW,
                     new ReplicaProgress(0, 0, 0, 0, 0, 0, 0, 0, ClockStatus.INITIAL, 0, null, null, List.of()),
                     new EngineStatistics(0, 0, 0, config.settings().maxMemoryBytes(), 0, 0, 0, 0, 0, 0),
+                    EngineOptions.of(
+                                    config.settings().dimension(),
+                                    config.settings().maxMemoryBytes())
+                            .toSettings(),
+                    fileMaxMemoryBytes,
                     tokenStatus,
                     true,
                     environment.getLoadProgress());
@@ -292,6 +320,8 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
                 getView(),
                 loaded.getReplica().getProgress(),
                 loaded.getEngine().getStatistics(),
+                loaded.getEngine().getSettings(),
+                fileMaxMemoryBytes,
                 tokenStatus,
                 false,
                 loaded.getDiagnosis().detail());

@@ -1,6 +1,8 @@
 package io.relaymem.cli.cluster;
 
 import io.relaymem.cli.option.DirectoryOption;
+import io.relaymem.cli.option.SettingsOptions;
+import io.relaymem.cli.option.TargetOptions;
 import io.relaymem.cli.output.ReportOutput;
 import io.relaymem.cli.output.TextReports;
 import io.relaymem.cluster.ClusterException;
@@ -8,6 +10,9 @@ import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.ClusterStatus;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.RollingRestart;
+import io.relaymem.cluster.admin.NodeStatus;
+import io.relaymem.cluster.security.CredentialOptions;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,6 +30,16 @@ public final class ClusterCommand {
         if (status.getStatuses().isEmpty()) {
             throw new ClusterException("no node answers; `relaymem cluster up` starts the stopped nodes");
         }
+    }
+
+    @Command(name = "set", description = "Changes settings of the whole cluster while it serves. Safe to repeat.")
+    void changeSettings(
+            @ArgGroup(multiplicity = "1") TargetOptions target,
+            @ArgGroup(exclusive = false, multiplicity = "1") SettingsOptions settings,
+            @Mixin CredentialOptions credentials,
+            @Mixin ReportOutput output) {
+        NodeStatus status = target.changeSettings(settings.createChange(), credentials);
+        output.printReport(status.json(), TextReports.formatSettings(status));
     }
 
     @Command(name = "down", description = "Stops all nodes and keeps their data.")

@@ -45,8 +45,8 @@ public final class MigrateCommand {
         DigestReport report = target.openTarget(credentials).checkDigests();
         output.printReport(report.json(), TextReports.formatDigests(report));
         if (report.hasDifference()) {
-            throw new ClusterException(
-                    "the state digests differ, which blocks the handoff; see docs/migration-runbook.md");
+            throw new ClusterException("the state digests differ, which blocks the handoff ("
+                    + report.formatUnresolvedNodes() + "); see docs/migration-runbook.md");
         }
     }
 

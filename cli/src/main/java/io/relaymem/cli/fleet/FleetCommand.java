@@ -27,7 +27,12 @@ import picocli.CommandLine.Option;
 @Command(
         name = "fleet",
         description = "Manages many clusters that divide the namespaces among them.",
-        subcommands = {FleetMigrateCommand.class, FleetConfigureCommand.class, FleetBackupCommand.class})
+        subcommands = {
+            FleetMigrateCommand.class,
+            FleetConfigureCommand.class,
+            FleetBackupCommand.class,
+            FleetSetCommand.class
+        })
 public final class FleetCommand {
     @Command(
             name = "up",

@@ -1,10 +1,13 @@
 package io.relaymem.cli.fleet;
 
 import io.relaymem.cluster.ClusterException;
+import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.LocalFleet;
+import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.security.CredentialOptions;
 import io.relaymem.server.config.FleetMap;
+import io.relaymem.server.config.SettingsChange;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -24,6 +27,14 @@ final class FleetLocation {
                 ? LocalFleet.open(Objects.requireNonNull(directory), credentials.readOptions())
                         .listAdmins()
                 : ClusterAdmin.listAdmins(FleetMap.readFile(file), credentials.readCredentials());
+    }
+
+    /** With {@code --dir}, this also updates the cluster's files. */
+    NodeStatus changeSettings(ClusterAdmin cluster, SettingsChange change) {
+        return directory == null
+                ? cluster.changeSettings(change)
+                : LocalCluster.open(directory.resolve(cluster.getName()), cluster.credentials())
+                        .changeSettings(change);
     }
 
     LocalFleet openLocalFleet() {

@@ -105,7 +105,10 @@ public final class ClusterCreationOptions {
         listSettings().stream()
                 .filter(setting -> setting.differsFrom(storedOptions))
                 .forEach(setting -> output.printWarning(
-                        setting.optionName() + " was ignored: an existing cluster keeps its own options"));
+                        setting.optionName() + " was ignored: an existing cluster keeps its own options"
+                                + (setting.optionName().equals("--max-memory")
+                                        ? "; change this one with `relaymem cluster set` or `relaymem fleet set`"
+                                        : "")));
     }
 
     private List<Setting<?>> listSettings() {

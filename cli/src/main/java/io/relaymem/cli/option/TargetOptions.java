@@ -3,7 +3,9 @@ package io.relaymem.cli.option;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.admin.AdminClient;
 import io.relaymem.cluster.admin.MigrationTarget;
+import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.security.CredentialOptions;
+import io.relaymem.server.config.SettingsChange;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -32,5 +34,12 @@ public final class TargetOptions {
         return endpoint != null
                 ? endpoint.createAdmin(credentials)
                 : LocalCluster.open(Objects.requireNonNull(directory), credentials.readOptions());
+    }
+
+    /** With {@code --dir}, this also updates the cluster's files. */
+    public NodeStatus changeSettings(SettingsChange change, CredentialOptions credentials) {
+        return directory == null
+                ? openAnyNode(credentials).changeSettings(change)
+                : LocalCluster.open(directory, credentials.readOptions()).changeSettings(change);
     }
 }

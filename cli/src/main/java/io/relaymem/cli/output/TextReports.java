@@ -5,6 +5,7 @@ import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.ClusterStatus;
 import io.relaymem.cluster.admin.DigestReport;
 import io.relaymem.cluster.admin.NodeStatus;
+import io.relaymem.server.config.SettingsChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -29,9 +30,15 @@ public final class TextReports {
                 : view;
     }
 
+    public static String formatSettings(NodeStatus status) {
+        long retentionMs = status.getFingerprintRetentionMs();
+        return "max-memory " + status.getMaxMemoryBytes() + " bytes, fingerprint-retention "
+                + (retentionMs == SettingsChange.UNLIMITED_RETENTION ? "unlimited" : retentionMs + " ms");
+    }
+
     public static String formatCluster(ClusterStatus status) {
         String summary = status.findLeader()
-                .map(TextReports::formatView)
+                .map(leader -> formatView(leader) + "; " + formatSettings(leader))
                 .orElse("no node accepts writes"
                         + status.findQuorumProblem()
                                 .map(problem -> ": " + problem)

@@ -59,7 +59,7 @@ public final class FsyncBreakpoint implements AutoCloseable {
         machine.dispose();
     }
 
-    private static VirtualMachine attachDebugger(Path consoleFile) {
+    static VirtualMachine attachDebugger(Path consoleFile) {
         AttachingConnector connector = Bootstrap.virtualMachineManager().attachingConnectors().stream()
                 .filter(candidate -> candidate.name().equals("com.sun.jdi.SocketAttach"))
                 .findFirst()

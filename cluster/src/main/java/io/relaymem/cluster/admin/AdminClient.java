@@ -7,7 +7,9 @@ import com.google.common.cache.LoadingCache;
 import io.relaymem.api.Credentials;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.cluster.ClusterException;
+import io.relaymem.cluster.support.JsonFiles;
 import io.relaymem.consensus.request.MigrationStep;
+import io.relaymem.server.config.SettingsChange;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -92,6 +94,11 @@ public final class AdminClient implements MigrationTarget {
     public JsonNode revokeToken(String tokenHash) {
         return sendRequest(createPost("/v1/tokens/revoke", "{\"sha256\":\"" + tokenHash + "\"}", REVOCATION_TIMEOUT))
                 .requireSuccess();
+    }
+
+    public NodeStatus changeSettings(SettingsChange change) {
+        return NodeStatus.fromJson(
+                post("/v1/settings", JsonFiles.toTree(change).toString()).requireSuccess());
     }
 
     public AdminResponse get(String path) {

@@ -9,8 +9,13 @@ public record DigestReport(JsonNode json) {
         return countNodes("equal");
     }
 
+    /** Includes the difference that an earlier check found on a node that has not been shown equal since. */
     public boolean hasDifference() {
-        return countNodes("different") > 0;
+        return countNodes("different") > 0 || !json.path("unresolved_nodes").isEmpty();
+    }
+
+    public String formatUnresolvedNodes() {
+        return "unresolved nodes: " + json.path("unresolved_nodes");
     }
 
     private int countNodes(String comparison) {

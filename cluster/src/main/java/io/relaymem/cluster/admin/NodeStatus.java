@@ -87,6 +87,18 @@ public record NodeStatus(
                 .toList();
     }
 
+    public long getMaxMemoryBytes() {
+        return json.at("/memory/max_bytes").asLong();
+    }
+
+    public long getFingerprintRetentionMs() {
+        return json.at("/settings/fingerprint_retention_ms").asLong();
+    }
+
+    public long getFileMaxMemoryBytes() {
+        return json.at("/settings/file_max_memory_bytes").asLong();
+    }
+
     public boolean isDiskCurrent() {
         return getDiskStatus().equals("current");
     }

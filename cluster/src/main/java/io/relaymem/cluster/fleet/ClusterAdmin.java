@@ -14,6 +14,7 @@ import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.server.config.FleetCluster;
 import io.relaymem.server.config.FleetMap;
 import io.relaymem.server.config.FleetNode;
+import io.relaymem.server.config.SettingsChange;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -65,6 +66,11 @@ public record ClusterAdmin(FleetCluster cluster, Credentials credentials) implem
     public DigestReport checkDigests() {
         return Polling.retryAdminCall(
                 RETRY_TIMEOUT, () -> selectNode(ClusterHealth::findBestStatus).checkDigests());
+    }
+
+    public NodeStatus changeSettings(SettingsChange change) {
+        return Polling.retryAdminCall(
+                RETRY_TIMEOUT, () -> selectNode(ClusterHealth::findBestStatus).changeSettings(change));
     }
 
     /** Returns every node by its name in reports. */

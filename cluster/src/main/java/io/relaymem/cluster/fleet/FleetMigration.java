@@ -129,8 +129,8 @@ public final class FleetMigration {
     private static void requireEqualDigests(ClusterAdmin cluster) {
         DigestReport report = cluster.checkDigests();
         if (report.hasDifference()) {
-            throw new ClusterException("its nodes' state digests differ at index "
-                    + report.json().path("index") + "; `relaymem migrate check` lists them");
+            throw new ClusterException("its nodes' state digests differ (" + report.formatUnresolvedNodes()
+                    + "); `relaymem migrate check` lists the digests");
         }
     }
 

@@ -42,7 +42,7 @@ public record NodeSettings(
 
     public NodeSettings {
         ConfigChecks.requireRange("dimension", dimension, 1, Limits.MAX_DIMENSION);
-        ConfigChecks.requireRange("max_memory_bytes", maxMemoryBytes, 1, 1L << 42);
+        checkMaxMemory(maxMemoryBytes);
         ConfigChecks.requireRange("lease_ms", leaseMs, 100, 86_400_000);
         ConfigChecks.requireRange("io_threads", ioThreads, 1, 64);
         ConfigChecks.requireRange("snapshot_min_bytes", snapshotMinBytes, 1, SnapshotLimits.DEFAULT.maxBytes());
@@ -58,6 +58,14 @@ public record NodeSettings(
 
     public boolean hasDedicatedReplicaLoop() {
         return ioThreads >= MIN_THREADS_FOR_DEDICATED_REPLICA;
+    }
+
+    static void checkMaxMemory(long maxMemoryBytes) {
+        ConfigChecks.requireRange("max_memory_bytes", maxMemoryBytes, 1, 1L << 42);
+    }
+
+    public static long computeDefaultSnapshotMinBytes(long maxMemoryBytes) {
+        return Math.min(DEFAULT.snapshotMinBytes, computeLogBudgetBytes(maxMemoryBytes));
     }
 
     /** Returns a bound on the default snapshot trigger and on a WAL segment, so that a small node stays small. */
@@ -82,8 +90,7 @@ public record NodeSettings(
                 memoryBytes,
                 Objects.requireNonNullElse(leaseMs, DEFAULT.leaseMs),
                 Objects.requireNonNullElse(ioThreads, DEFAULT.ioThreads),
-                Objects.requireNonNullElse(
-                        snapshotMinBytes, Math.min(DEFAULT.snapshotMinBytes, computeLogBudgetBytes(memoryBytes))),
+                Objects.requireNonNullElse(snapshotMinBytes, computeDefaultSnapshotMinBytes(memoryBytes)),
                 Objects.requireNonNullElse(snapshotIntervalMs, DEFAULT.snapshotIntervalMs),
                 Objects.requireNonNullElse(compactionIntervalMs, DEFAULT.compactionIntervalMs),
                 Objects.requireNonNullElse(maxConnections, DEFAULT.maxConnections));

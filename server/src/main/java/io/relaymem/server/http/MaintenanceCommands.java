@@ -8,19 +8,26 @@ import io.relaymem.consensus.request.ReplacementRequest;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.NodeAddress;
+import io.relaymem.server.config.SettingsChange;
 import io.relaymem.server.request.Refusals;
 import io.relaymem.server.request.ReplicaGateway;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Validates the commands that transfer leadership and replace a machine, and passes them to the replica. */
+/** Validates the commands that change settings, transfer leadership and replace a machine, and passes them to the replica. */
 final class MaintenanceCommands {
     private static final Logger LOGGER = LoggerFactory.getLogger(MaintenanceCommands.class);
     private static final int MAX_PORT = 65_535;
+    private static final Map<String, CommandParameters.Type> SETTINGS_PARAMETERS = Map.of(
+            "max_memory_bytes",
+            CommandParameters.Type.INTEGER,
+            "fingerprint_retention_ms",
+            CommandParameters.Type.INTEGER);
     private static final Map<String, CommandParameters.Type> TRANSFER_PARAMETERS =
             Map.of("to", CommandParameters.Type.INTEGER);
     private static final Map<String, CommandParameters.Type> REPLACEMENT_PARAMETERS = Map.of(
@@ -39,6 +46,12 @@ final class MaintenanceCommands {
         this.statusSender = statusSender;
     }
 
+    void changeSettings(HttpExchange exchange, byte[] body) {
+        SettingsChange change = parseChange(CommandParameters.parseBody(body, SETTINGS_PARAMETERS));
+        LOGGER.info("An operator sent {}", change);
+        runCommand(exchange, callback -> replica.changeSettings(change, callback));
+    }
+
     void transferLeadership(HttpExchange exchange, byte[] body) {
         CommandParameters parameters = CommandParameters.parseBody(body, TRANSFER_PARAMETERS);
         int targetId = parameters.isPresent("to") ? requireNodeId(parameters, "to") : ClusterView.NO_NODE;
@@ -53,6 +66,19 @@ final class MaintenanceCommands {
                 new ReplacementRequest(address.id(), address.encodeAddress(), parameters.isEnabled("accept_data_loss"));
         LOGGER.warn("An operator sent {}", request);
         runCommand(exchange, callback -> replica.replaceMachine(request, callback));
+    }
+
+    private static SettingsChange parseChange(CommandParameters parameters) {
+        try {
+            return new SettingsChange(
+                    findLong(parameters, "max_memory_bytes"), findLong(parameters, "fingerprint_retention_ms"));
+        } catch (ConfigException e) {
+            throw RequestErrors.createInvalid(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static @Nullable Long findLong(CommandParameters parameters, String name) {
+        return parameters.isPresent(name) ? parameters.requireLong(name) : null;
     }
 
     private int requireNodeId(CommandParameters parameters, String name) {

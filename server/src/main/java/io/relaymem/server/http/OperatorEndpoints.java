@@ -51,6 +51,7 @@ public final class OperatorEndpoints {
         postHandlers.put("/v1/recovery/declare-current", this::declareCurrent);
         postHandlers.putAll(new StorageEndpoints(statusSource, replica).getPostHandlers());
         MaintenanceCommands maintenance = new MaintenanceCommands(replica, this::sendStatus);
+        postHandlers.put("/v1/settings", maintenance::changeSettings);
         postHandlers.put("/v1/leader/transfer", maintenance::transferLeadership);
         postHandlers.put("/v1/recovery/replace-node", maintenance::replaceMachine);
         postHandlers.put("/v1/tokens/revoke", new TokenEndpoint(statusSource, tokens)::revokeToken);

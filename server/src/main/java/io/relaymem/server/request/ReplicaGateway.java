@@ -6,6 +6,7 @@ import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.ReplacementRequest;
 import io.relaymem.consensus.request.StorageCommands;
 import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.server.config.SettingsChange;
 import java.util.function.Consumer;
 
 /** All that client-facing code may use of the replica. Cluster state is available only as a {@link ClusterView}. */
@@ -25,4 +26,6 @@ public interface ReplicaGateway extends RequestGateway {
     void requestTransfer(int targetId, Consumer<MaintenanceOutcome> callback);
 
     void replaceMachine(ReplacementRequest request, Consumer<MaintenanceOutcome> callback);
+
+    void changeSettings(SettingsChange change, Consumer<MaintenanceOutcome> callback);
 }

@@ -19,10 +19,11 @@ final class NodeWarnings {
             warnings.add("cannot read or write the token revocations in its data_dir (see its log)");
         }
         if (report.hasDifferentConfiguredMaxMemory()) {
-            warnings.add("has max_memory_bytes %d in its file, but %d is in force"
-                    .formatted(
-                            report.config().settings().maxMemoryBytes(),
-                            report.engine().maxMemoryBytes()));
+            warnings.add(
+                    "has max_memory_bytes %d in its file, but %d is in force (only `relaymem cluster set` changes it)"
+                            .formatted(
+                                    report.fileMaxMemoryBytes(),
+                                    report.settings().maxMemoryBytes()));
         }
         return warnings;
     }

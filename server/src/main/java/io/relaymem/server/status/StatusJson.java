@@ -10,6 +10,7 @@ import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.consensus.view.RestoreStatus;
 import io.relaymem.engine.EngineStatistics;
 import io.relaymem.server.config.NodeAddress;
+import io.relaymem.server.config.SettingsChange;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -55,6 +56,12 @@ public final class StatusJson {
                     .put("lag_entries", peer.lagEntries());
         }
         putEngineStatistics(status, report.engine());
+        status.putObject("settings")
+                .put("max_memory_bytes", report.settings().maxMemoryBytes())
+                .put(
+                        "fingerprint_retention_ms",
+                        SettingsChange.of(report.settings()).fingerprintRetentionMs())
+                .put("file_max_memory_bytes", report.fileMaxMemoryBytes());
         NodeWarnings.listWarnings(report).forEach(status.putArray("warnings")::add);
         return status.toString();
     }
@@ -69,6 +76,7 @@ public final class StatusJson {
                     .put("result", formatName(node.comparison()))
                     .put("digest", isUnverified ? null : HexFormat.of().toHexDigits(node.digest()));
         }
+        checked.unresolvedNodeIds().forEach(result.putArray("unresolved_nodes")::add);
         return result.toString();
     }
 

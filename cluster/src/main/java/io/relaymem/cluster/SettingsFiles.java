@@ -1,0 +1,33 @@
+package io.relaymem.cluster;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.relaymem.cluster.support.JsonFiles;
+import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.server.config.NodeSettings;
+import java.nio.file.Path;
+
+/** Keeps the files of a local cluster, from which its nodes size their logs and heaps, in line with the settings in force. */
+record SettingsFiles(ClusterDirectory directory) {
+    void storeMaxMemory(long maxMemoryBytes) {
+        directory.runLocked(() -> {
+            for (int nodeId : directory.readOptions().listNodeIds()) {
+                updateNodeFile(directory.getConfigFile(nodeId), maxMemoryBytes);
+            }
+            // Last, so that the next start completes an interrupted update.
+            ObjectNode content = JsonFiles.readFile(directory.getOptionsFile(), ObjectNode.class);
+            content.withObjectProperty("options").put("max_memory_bytes", maxMemoryBytes);
+            JsonFiles.replaceFile(directory.getOptionsFile(), content);
+        });
+    }
+
+    private static void updateNodeFile(Path configFile, long maxMemoryBytes) {
+        NodeSettings previous = NodeConfigFile.readConfig(configFile).settings();
+        // The tree, unlike the record, still has the file's relative paths.
+        ObjectNode content = JsonFiles.readFile(configFile, ObjectNode.class);
+        ObjectNode settings = content.withObjectProperty("settings").put("max_memory_bytes", maxMemoryBytes);
+        if (previous.snapshotMinBytes() == NodeSettings.computeDefaultSnapshotMinBytes(previous.maxMemoryBytes())) {
+            settings.put("snapshot_min_bytes", NodeSettings.computeDefaultSnapshotMinBytes(maxMemoryBytes));
+        }
+        JsonFiles.replaceFile(configFile, content);
+    }
+}

@@ -1,0 +1,52 @@
+package io.relaymem.server.config;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.relaymem.engine.format.Settings;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** An operator's change of a cluster's settings. A null component keeps its value. A bad value is a {@link ConfigException}. */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record SettingsChange(
+        @Nullable Long maxMemoryBytes, @Nullable Long fingerprintRetentionMs) {
+    /** The value of {@code fingerprint_retention_ms}, in requests and in status, that keeps fingerprints for ever. */
+    public static final long UNLIMITED_RETENTION = 0;
+
+    private static final long MIN_RETENTION_MS = Duration.ofMinutes(10).toMillis();
+    private static final long MAX_RETENTION_MS = Duration.ofDays(36_500).toMillis();
+
+    public SettingsChange {
+        if (maxMemoryBytes == null && fingerprintRetentionMs == null) {
+            throw new ConfigException("max_memory_bytes or fingerprint_retention_ms is required");
+        }
+        if (maxMemoryBytes != null) {
+            NodeSettings.checkMaxMemory(maxMemoryBytes);
+        }
+        if (fingerprintRetentionMs != null && fingerprintRetentionMs != UNLIMITED_RETENTION) {
+            ConfigChecks.requireRange(
+                    "fingerprint_retention_ms", fingerprintRetentionMs, MIN_RETENTION_MS, MAX_RETENTION_MS);
+        }
+    }
+
+    /** Returns the values in force. */
+    public static SettingsChange of(Settings settings) {
+        long retentionMs = settings.fingerprintRetentionMs();
+        return new SettingsChange(
+                settings.maxMemoryBytes(),
+                retentionMs == Settings.UNLIMITED_RETENTION ? UNLIMITED_RETENTION : retentionMs);
+    }
+
+    /** Returns the payload of an entry that has an effect only if {@code current} is still in force. */
+    public byte[] encodeEntry(Settings current) {
+        boolean isUnlimited = Objects.equals(fingerprintRetentionMs, UNLIMITED_RETENTION);
+        return current.encodeChange(
+                maxMemoryBytes, isUnlimited ? Long.valueOf(Settings.UNLIMITED_RETENTION) : fingerprintRetentionMs);
+    }
+
+    public boolean matchesSettings(Settings settings) {
+        SettingsChange inForce = of(settings);
+        return (maxMemoryBytes == null || maxMemoryBytes.equals(inForce.maxMemoryBytes))
+                && (fingerprintRetentionMs == null || fingerprintRetentionMs.equals(inForce.fingerprintRetentionMs));
+    }
+}
