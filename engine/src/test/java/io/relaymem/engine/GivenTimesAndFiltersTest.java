@@ -10,6 +10,7 @@ import io.relaymem.api.HashSlots;
 import io.relaymem.api.Limits;
 import io.relaymem.api.MemoryTimes;
 import io.relaymem.api.Operation;
+import io.relaymem.api.RecallRequest;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.api.parse.JsonRequestParser;
 import java.util.List;
@@ -64,6 +65,19 @@ final class GivenTimesAndFiltersTest {
         assertThat(driver.listAll("n", 10)).map(StoredMemory::id).containsExactly("kept");
     }
 
+    @Test
+    void namespaceExpiresAfterItsPermanentMemoriesAreForgotten() {
+        driver.applyOperations("n", createRemember("permanent", "", null, "p"));
+        rememberWithTimes("m", MemoryTimes.NONE.withExpiresAtMs(driver.nowMs + 1));
+        driver.applyOperations("n", createForgetByTag("p"));
+
+        applyExpiryAfterOneMs();
+
+        assertThat(driver.engine.getStatistics().logicalBytes()).isZero();
+        assertThat(driver.recall(new RecallRequest.ListNamespaces(new byte[0], 10, null, 0)).namespaces)
+                .isEmpty();
+    }
+
     /** An exception while an entry is applied would stop every node. */
     @ParameterizedTest
     @ValueSource(strings = {"", "/", "//", "/~", "/a~", "/~2/~", "/99999999999", "/99999999999999999999999", "/-1"})
@@ -97,10 +111,14 @@ final class GivenTimesAndFiltersTest {
     @Test
     void memoryWithAPastExpiryTimeExpiresAtOnce() {
         rememberWithTimes("m", MemoryTimes.NONE.withExpiresAtMs(driver.nowMs - 5));
-        driver.engine.applyExpiry(
-                driver.getNextIndex(), driver.nowMs + 1, new int[] {HashSlots.computeSlot(toBytes("n"))});
+        applyExpiryAfterOneMs();
 
         assertThat(driver.listAll("n", 10)).isEmpty();
+    }
+
+    private void applyExpiryAfterOneMs() {
+        driver.engine.applyExpiry(
+                driver.getNextIndex(), driver.nowMs + 1, new int[] {HashSlots.computeSlot(toBytes("n"))});
     }
 
     private void rememberWithTimes(String id, MemoryTimes times) {

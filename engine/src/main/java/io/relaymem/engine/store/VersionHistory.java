@@ -1,9 +1,11 @@
 package io.relaymem.engine.store;
 
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
+import static io.relaymem.engine.offheap.NativeMemory.getLong;
 import static io.relaymem.engine.offheap.NativeMemory.getUnsignedByte;
 
 import java.util.Arrays;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The earlier versions of a memory, which give it a stable position in a paged list while it is rewritten. A history
@@ -25,6 +27,9 @@ public final class VersionHistory {
     private static final int MAX_VERSION_COUNT = RECENT_VERSION_COUNT + 4;
     private static final int DIGIT_BITS = 7;
     private static final int CONTINUATION = 1 << DIGIT_BITS;
+
+    /** The continuation bits of eight bytes. A difference is one word, because a branch on each byte is mispredicted. */
+    private static final long CONTINUATIONS = 0x8080808080808080L;
 
     private VersionHistory() {}
 
@@ -69,10 +74,12 @@ public final class VersionHistory {
             return false;
         }
         int versionCount = 0;
-        for (int i = start + 1; i < end; i++) {
-            versionCount += (bytes[i] & CONTINUATION) == 0 ? 1 : 0;
+        int continuedCount = 0;
+        for (int i = start + 1; i < end && continuedCount < Long.BYTES; i++) {
+            continuedCount = (bytes[i] & CONTINUATION) == 0 ? 0 : continuedCount + 1;
+            versionCount += continuedCount == 0 ? 1 : 0;
         }
-        return (bytes[end - 1] & CONTINUATION) == 0 && versionCount <= MAX_VERSION_COUNT;
+        return continuedCount == 0 && versionCount <= MAX_VERSION_COUNT;
     }
 
     /**
@@ -94,13 +101,15 @@ public final class VersionHistory {
 
     private static byte[] encodeAges(long[] ages, int count) {
         byte[] bytes = new byte[1 + count * Long.BYTES];
+        UnsafeBuffer output = new UnsafeBuffer(bytes);
         int length = 1;
+        long previousAge = 0;
         for (int i = 0; i < count; i++) {
-            long difference = ages[i] - (i == 0 ? 0 : ages[i - 1]);
-            for (; difference >= CONTINUATION; difference >>>= DIGIT_BITS) {
-                bytes[length++] = (byte) (difference | CONTINUATION);
-            }
-            bytes[length++] = (byte) difference;
+            long digits = Long.expand(ages[i] - previousAge, ~CONTINUATIONS);
+            int lastDigitIndex = (Long.SIZE - 1 - Long.numberOfLeadingZeros(digits)) / Byte.SIZE;
+            output.putLong(length, digits | (CONTINUATIONS & ~(-1L << (lastDigitIndex * Byte.SIZE))));
+            length += lastDigitIndex + 1;
+            previousAge = ages[i];
         }
         bytes[0] = (byte) (length - 1);
         return Arrays.copyOf(bytes, length);
@@ -120,14 +129,14 @@ public final class VersionHistory {
         }
 
         boolean decodeNext() {
-            for (int shift = 0; address < end; shift += DIGIT_BITS) {
-                int digit = getUnsignedByte(address++);
-                version -= (long) (digit & (CONTINUATION - 1)) << shift;
-                if (digit < CONTINUATION) {
-                    return true;
-                }
+            if (address >= end) {
+                return false;
             }
-            return false;
+            long word = getLong(address);
+            int bitCount = Long.numberOfTrailingZeros(~word & CONTINUATIONS) + 1;
+            version -= Long.compress(word & (-1L >>> (Long.SIZE - bitCount)), ~CONTINUATIONS);
+            address += bitCount / Byte.SIZE;
+            return true;
         }
     }
 }
