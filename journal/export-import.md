@@ -11,7 +11,9 @@ cursors silently omits every unread memory that is updated meanwhile.
 |---|---|
 | Restart when the namespace changes | Never ends on a busy namespace. |
 | Keep a pin on the node between pages | Ties the export to one node, and lets a slow client retain memory. |
-| Read the front again, down to the index at which the previous pass began, until a pass needs one page | Chosen. A page is atomic, so the last pass misses nothing. |
+| Read the front again, down to the index at which the previous pass began, until a pass needs one page | Chosen at first. A page is atomic, so the last pass misses nothing. |
+
+The cursor now [does this for every client](paging.md), and the exporter makes one pass.
 
 ## Batches lose the order
 
@@ -30,4 +32,8 @@ line for line, apart from versions and timestamps. So did that of an uninterrupt
 20,000 during which the leader was killed. An export of those under about 180 random updates per second read 377 memories
 twice, and wrote each of the 20,000 once.
 
-`created_at_ms` and `updated_at_ms` cannot be carried: they are the log entry's time, which the history checker relies on.
+## Times
+
+Release 0.1.0 dropped `created_at_ms` and `updated_at_ms` without a message, and turned `expires_at_ms` into a TTL by the
+importer's clock, which moved it by the write's latency. A remember now takes all three. An `expires_at_ms` below 10^12 is
+refused, because a value in seconds would replace a memory with one that expires at once.
