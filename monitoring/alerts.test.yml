@@ -196,7 +196,9 @@ tests:
   - interval: 30s
     input_series:
       - series: relaymem_memory_logical_bytes{cluster="c1", instance="n1"}
-        values: 90x19 91x19
+        values: 80x19 80x19
+      - series: relaymem_request_id_fingerprint_bytes{cluster="c1", instance="n1"}
+        values: 10x19 11x19
       - series: relaymem_memory_max_bytes{cluster="c1", instance="n1"}
         values: 100x19 100x19
     alert_rule_test:
@@ -206,7 +208,14 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, cluster: c1 }
             exp_annotations:
-              summary: The memories take more than 90% of max-memory.
+              summary: Memories and request id fingerprints take more than 90% of max-memory.
+      - { alertname: RelaymemFingerprintsGrowing, eval_time: 9m }
+      - alertname: RelaymemFingerprintsGrowing
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: { severity: warning, cluster: c1 }
+            exp_annotations:
+              summary: Request ids other than UUIDv7 take more than 10% of max-memory.
 
   - interval: 30s
     input_series:

@@ -133,11 +133,21 @@ groups:
   - name: relaymem-capacity
     rules:
       - alert: RelaymemMemoryNearlyFull
-        expr: max by (cluster) (relaymem_memory_logical_bytes / relaymem_memory_max_bytes) > 0.9
+        expr: >-
+          max by (cluster) (
+            (relaymem_memory_logical_bytes + relaymem_request_id_fingerprint_bytes) / relaymem_memory_max_bytes
+          ) > 0.9
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: The memories take more than 90% of max-memory.
+          summary: Memories and request id fingerprints take more than 90% of max-memory.
+
+      - alert: RelaymemFingerprintsGrowing
+        expr: max by (cluster) (relaymem_request_id_fingerprint_bytes / relaymem_memory_max_bytes) > 0.1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Request ids other than UUIDv7 take more than 10% of max-memory.
 
       - alert: RelaymemOverloaded
         expr: sum by (cluster, instance) (rate(relaymem_errors_total{code="OVERLOADED"}[1m])) > 1

@@ -11,7 +11,6 @@ import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.support.Polling;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -90,10 +89,7 @@ class ClockStepTest {
     }
 
     private void startCluster(ClusterFixture owner, FakeClock clock, String... options) {
-        List<Object> arguments = new ArrayList<>(List.of("cluster", "up", "--dir", owner.getDirectory()));
-        arguments.addAll(List.of(options));
-        Commands.runWithEnvironment(clock.getEnvironment(), arguments.toArray()).requireOutput();
-        cluster = LocalCluster.open(owner.getDirectory());
+        cluster = Commands.startCluster(clock.getEnvironment(), owner.getDirectory(), options);
         requests = new MemoryRequests(cluster);
     }
 

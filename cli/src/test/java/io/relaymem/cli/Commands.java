@@ -3,6 +3,7 @@ package io.relaymem.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.cli.support.ProgramResult;
+import io.relaymem.cluster.LocalCluster;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -35,6 +36,14 @@ final class Commands {
         builder.command().addAll(buildJavaCommand(arguments));
         builder.environment().putAll(environment);
         return ProgramResult.runProgram(builder);
+    }
+
+    /** Runs {@code cluster up}. The nodes inherit {@code environment}. */
+    static LocalCluster startCluster(Map<String, String> environment, Path directory, String... options) {
+        Object[] arguments = Stream.concat(Stream.of("cluster", "up", "--dir=" + directory), Arrays.stream(options))
+                .toArray();
+        runWithEnvironment(environment, arguments).requireOutput();
+        return LocalCluster.open(directory);
     }
 
     static List<String> buildJavaCommand(Object... arguments) {

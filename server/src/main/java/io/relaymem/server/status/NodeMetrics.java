@@ -120,11 +120,18 @@ public final class NodeMetrics {
         return List.of(
                 createGauge("memories", "Stored memories", engine.memoryCount()),
                 createGauge("namespaces", "Namespaces with memories", engine.namespaceCount()),
-                createGauge("memory_logical_bytes", "Bytes that count against max-memory", engine.logicalBytes()),
+                createGauge(
+                        "memory_logical_bytes",
+                        "Bytes of memories that count against max-memory",
+                        engine.logicalBytes()),
                 createGauge("memory_max_bytes", "The max-memory setting", engine.maxMemoryBytes()),
                 createGauge("memory_off_heap_bytes", "Native memory of the engine", engine.offHeapBytes()),
                 createGauge("request_ids", "Entries in the request id table", engine.requestIdCount()),
-                createGauge("request_id_bytes", "Size of the request id table", engine.requestIdBytes()));
+                createGauge("request_id_bytes", "Size of the request id table", engine.requestIdBytes()),
+                createGauge(
+                        "request_id_fingerprint_bytes",
+                        "Bytes of request ids other than UUIDv7 that count against max-memory",
+                        engine.fingerprintBytes()));
     }
 
     private static List<MetricSnapshot> createConfigurationMetrics(NodeReport report) {

@@ -157,7 +157,9 @@ public final class StatusJson {
         status.putObject("request_ids")
                 .put("count", engine.requestIdCount())
                 .put("bytes", engine.requestIdBytes())
-                .put("oldest_age_ms", engine.requestIdAgeMs());
+                .put("oldest_age_ms", engine.requestIdAgeMs())
+                .put("fingerprints", engine.fingerprintCount())
+                .put("fingerprint_bytes", engine.fingerprintBytes());
     }
 
     private static @Nullable Integer toNullableId(int nodeId) {

@@ -30,7 +30,8 @@ function renderAuthority(status) {
   setContent("leader", formatNode(status.leader));
   setContent("commit-index", formatCount(status.commit_index));
   setContent("memories", formatCount(status.memory.memories));
-  setContent("memory-used", `${Math.round((100 * status.memory.logical_bytes) / status.memory.max_bytes)}%`);
+  const usedBytes = status.memory.logical_bytes + status.request_ids.fingerprint_bytes;
+  setContent("memory-used", `${Math.round((100 * usedBytes) / status.memory.max_bytes)}%`);
 }
 
 function renderLayers(status) {
