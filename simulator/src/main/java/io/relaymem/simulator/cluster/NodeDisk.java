@@ -2,6 +2,7 @@ package io.relaymem.simulator.cluster;
 
 import io.relaymem.simulator.disk.DiskImage;
 import io.relaymem.simulator.disk.SimulatedDisk;
+import org.jspecify.annotations.Nullable;
 
 /** Injects faults into one node's disk, and remembers them until a process start has recovered from them. */
 public final class NodeDisk {
@@ -12,6 +13,11 @@ public final class NodeDisk {
     private boolean wiped;
     private boolean altered;
     private boolean witnessRemoved;
+    private boolean moved;
+    private boolean hasOtherHosts;
+    private boolean hasOtherHistories;
+    private boolean remounted;
+    private @Nullable DiskImage unmountedVolume;
 
     NodeDisk(SimulatedNode node, long seed) {
         this.node = node;
@@ -27,6 +33,7 @@ public final class NodeDisk {
         node.crashProcess(CrashKind.PROCESS);
         node.reportAction("old disk restored");
         device.restoreImage(image);
+        hasOtherHistories = true;
         wiped = false;
         altered = true;
     }
@@ -36,14 +43,51 @@ public final class NodeDisk {
         node.crashProcess(CrashKind.PROCESS);
         node.reportAction("disk wiped");
         device.wipe();
+        hasOtherHistories = true;
         wiped = true;
         altered = false;
+    }
+
+    public int getHostId() {
+        return device.getHostId();
+    }
+
+    /** Kills the process and attaches the data to another host. Each host keeps its witness. */
+    public void moveToHost(int hostId) {
+        if (hostId != getHostId()) {
+            node.crashProcess(CrashKind.PROCESS);
+            node.reportAction("disk moved to host " + hostId);
+            device.moveToHost(hostId);
+            moved = true;
+            hasOtherHosts = true;
+            witnessRemoved = false;
+        }
+    }
+
+    /** Kills the process and leaves an empty data directory until {@link #mountVolume}. */
+    public void unmountVolume() {
+        node.crashProcess(CrashKind.PROCESS);
+        unmountedVolume = copyImage();
+        wipeData();
+    }
+
+    /** Kills the process and returns the unmounted volume, if any. The node must not have rejoined without it. */
+    public void mountVolume() {
+        if (unmountedVolume != null) {
+            node.crashProcess(CrashKind.PROCESS);
+            node.reportAction("volume mounted");
+            device.restoreImage(unmountedVolume);
+            unmountedVolume = null;
+            wiped = false;
+            remounted = true;
+        }
     }
 
     /** Flips one durable bit, also under a running process. */
     public void flipRandomBit() {
         node.reportAction("bit flipped");
         altered |= device.flipRandomBit();
+        hasOtherHistories = true;
     }
 
     public void failNextSync() {
@@ -82,6 +126,26 @@ public final class NodeDisk {
         return witnessRemoved;
     }
 
+    /** Returns whether the disk changed its host since the last start. */
+    public boolean isMoved() {
+        return moved;
+    }
+
+    /** Returns whether the intact volume was mounted since the last start. */
+    public boolean isRemounted() {
+        return remounted;
+    }
+
+    /** Returns whether the disk was ever moved, so that a witness may be outdated. */
+    public boolean hasOtherHosts() {
+        return hasOtherHosts;
+    }
+
+    /** Returns whether the data was ever wiped or altered, so that it need not descend from an outdated witness. */
+    public boolean hasOtherHistories() {
+        return hasOtherHistories;
+    }
+
     /** Returns whether an injected fault can explain a storage failure. */
     public boolean canFail() {
         return errorInjected || altered;
@@ -109,6 +173,8 @@ public final class NodeDisk {
         errorInjected = full || device.isSyncFailurePending();
         wiped = false;
         altered = false;
-        witnessRemoved = false;
+        moved = false;
+        remounted = false;
+        witnessRemoved &= unmountedVolume != null;
     }
 }

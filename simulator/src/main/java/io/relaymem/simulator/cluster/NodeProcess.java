@@ -3,6 +3,7 @@ package io.relaymem.simulator.cluster;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.consensus.port.StateMachine;
+import io.relaymem.consensus.recovery.DivergedException;
 import io.relaymem.consensus.recovery.SupersededException;
 import io.relaymem.server.core.NodeCore;
 import io.relaymem.server.core.NodeCoreConfig;
@@ -72,7 +73,7 @@ final class NodeProcess implements StateMachineHook {
         NodePorts ports = new NodePorts(
                 node.getClock(),
                 new SplittableRandom(cluster.getRandom().nextLong()),
-                (nodeId, envelope) -> cluster.sendMessage(node, nodeId, envelope),
+                node::sendMessage,
                 node.getDisk().getDevice(),
                 ByteBuffer::allocate,
                 new StorageExecutors(
@@ -154,6 +155,9 @@ final class NodeProcess implements StateMachineHook {
             }
         } catch (SupersededException error) {
             node.onSuperseded(error);
+            return;
+        } catch (DivergedException error) {
+            node.onDiverged(error);
             return;
         }
         long delayNanos = getCore().getReplica().poll();

@@ -63,6 +63,10 @@ public final class SimulatedCluster implements AutoCloseable {
         observers.add(observer);
     }
 
+    public void removeObservers(Class<? extends ClusterObserver> type) {
+        observers.removeIf(type::isInstance);
+    }
+
     /** Starts every node that has no process. */
     public void startNodes() {
         nodes.forEach(SimulatedNode::startProcess);

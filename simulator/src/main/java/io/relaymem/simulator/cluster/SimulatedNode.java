@@ -3,6 +3,8 @@ package io.relaymem.simulator.cluster;
 import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.config.Generation;
 import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.message.Envelope;
+import io.relaymem.consensus.recovery.DivergedException;
 import io.relaymem.consensus.recovery.SupersededException;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.ClusterView;
@@ -33,6 +35,7 @@ public final class SimulatedNode {
     private int id;
     private @Nullable NodeProcess process;
     private CrashKind scheduledCrashKind = CrashKind.PROCESS;
+    private long highestSentDiskGeneration;
     private boolean paused;
     private boolean diskStalled;
     private boolean snapshotsStalled;
@@ -122,6 +125,17 @@ public final class SimulatedNode {
     /** Returns the lower of the two layers' recorded statuses. */
     public DiskStatus getLowestStatus() {
         return getState().getHardState().getLowestStatus();
+    }
+
+    public long getDiskGeneration() {
+        return getState().getHardState().diskGenerations().getGeneration(nodeId);
+    }
+
+    /** Returns the lowest status once this node has heard of every disk generation that its earlier processes sent. */
+    public DiskStatus getEffectiveStatus() {
+        return getDiskGeneration() < highestSentDiskGeneration
+                ? DiskStatus.min(getLowestStatus(), DiskStatus.UNVERIFIED)
+                : getLowestStatus();
     }
 
     /** Returns the unanswered attempts, oldest first. */
@@ -256,6 +270,12 @@ public final class SimulatedNode {
         return diskStalled;
     }
 
+    void sendMessage(int receiverId, Envelope envelope) {
+        highestSentDiskGeneration =
+                Math.max(highestSentDiskGeneration, envelope.diskGenerations().getGeneration(nodeId));
+        cluster.sendMessage(this, receiverId, envelope);
+    }
+
     void receivePacket(Packet packet) {
         if (process != null) {
             cluster.notifyDelivered(packet);
@@ -271,6 +291,8 @@ public final class SimulatedNode {
             crashProcess(scheduledCrashKind);
         } catch (SupersededException error) {
             onSuperseded(error);
+        } catch (DivergedException error) {
+            onDiverged(error);
         } catch (StorageException error) {
             onStorageFailure(error);
         }
@@ -280,6 +302,11 @@ public final class SimulatedNode {
         if (!isReplaced()) {
             throw error;
         }
+        reportAction(error.toString());
+        crashProcess(CrashKind.PROCESS);
+    }
+
+    void onDiverged(DivergedException error) {
         reportAction(error.toString());
         crashProcess(CrashKind.PROCESS);
     }

@@ -73,6 +73,10 @@ public final class CoverageRecorder implements ClusterObserver {
     public void onStarted(SimulatedNode node, RecoveryDiagnosis diagnosis) {
         startedNodes.add(node);
         recordIf(diagnosis.detectedStatus() == DiskStatus.STALE, RareState.STARTED_STALE);
+        recordIf(diagnosis.detail().contains("newer than the witness"), RareState.STARTED_NEWER_THAN_WITNESS);
+        recordIf(
+                node.getDisk().isRemounted() && node.getLowestStatus() == DiskStatus.CURRENT,
+                RareState.CURRENT_AFTER_START_WITHOUT_VOLUME);
         recordIf(diagnosis.quarantineDirectory() != null, RareState.DISK_QUARANTINED);
         recordIf(
                 diagnosis.detectedStatus() == DiskStatus.UNVERIFIED
@@ -118,6 +122,8 @@ public final class CoverageRecorder implements ClusterObserver {
                 recordIf(
                         detail.startsWith("source=wall_clocks") && ++wallClockAnchorCount > 1,
                         RareState.TIME_TAKEN_FROM_WALL_CLOCKS_AFTER_REBOOTS);
+            case DISK_SUPERSEDED ->
+                recordIf(node.getDisk().hasOtherHosts(), RareState.COPY_WITH_MATCHING_WITNESS_SUPERSEDED);
             case BECAME_LEADER -> {
                 recordIf(node.getGeneration().number() > 0, RareState.REPLACEMENT_LED);
                 recordIf(node.isReplaced(), RareState.REPLACED_MACHINE_LED);

@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 
-/** One node's disk and tmpfs in memory, with seeded faults. Directories are implicit. Not thread-safe. */
+/** One node's disk and the tmpfs of each of its hosts in memory, with seeded faults. Directories are implicit. Not thread-safe. */
 public final class SimulatedDisk implements Disk {
     /** Limits under which a few records reach every code path. */
     public static final StorageLimits TINY_LIMITS = new StorageLimits(64, 128, 512, 512, 512, 64 << 20, 512, 2048, 2);
@@ -30,11 +30,12 @@ public final class SimulatedDisk implements Disk {
 
     private final SplittableRandom random;
     private final DirectoryTree device = new DirectoryTree();
-    private final DirectoryTree tmpfs = new DirectoryTree();
+    private final Map<Integer, DirectoryTree> tmpfsByHostId = new HashMap<>();
     private final Map<Inode, OpenFile> lockOwners = new HashMap<>();
     private long operationCount;
     private long lastPermittedOperation = Long.MAX_VALUE;
     private int processNumber;
+    private int hostId;
     private boolean nextSyncFails;
     private boolean full;
 
@@ -68,7 +69,16 @@ public final class SimulatedDisk implements Disk {
     }
 
     public void removeWitness() {
-        tmpfs.clear();
+        getTmpfs().clear();
+    }
+
+    public int getHostId() {
+        return hostId;
+    }
+
+    /** Attaches the device to another host. Each host keeps its tmpfs. No process may be running. */
+    public void moveToHost(int newHostId) {
+        hostId = newHostId;
     }
 
     /** Permits {@code count} more mutating operations. Later ones throw {@link SimulatedCrash} until the process ends. */
@@ -195,7 +205,11 @@ public final class SimulatedDisk implements Disk {
     }
 
     private DirectoryTree getTree(Path path) {
-        return path.startsWith(TMPFS_DIRECTORY) ? tmpfs : device;
+        return path.startsWith(TMPFS_DIRECTORY) ? getTmpfs() : device;
+    }
+
+    private DirectoryTree getTmpfs() {
+        return tmpfsByHostId.computeIfAbsent(hostId, _ -> new DirectoryTree());
     }
 
     private void countOperation() {

@@ -10,7 +10,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
-/** A wiped disk is found stale. Crashes and I/O errors alone never make a disk stale, and only a reboot unverified. */
+/** A wiped disk is found stale. Crashes, I/O errors and moves never make a disk stale, and only a reboot or a move unverified. */
 final class CorrectDiskDiagnosis extends Invariant {
     /** The nodes that started stale, and so have written no witness for their present disk. */
     private final Set<SimulatedNode> unwitnessedNodes = new HashSet<>();
@@ -29,11 +29,12 @@ final class CorrectDiskDiagnosis extends Invariant {
         NodeDisk disk = node.getDisk();
         HardState hardState = node.getState().getHardState();
         long generation = hardState.diskGenerations().getGeneration(node.getNodeId());
-        boolean wasUnwitnessed = unwitnessedNodes.remove(node);
+        boolean wasUnwitnessed = unwitnessedNodes.remove(node) && !disk.isRemounted();
         boolean mayBeNewerCopy = disk.isAltered() && generation >= witnessedGenerations.getOrDefault(node, 0L);
         boolean isValid = switch (diagnosis.detectedStatus()) {
-            case STALE -> disk.isWiped() || disk.isAltered() || wasUnwitnessed;
-            case UNVERIFIED -> disk.isWitnessRemoved() || wasUnwitnessed || mayBeNewerCopy;
+            case STALE ->
+                disk.isWiped() || disk.isAltered() || wasUnwitnessed || (disk.isMoved() && disk.hasOtherHistories());
+            case UNVERIFIED -> disk.isWitnessRemoved() || wasUnwitnessed || disk.isMoved() || mayBeNewerCopy;
             case CURRENT -> true;
         };
         if (!isValid) {

@@ -21,7 +21,11 @@ public record Packet(int sender, int receiver, Envelope envelope, int checksum) 
                 envelope.origin(),
                 envelope.historyEnd(),
                 replacement);
-        return new Packet(sender, receiver, replaced, checksum);
+        return withEnvelope(replaced);
+    }
+
+    public Packet withEnvelope(Envelope replacement) {
+        return new Packet(sender, receiver, replacement, checksum);
     }
 
     public Message message() {

@@ -20,6 +20,10 @@ final class DiskFaultBound implements ClusterObserver {
     private final DiskStatus[] durableStatuses;
     private final boolean[] hasOldDisk;
     private final boolean[] isRecovering;
+
+    /** By node id, the generation of a copy that matched an outdated witness, or -1. It is current but has not recovered. */
+    private final long[] oldCopyGenerations;
+
     private boolean exceeded;
 
     DiskFaultBound(SimulatedCluster cluster) {
@@ -27,6 +31,8 @@ final class DiskFaultBound implements ClusterObserver {
         this.durableStatuses = new DiskStatus[cluster.getSettings().nodeCount() + 1];
         this.hasOldDisk = new boolean[durableStatuses.length];
         this.isRecovering = new boolean[durableStatuses.length];
+        this.oldCopyGenerations = new long[durableStatuses.length];
+        Arrays.fill(oldCopyGenerations, -1);
         Arrays.fill(durableStatuses, DiskStatus.CURRENT);
     }
 
@@ -41,12 +47,21 @@ final class DiskFaultBound implements ClusterObserver {
         durableStatuses[nodeId] = node.getLowestStatus();
         isRecovering[nodeId] = true;
         hasOldDisk[nodeId] |= node.getDisk().isAltered() && diagnosis.detectedStatus() == DiskStatus.UNVERIFIED;
+        if (node.getDisk().isAltered()
+                && node.getDisk().hasOtherHosts()
+                && diagnosis.detectedStatus() == DiskStatus.CURRENT) {
+            hasOldDisk[nodeId] = true;
+            oldCopyGenerations[nodeId] = node.getDiskGeneration();
+        }
     }
 
     @Override
     public void onPolled(SimulatedNode node) {
         int nodeId = node.getId();
-        if (!node.isReplaced() && isRecovering[nodeId] && node.getLowestStatus() == DiskStatus.CURRENT) {
+        if (!node.isReplaced()
+                && isRecovering[nodeId]
+                && node.getLowestStatus() == DiskStatus.CURRENT
+                && node.getDiskGeneration() != oldCopyGenerations[nodeId]) {
             isRecovering[nodeId] = false;
             node.getState().getSyncQueue().runWhenDurable(() -> {
                 if (!node.isReplaced()) {
@@ -95,9 +110,9 @@ final class DiskFaultBound implements ClusterObserver {
         return cluster.getNodes().stream().filter(node -> node.getId() != target.getId());
     }
 
-    private DiskStatus getWorstStatus(SimulatedNode node) {
+    DiskStatus getWorstStatus(SimulatedNode node) {
         NodeDisk disk = node.getDisk();
-        if (disk.isWiped() || disk.isAltered()) {
+        if (disk.isWiped() || disk.isAltered() || disk.isMoved()) {
             return DiskStatus.STALE;
         }
         return DiskStatus.min(

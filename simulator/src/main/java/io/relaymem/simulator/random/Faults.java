@@ -86,6 +86,11 @@ final class Faults implements ClusterObserver {
         addWithRandomWeights(allFaults, List.of(maintenance::stopGracefully, maintenance::requestTransfer), 6);
     }
 
+    void addHostFaults(HostFaults hosts) {
+        storageFaults.addAll(Collections.nCopies(2 * storageFaults.size(), hosts::injectFault));
+        allFaults.addAll(Collections.nCopies(allFaults.size(), hosts::injectFault));
+    }
+
     void injectFault(SimulatedNode node) {
         random.drawElement(allFaults).accept(node);
     }

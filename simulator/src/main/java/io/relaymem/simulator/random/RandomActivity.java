@@ -8,6 +8,7 @@ import io.relaymem.simulator.script.LivenessCheck;
 import io.relaymem.simulator.script.Script;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Random requests and faults on a scripted cluster. Create it before the first fault, which it must see to keep the bound. */
 public final class RandomActivity {
@@ -20,6 +21,7 @@ public final class RandomActivity {
     private final Faults faults;
     private final TriggeredFaults triggeredFaults;
     private final CoarseSteps coarseSteps;
+    private @Nullable HostFaults hostFaults;
     private Runnable lateRetries = () -> {};
 
     public RandomActivity(Script script) {
@@ -56,6 +58,12 @@ public final class RandomActivity {
         RequestIdFaults requestIdFaults = new RequestIdFaults(script, seed);
         workload.getRequests().setRequestIdMapper(requestIdFaults::drawRequestId);
         lateRetries = requestIdFaults::retryEarlierWrites;
+    }
+
+    /** Adds the {@link HostFaults} to the faults that this run can draw. */
+    public void enableHostFaults(long seed) {
+        hostFaults = new HostFaults(cluster, new SeededRandom(~seed), schedule, diskFaultBound);
+        faults.addHostFaults(hostFaults);
     }
 
     /** Runs an election or requests among a random group of nodes. It causes no crash and no disk fault. */
@@ -101,6 +109,9 @@ public final class RandomActivity {
      * @return false if too few nodes qualify for a quorum, so that no progress was required
      */
     public boolean checkLiveness() {
+        if (hostFaults != null) {
+            hostFaults.mountVolumes();
+        }
         schedule.cancelActions();
         LivenessCheck check = new LivenessCheck(script).endFaults();
         if (!check.hasQualifiedQuorum(cluster.getNodes())) {

@@ -70,7 +70,7 @@ public final class LivenessCheck {
     public boolean hasQualifiedQuorum(List<SimulatedNode> nodes) {
         int majority = cluster.getSettings().getMajority();
         return nodes.stream()
-                                .filter(node -> node.getLowestStatus() == DiskStatus.CURRENT)
+                                .filter(node -> node.getEffectiveStatus() == DiskStatus.CURRENT)
                                 .count()
                         >= majority
                 || nodes.stream()

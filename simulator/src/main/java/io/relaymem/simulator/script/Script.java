@@ -76,6 +76,14 @@ public final class Script implements AutoCloseable {
         stepListener = listener;
     }
 
+    /** Prepares for faults beyond the tolerated ones: ends all invariants, and forgets the history after a prefix. */
+    public void forkHistory(int commonEntryCount) {
+        cluster.removeObservers(Invariant.class);
+        cluster.getHistory()
+                .subList(commonEntryCount, cluster.getHistory().size())
+                .clear();
+    }
+
     /** Lets the nodes campaign by themselves from now on. */
     public void allowElections() {
         preVotes.stopIntercepting();

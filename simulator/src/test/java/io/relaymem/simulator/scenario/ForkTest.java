@@ -1,0 +1,196 @@
+package io.relaymem.simulator.scenario;
+
+import static io.relaymem.consensus.log.Layer.LEGACY;
+import static io.relaymem.consensus.log.Layer.RAFT;
+import static io.relaymem.simulator.event.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.port.ReplicaListener;
+import io.relaymem.consensus.request.MigrationStep;
+import io.relaymem.simulator.cluster.ClusterObserver;
+import io.relaymem.simulator.cluster.CrashKind;
+import io.relaymem.simulator.cluster.RecallAttempt;
+import io.relaymem.simulator.cluster.SimulatedNode;
+import io.relaymem.simulator.disk.DiskImage;
+import io.relaymem.simulator.network.Interceptor;
+import io.relaymem.simulator.network.MessageFilter;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Beyond the tolerated faults: A and B boot from old disks while C, which has applied later entries, is cut off. C must
+ * stop with its files intact, and the others must continue.
+ */
+class ForkTest extends Scenario {
+    private static final String LOST_NAMESPACE = "only-on-c";
+
+    private final List<ReplicaListener.Event> eventsOfC = new ArrayList<>();
+
+    /** With 60 writes, a side has compacted the first differing entry. Both sides use the same epoch. */
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            LEGACY,  1,  4, false
+            LEGACY,  8,  1, false
+            LEGACY, 60,  1, true
+            LEGACY,  1, 60, true
+            RAFT,    1,  4, true
+            RAFT,    8,  1, true
+            RAFT,   60,  1, false
+            RAFT,    1, 60, false
+            RAFT,   60, 90, true
+            RAFT,   90, 60, true
+            """)
+    void contradictedNodeStops(Layer layer, int lostWriteCount, int newWriteCount, boolean restartsAllNodes) {
+        useSettings(FREQUENT_SNAPSHOTS);
+        if (layer == LEGACY) {
+            script.enterLegacyPhase(D);
+        } else {
+            script.enterRaftPhase(D);
+        }
+        forkWithWrites(layer, lostWriteCount);
+        commitWrites(E, newWriteCount);
+        if (restartsAllNodes) {
+            script.getCluster().getNodes().forEach(node -> node.restartProcess(CrashKind.PROCESS));
+        }
+
+        RecallAttempt recall = script.runAll().submitRecall(C);
+        script.allowElections();
+        script.runFor(2 * SECOND);
+
+        assertThat(recall.isServed()).isFalse();
+        assertThat(getNode(C).getDisk().copyImage().findFilesContaining(LOST_NAMESPACE))
+                .isNotEmpty();
+        assertOnlyCStops();
+    }
+
+    @Test
+    void fenceBelowTheAppliedEntriesOfTheSameLeaseIsAContradiction() {
+        script.enterShadowPhase(C, D);
+        forkHistory(RAFT, () -> commitWrites(C, 20));
+        script.completeMigrationStep(E, MigrationStep.HANDOFF);
+        holdMessages(selectAppends(RAFT).to(C));
+
+        assertOnlyCStops();
+    }
+
+    @Test
+    void lostMigrationStepIsAContradiction() {
+        script.enterShadowPhase(C, D);
+        forkHistory(RAFT, () -> {
+            script.electLeader(C, RAFT);
+            script.completeMigrationStep(C, MigrationStep.ABORT);
+        });
+
+        assertOnlyCStops();
+    }
+
+    @Test
+    void minorityIsIgnoredButStopsNoNode() {
+        script.enterRaftPhase(D);
+        forkWithWrites(RAFT, 10);
+        script.runOnly(C, D, E).runFor(2 * SECOND);
+
+        assertThat(script.getCluster().getNodes()).allMatch(SimulatedNode::isRunning);
+        assertThat(script.waitForAnswer(script.submitRecall(C)).isServed()).isFalse();
+        assertThat(script.tryElectLeader(C, RAFT, 3)).isFalse();
+        assertOnlyCStops();
+    }
+
+    @Test
+    void nodeDownloadsNoSnapshotBeforeItHasAppliedItsOwnLog() {
+        useSettings(FREQUENT_SNAPSHOTS);
+        script.enterRaftPhase(A);
+        script.runOnly(A, B, D, E);
+        commitWrites(A, 60);
+        Interceptor offers = holdMessages(MessageFilter.ofType(Message.SnapshotOffer.class));
+        script.runAll().runUntil("A offers its snapshot", offers::hasPackets);
+
+        deliverDuringReplayOfC(offers);
+
+        assertThat(eventsOfC).doesNotContain(ReplicaListener.Event.DOWNLOAD_STARTED);
+    }
+
+    @Test
+    void heartbeatThatContradictsCommittedEntriesIsAConflictBeforeTheyAreApplied() {
+        script.enterRaftPhase(D);
+        forkWithWrites(RAFT, 10);
+        restartAndElect(E, RAFT);
+        Interceptor appends = holdMessages(selectAppends(RAFT).from(E).to(C));
+        holdMessages(MessageFilter.ofType(Message.PeerReport.class));
+        holdMessages(MessageFilter.ALL.from(C));
+        script.runAll().replicateLogs();
+
+        deliverDuringReplayOfC(appends);
+
+        assertThat(eventsOfC).contains(ReplicaListener.Event.HISTORY_CONFLICT);
+        script.getNetwork().removeInterceptors();
+        assertOnlyCStops();
+    }
+
+    private void forkWithWrites(Layer layer, int lostWriteCount) {
+        forkHistory(layer, () -> {
+            script.electLeader(C, layer);
+            script.waitForAnswer(script.getCluster().submitWrite(C, script.createWrite(LOST_NAMESPACE), false));
+            commitWrites(C, lostWriteCount - 1);
+        });
+        waitUntilCurrent(A, LEGACY);
+        waitUntilCurrent(B, LEGACY);
+        script.replicateLogs();
+    }
+
+    /** Runs {@code lostSteps} on A, B and C. Then A and B forget them, and E leads {@code layer} without C. */
+    private void forkHistory(Layer layer, Runnable lostSteps) {
+        DiskImage diskOfA = getNode(A).getDisk().copyImage();
+        DiskImage diskOfB = getNode(B).getDisk().copyImage();
+        int commonEntryCount = script.getCluster().getHistory().size();
+        script.runOnly(A, B, C);
+        lostSteps.run();
+        script.replicateLogs();
+
+        script.forkHistory(commonEntryCount);
+        rebootWithOldDisk(A, diskOfA);
+        rebootWithOldDisk(B, diskOfB);
+        script.runOnly(A, B).runFor(6 * SECOND);
+        getNode(D).restartProcess(CrashKind.PROCESS);
+        script.runOnly(A, B, D, E).electLeader(E, layer);
+        waitUntilCurrent(A, layer);
+        waitUntilCurrent(B, layer);
+    }
+
+    /** Restarts C, and delivers the last packet of {@code held} before C has applied any entry. */
+    private void deliverDuringReplayOfC(Interceptor held) {
+        getNode(C).restartProcess(CrashKind.PROCESS);
+        script.getCluster().addObserver(new ClusterObserver() {
+            @Override
+            public void onReplicaEvent(SimulatedNode node, ReplicaListener.Event event, String detail) {
+                if (node.getId() == C) {
+                    eventsOfC.add(event);
+                }
+            }
+        });
+        assertThat(getState(C).hasApplyBacklog()).isTrue();
+        getNode(C)
+                .callReplica(
+                        replica -> replica.receive(held.getPackets().getLast().envelope()));
+        exchangeMessages();
+    }
+
+    /** Heals the network, and finally gives C an empty disk, with which the liveness check requires it to rejoin. */
+    private void assertOnlyCStops() {
+        script.runAll().runFor(2 * SECOND);
+        assertThat(script.getCluster().getNodes())
+                .filteredOn(node -> !node.isRunning())
+                .containsExactly(getNode(C));
+
+        getNode(C).restartProcess(CrashKind.REBOOT);
+        assertThat(getNode(C).isRunning()).isFalse();
+        // A restart of C has added its entries to the history again.
+        script.forkHistory((int) getState(E).getApplied().getClientIndex());
+        restartWithEmptyDisk(C);
+    }
+}
