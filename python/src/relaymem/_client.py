@@ -111,7 +111,14 @@ class Client:
     ) -> WriteResult:
         """Replace the fields that are not None, or fail with `NOT_FOUND`. Empty `tags` remove all tags."""
         change = Update(
-            id, text=text, tags=tags, vector=vector, metadata=metadata, ttl_ms=ttl_ms, if_version=if_version, updated_at_ms=updated_at_ms
+            id,
+            text=text,
+            tags=tags,
+            vector=vector,
+            metadata=metadata,
+            ttl_ms=ttl_ms,
+            if_version=if_version,
+            updated_at_ms=updated_at_ms,
         )
         return self._write_change(namespace, change, request_id)
 
