@@ -173,8 +173,7 @@ public final class ReadBarrier {
     /** Only a history's first entry loses indexes, and no recall waits for that one, so one check suffices. */
     private boolean namesLostIndex(ReadSubmission read) {
         ClientNumbering numbering = applied.getNumbering();
-        return !numbering.lostRanges().isEmpty()
-                && (numbering.isLost(read.getMinIndex()) || numbering.isLost(read.getCursorIndex()));
+        return !numbering.lostRanges().isEmpty() && read.namesIndex(numbering::isLost);
     }
 
     private boolean refuseIfExpired(ReadSubmission read, long waitStartNanos, long nowNanos, Refusal refusal) {

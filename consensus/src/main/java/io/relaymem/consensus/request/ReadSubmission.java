@@ -1,5 +1,7 @@
 package io.relaymem.consensus.request;
 
+import java.util.function.LongPredicate;
+
 /**
  * A recall that waits for permission to read the state machine. The replica calls either {@link #allow} or
  * {@link #refuse} once, on its thread, possibly during submission. Neither may call the replica.
@@ -14,10 +16,8 @@ public interface ReadSubmission {
     /** Returns the index that must be applied, or a negative number for a linearizable recall. */
     long getMinIndex();
 
-    /** Returns the highest index on which the recall's cursor depends, or a negative number without a valid cursor. */
-    default long getCursorIndex() {
-        return -1;
-    }
+    /** Returns whether an index that the client sent, as {@code min_index} or in a cursor, meets {@code condition}. */
+    boolean namesIndex(LongPredicate condition);
 
     /** Returns the monotonic time at which the replica stops waiting and refuses the recall. */
     long getDeadlineNanos();

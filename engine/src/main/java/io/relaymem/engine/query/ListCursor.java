@@ -12,6 +12,7 @@ import io.relaymem.engine.store.VersionHistory;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,12 @@ public record ListCursor(long startIndex, long pageIndex, long maxPendingVersion
                         ? decodeOrNull(list.cursor())
                         : null;
         return cursor == null ? request.minIndex() : Math.max(request.minIndex(), cursor.pageIndex);
+    }
+
+    /** Returns whether the {@code minIndex} of {@code request}, or the {@code pageIndex} of its cursor, meets {@code condition}. */
+    public static boolean namesIndex(RecallRequest request, LongPredicate condition) {
+        ListCursor cursor = request instanceof RecallRequest.ListByTags list ? decodeOrNull(list.cursor()) : null;
+        return condition.test(request.minIndex()) || (cursor != null && condition.test(cursor.pageIndex));
     }
 
     static ListCursor decode(byte[] text) {

@@ -6,6 +6,7 @@ import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.engine.query.ListCursor;
 import io.relaymem.server.reply.ReplyFormat;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A recall that waits for its read barrier and then for its execution. */
@@ -39,6 +40,11 @@ final class PendingRecall extends PendingRequest implements ReadSubmission {
     @Override
     public long getMinIndex() {
         return minIndex;
+    }
+
+    @Override
+    public boolean namesIndex(LongPredicate condition) {
+        return ListCursor.namesIndex(request, condition);
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.relaymem.server.request.BarrierKeys;
 import io.relaymem.simulator.model.Memory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt of a recall. It reads the engine at the earliest permitted moment, when stale state is most likely. */
@@ -77,6 +78,11 @@ public final class RecallAttempt extends Attempt<RecallAttempt.Outcome> implemen
     @Override
     public long getMinIndex() {
         return ListCursor.computeMinIndex(request);
+    }
+
+    @Override
+    public boolean namesIndex(LongPredicate condition) {
+        return ListCursor.namesIndex(request, condition);
     }
 
     @Override

@@ -70,7 +70,7 @@ final class Backups {
         }
     }
 
-    /** The recalls pass through a history of their own, because the two clusters assign the same indexes. */
+    /** The recalls pass through a history of their own, because the source's history lacks their indexes. */
     private void recordState(LocalCluster restored, long backupIndex, CheckedRun run) throws IOException {
         Path historyFile = directory.resolve("restored.jsonl");
         try (HistoryWriter history = HistoryWriter.create(historyFile);

@@ -12,7 +12,10 @@ import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 
-/** A backup includes every write acknowledged before it, and a cluster restored from it has the state at its index. */
+/**
+ * A backup includes every write acknowledged before it. A cluster restored from it has the state at its index, and serves
+ * that under an index above all that the source acknowledged.
+ */
 final class BackupCheck extends ActionCheck<ActionResult.Backup> {
     private final LongAdder backups = requireEvidence("backups");
     private final LongAdder reads = requireEvidence("complete namespace reads after a restore");
@@ -45,6 +48,10 @@ final class BackupCheck extends ActionCheck<ActionResult.Backup> {
                     && attempt.call() instanceof RecallCall call
                     && attempt.reply() instanceof Reply.Recalled result) {
                 reads.increment();
+                long lostIndex = cluster.acknowledgements().getHighestIndexBefore(Long.MAX_VALUE);
+                if (result.index() <= lostIndex) {
+                    reportViolation("reused index after a restore, expected one above " + lostIndex, attempt);
+                }
                 memories.add(result.memories().size());
                 reportErrors(namespace.compareRecall(new Recall(attempt, call, result), restored.backupIndex()));
             }

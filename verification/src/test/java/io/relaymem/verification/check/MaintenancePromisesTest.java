@@ -90,6 +90,9 @@ class MaintenancePromisesTest extends CheckerTestBase {
         addGetAfterRestoreOfIndex10();
         history.addResult(new ActionResult.Backup(history.getTime(), history.getTime(), 1, 10));
         assertViolationCount(Promise.BACKUPS, 3);
+
+        addGetAfterRestoreOfIndex10(11, createMemory("a", 10, 1));
+        assertViolationCount(Promise.BACKUPS, 4);
     }
 
     @Test
@@ -106,8 +109,14 @@ class MaintenancePromisesTest extends CheckerTestBase {
     }
 
     private void addGetAfterRestoreOfIndex10(ObservedMemory... memories) {
+        addGetAfterRestoreOfIndex10(1_000, memories);
+    }
+
+    private void addGetAfterRestoreOfIndex10(long replyIndex, ObservedMemory... memories) {
         RecallCall get = new RecallCall(NAMESPACE, new Query.ById("a"), 0, false);
         history.addResult(new ActionResult.RestoredRecall(
-                10, new Attempt(1, Protocol.HTTP, 0, 0, 0, 0, get, new Reply.Recalled(11, null, List.of(memories)))));
+                10,
+                new Attempt(
+                        1, Protocol.HTTP, 0, 0, 0, 0, get, new Reply.Recalled(replyIndex, null, List.of(memories)))));
     }
 }
