@@ -24,7 +24,7 @@
 
 - name: listing_returns_expired_namespace
   rule: A namespace is absent once all its memories have expired
-  test: scenario.ExpiryTest#storedExpiredMemoriesAreAbsent(int)
+  test: scenario.ExpiryTest#listingOmitsExpiredNamespacesAmongOthers
   edits:
     - in: engine.query.NamespaceScan
       from: "!Expiry.isNamespaceExpired(namespace, slotTimes) &&"

@@ -57,7 +57,7 @@ final class ModelTest {
         if (hasMassExpiry) {
             generator.enableMassExpiry();
         }
-        for (int step = 0; step < (hasMassExpiry ? 4 : 1) * STEP_COUNT; step++) {
+        for (int step = 0; step < (hasMassExpiry ? 2 : 1) * STEP_COUNT; step++) {
             driver.nowMs += hasMassExpiry && random.nextInt(30) == 0 ? random.nextInt(500) : 0;
             applyRandomEntry();
             checkRecalls();

@@ -105,6 +105,20 @@ class ExpiryTest extends Scenario {
     }
 
     @Test
+    void listingOmitsExpiredNamespacesAmongOthers() {
+        script.enterRaftPhase(A);
+        for (int number = 0; number < MANY; number++) {
+            submitWrite(number + "-expiring", createRemember("m0", "text", TTL_MS));
+            commitWrite(number + "-permanent", createRemember("m0", "text", Operation.NO_TTL));
+        }
+        waitForExpiry();
+
+        assertThat(recallOnB(Requests.createNamespaceListing(LINEARIZABLE)).namespaces())
+                .hasSize(MANY)
+                .allMatch(name -> name.endsWith("-permanent"));
+    }
+
+    @Test
     void firstWritesAfterDowntimeFindFreeSpaceAndReviveNothing() {
         useSettings(ClusterSettings.DEFAULT.withEngine(EngineOptions.of(ClusterSettings.DIMENSION, 60_000)));
         script.enterRaftPhase(A);
