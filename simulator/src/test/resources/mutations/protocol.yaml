@@ -110,14 +110,6 @@
       from: "phase == Phase.SHADOW ? Phase.LEGACY : phase"
       to: "hasFence() ? phase : Phase.LEGACY"
 
-- name: digest_difference_ignored
-  rule: A known digest difference blocks the handoff
-  test: scenario.DigestCheckTest#differenceBlocksTheHandoffUntilACheckClearsIt
-  edits:
-    - in: consensus.handoff.DigestTable
-      from: "return check.getKey();"
-      to: "return 0;"
-
 - name: fetch_not_cancelled
   rule: Chunks of an ended fetch are ignored
   test: scenario.LegacyFetchTest#replyToAnEndedFetchIsIgnored

@@ -91,7 +91,7 @@ record ObservedStateMachine(SimulatedNode node, StateMachine engine) implements 
 
     @Override
     public long getDigest() {
-        return engine.getDigest();
+        return engine.getDigest() ^ (node.isDigestDiverged() ? node.getNodeId() : 0);
     }
 
     private void reportEntry(long index, AppliedEntry.@Nullable Write write) {

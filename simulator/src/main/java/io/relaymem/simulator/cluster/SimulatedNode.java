@@ -37,6 +37,7 @@ public final class SimulatedNode {
     private CrashKind scheduledCrashKind = CrashKind.PROCESS;
     private long highestSentDiskGeneration;
     private boolean paused;
+    private boolean digestDiverged;
     private boolean diskStalled;
     private boolean snapshotsStalled;
 
@@ -93,6 +94,16 @@ public final class SimulatedNode {
     /** Returns whether a process exists, paused or not. The state, view and engine exist only then. */
     public boolean isRunning() {
         return process != null;
+    }
+
+    /** While {@code diverged}, every process of this machine reports a digest that no other node has. */
+    public void setDigestDiverged(boolean diverged) {
+        reportAction(diverged ? "digest diverges" : "digest converges");
+        digestDiverged = diverged;
+    }
+
+    public boolean isDigestDiverged() {
+        return digestDiverged;
     }
 
     public boolean isPaused() {

@@ -17,6 +17,7 @@ import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.Owner;
 import io.relaymem.consensus.view.Phase;
+import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.engine.WriteStatus;
 import io.relaymem.simulator.cluster.AppliedEntry;
 import io.relaymem.simulator.cluster.Attempt;
@@ -207,10 +208,21 @@ public final class CoverageRecorder implements ClusterObserver {
             recordIf(refusal == Refusal.REPLICA_BEHIND, RareState.RECALL_REFUSED_AS_BEHIND);
         } else if (attempt instanceof MigrationAttempt command) {
             recordIf(command.getStep() == MigrationStep.ABORT && command.isDone(), RareState.MIGRATION_ABORTED);
+            if (command.getStep() == MigrationStep.HANDOFF
+                    && command.getOutcome() instanceof MigrationOutcome.Blocked) {
+                onHandoffBlocked(command.getNode());
+            }
+        }
+    }
+
+    private void onHandoffBlocked(SimulatedNode node) {
+        coverage.recordState(RareState.HANDOFF_BLOCKED);
+        ReplicaProgress progress = node.getReplica().getProgress();
+        if (node.getView().phase() == Phase.SHADOW && progress.digestDifferenceIndex() != 0) {
+            coverage.recordState(RareState.HANDOFF_BLOCKED_BY_DIGEST_DIFFERENCE);
             recordIf(
-                    command.getStep() == MigrationStep.HANDOFF
-                            && command.getOutcome() instanceof MigrationOutcome.Blocked,
-                    RareState.HANDOFF_BLOCKED);
+                    progress.digestDifferenceIndex() <= progress.snapshotIndex(),
+                    RareState.HANDOFF_BLOCKED_BY_CHECK_IN_SNAPSHOT);
         }
     }
 

@@ -26,6 +26,7 @@ public abstract class Invariant implements ClusterObserver {
                         new ReplacedLeaderYields(cluster),
                         new ReplacedMachineNeverCounts(),
                         new TruthfulMigrationOutcomes(cluster),
+                        new KnownDifferenceBlocksHandoff(cluster),
                         new AnswersByDeadline(cluster),
                         new OneWrongClockIsHarmless(cluster),
                         new TimestampsCountElapsedTime(cluster),

@@ -11,11 +11,12 @@ import io.relaymem.simulator.cluster.SimulatedNode;
 import java.util.HashSet;
 import java.util.Set;
 
-/** The answers to an operator's commands agree with the history, and no digest check finds a difference. */
+/** The answers to an operator's commands agree with the history, and no digest check finds a difference that was not injected. */
 final class TruthfulMigrationOutcomes extends Invariant {
     private final SimulatedCluster cluster;
     private final Set<Integer> attemptIdsAfterFence = new HashSet<>();
     private boolean finalized;
+    private boolean differenceInjected;
 
     TruthfulMigrationOutcomes(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -28,9 +29,14 @@ final class TruthfulMigrationOutcomes extends Invariant {
 
     @Override
     public void onReplicaEvent(SimulatedNode node, ReplicaListener.Event event, String detail) {
-        if (event == ReplicaListener.Event.DIGEST_MISMATCH) {
+        if (event == ReplicaListener.Event.DIGEST_MISMATCH && !differenceInjected) {
             throw createViolation(node + " found different digests: " + detail);
         }
+    }
+
+    @Override
+    public void onApplied(SimulatedNode node, AppliedEntry entry) {
+        differenceInjected |= node.isDigestDiverged();
     }
 
     @Override

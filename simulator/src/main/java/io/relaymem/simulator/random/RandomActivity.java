@@ -21,6 +21,7 @@ public final class RandomActivity {
     private final Faults faults;
     private final TriggeredFaults triggeredFaults;
     private final CoarseSteps coarseSteps;
+    private @Nullable DigestDifference digestDifference;
     private @Nullable HostFaults hostFaults;
     private Runnable lateRetries = () -> {};
 
@@ -118,6 +119,9 @@ public final class RandomActivity {
             script.runFor(5 * cluster.getSettings().timeouts().electionNanos());
             return false;
         }
+        if (digestDifference != null) {
+            digestDifference.resolveDifference(check);
+        }
         List<SimulatedNode> healthyNodes = cluster.getNodes();
         if (random.nextBoolean()) {
             healthyNodes = impairMinority(check);
@@ -134,6 +138,11 @@ public final class RandomActivity {
     /** Returns whether the script's own disk faults went beyond what the protocol tolerates. */
     public boolean isDiskFaultBoundExceeded() {
         return diskFaultBound.isExceeded();
+    }
+
+    void runDigestDifferencePrefix() {
+        digestDifference = new DigestDifference(script, schedule);
+        digestDifference.runPrefix();
     }
 
     void runRandomPrefix() {

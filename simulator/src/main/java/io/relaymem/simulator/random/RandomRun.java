@@ -73,7 +73,11 @@ public final class RandomRun {
         if (Math.floorMod(seed, 3) == 1) {
             activity.enableRequestIdFaults(seed);
         }
-        activity.runRandomPrefix();
+        if (Math.floorMod(seed, 50) == 26) {
+            activity.runDigestDifferencePrefix();
+        } else {
+            activity.runRandomPrefix();
+        }
         if (Math.floorMod(seed, 10) == 3) {
             activity.startMassExpiry(new SeededRandom(~seed));
         }
