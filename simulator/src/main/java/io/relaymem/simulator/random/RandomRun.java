@@ -76,7 +76,10 @@ public final class RandomRun {
         if (Math.floorMod(seed, 50) == 26) {
             activity.runDigestDifferencePrefix();
         } else {
-            activity.runRandomPrefix();
+            if (Math.floorMod(seed, 7) == 3) {
+            activity.enableHostFaults(seed);
+        }
+        activity.runRandomPrefix();
         }
         if (Math.floorMod(seed, 10) == 3) {
             activity.startMassExpiry(new SeededRandom(~seed));
