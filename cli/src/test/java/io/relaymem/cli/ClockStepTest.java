@@ -3,12 +3,14 @@ package io.relaymem.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.FakeClock;
 import io.relaymem.cli.support.MemoryRequests;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.support.Polling;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -63,7 +65,7 @@ class ClockStepTest {
     }
 
     @Test
-    void clusterCreatedADayAheadIsCorrectAfterACorrectionAndARestore() {
+    void clusterCreatedADayAheadIsCorrectAfterACorrectionAndARestore() throws IOException {
         FakeClock clock = new FakeClock(directory.resolve("offset"), DAY);
         startCluster(fixture, clock, "--nodes=3", "--phase=raft", "--base-port=" + FreePorts.findBasePort());
         requests.rememberText("early", "text");
@@ -72,8 +74,11 @@ class ClockStepTest {
         waitForClusterOffset(DAY.negated());
         JsonNode memory = rememberWithCorrectTimes("corrected");
         Path backup = directory.resolve("backup");
-        Commands.runCommand("backup", "create", "--dir", cluster.getDirectory(), "--file", backup)
+        String report = Commands.runCommand(
+                        "backup", "create", "--dir", cluster.getDirectory(), "--file", backup, "--json")
                 .requireOutput();
+        assertThat(new ObjectMapper().readTree(report).required("timestamp_ms").asLong())
+                .isBetween(memory.required("created_at_ms").asLong(), System.currentTimeMillis());
         cluster.killNodes(1, 2, 3);
         startCluster(
                 restoredFixture,

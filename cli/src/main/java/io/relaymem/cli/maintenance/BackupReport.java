@@ -36,7 +36,7 @@ public record BackupReport(String action, BackupFile file, BackupHeader header) 
                 .put("slots", owner == null ? null : owner.slots())
                 .put("backup_id", formatBackupId())
                 .put("index", metadata.getClientIndex())
-                .put("timestamp_ms", metadata.timestampMs())
+                .put("timestamp_ms", metadata.getWallClockMs())
                 .put("snapshot_bytes", header.snapshot().byteCount())
                 .put("dimension", header.dimension())
                 .put("max_memory_bytes", header.maxMemoryBytes());
@@ -50,7 +50,7 @@ public record BackupReport(String action, BackupFile file, BackupHeader header) 
                         file.path(),
                         header.clusterId(),
                         metadata.getClientIndex(),
-                        Instant.ofEpochMilli(metadata.timestampMs()),
+                        Instant.ofEpochMilli(metadata.getWallClockMs()),
                         header.snapshot().byteCount(),
                         formatBackupId(),
                         header.owner() == null ? "" : " of " + header.owner());

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param position the last entry that the snapshot covers; a legacy position if {@code fence} is null
  * @param timestampMs the timestamp of that entry
+ * @param wallOffsetMs what converts {@code timestampMs} to the wall clock
  * @param history not part of the encoded form, so that neither the snapshot's id nor a backup includes it
  */
 public record SnapshotMetadata(
@@ -22,20 +23,22 @@ public record SnapshotMetadata(
         boolean raftEnabled,
         @Nullable Fence fence,
         boolean finalized,
+        long wallOffsetMs,
         ClientNumbering numbering,
         LeaderHistory history) {
     private static final int VERSION_1_BYTES = 8 * Long.BYTES + 2;
 
-    /** Starts version 2, which adds the numbering. Version 1 starts with a Raft term, which is never negative. */
+    /** Starts version 2, which adds the wall offset and the numbering. Version 1 starts with a Raft term, which is never negative. */
     private static final long VERSION_2_TAG = Long.MIN_VALUE + 2;
 
     public SnapshotMetadata(
             Position position, long timestampMs, boolean raftEnabled, @Nullable Fence fence, boolean finalized) {
-        this(position, timestampMs, raftEnabled, fence, finalized, ClientNumbering.INITIAL, LeaderHistory.INITIAL);
+        this(position, timestampMs, raftEnabled, fence, finalized, 0, ClientNumbering.INITIAL, LeaderHistory.INITIAL);
     }
 
     public SnapshotMetadata withHistory(LeaderHistory value) {
-        return new SnapshotMetadata(position, timestampMs, raftEnabled, fence, finalized, numbering, value);
+        return new SnapshotMetadata(
+                position, timestampMs, raftEnabled, fence, finalized, wallOffsetMs, numbering, value);
     }
 
     /**
@@ -45,7 +48,12 @@ public record SnapshotMetadata(
     public SnapshotMetadata toRestored(long backupId) {
         ClientNumbering restored = numbering.withOrigin(new HistoryOrigin(getClientIndex(), backupId));
         return new SnapshotMetadata(
-                position, timestampMs, fence != null, fence, finalized, restored, LeaderHistory.INITIAL);
+                position, timestampMs, fence != null, fence, finalized, wallOffsetMs, restored, LeaderHistory.INITIAL);
+    }
+
+    /** Returns the time of the last entry on the cluster's wall clock. */
+    public long getWallClockMs() {
+        return timestampMs + wallOffsetMs;
     }
 
     /** Returns the client-visible index of the last entry. */
@@ -67,13 +75,13 @@ public record SnapshotMetadata(
     }
 
     public int getEncodedSize() {
-        return VERSION_1_BYTES + (fitsVersion1() ? 0 : Long.BYTES + numbering.getEncodedSize());
+        return VERSION_1_BYTES + (fitsVersion1() ? 0 : 2 * Long.BYTES + numbering.getEncodedSize());
     }
 
     /** Writes {@link #getEncodedSize} bytes at the position of {@code output}. A fence epoch of 0 means no fence. */
     public void encode(ByteBuffer output) {
         if (!fitsVersion1()) {
-            numbering.encode(output.putLong(VERSION_2_TAG));
+            numbering.encode(output.putLong(VERSION_2_TAG).putLong(wallOffsetMs));
         }
         Fence encoded = fence == null ? new Fence(Position.ORIGIN, 0, Position.ORIGIN) : fence;
         output.putLong(encoded.position().epoch())
@@ -86,8 +94,10 @@ public record SnapshotMetadata(
     }
 
     public static SnapshotMetadata decode(ByteBuffer input) {
+        long wallOffsetMs = 0;
         ClientNumbering numbering = ClientNumbering.INITIAL;
         if (input.mark().getLong() == VERSION_2_TAG) {
+            wallOffsetMs = input.getLong();
             numbering = ClientNumbering.decode(input);
         } else {
             input.reset();
@@ -104,12 +114,13 @@ public record SnapshotMetadata(
                 input.get() != 0,
                 hasFence ? fence : null,
                 input.get() != 0,
+                wallOffsetMs,
                 numbering,
                 LeaderHistory.INITIAL);
     }
 
     /** Version 1 is written whenever it suffices, because a snapshot's id is a hash of the encoded form. */
     private boolean fitsVersion1() {
-        return numbering.equals(ClientNumbering.INITIAL);
+        return wallOffsetMs == 0 && numbering.equals(ClientNumbering.INITIAL);
     }
 }

@@ -202,6 +202,7 @@ public final class Snapshots implements StorageCommands {
                 applied.isRaftEnabled(),
                 applied.hasFence() ? state.getFence() : null,
                 applied.getPhase() == Phase.FINALIZED,
+                state.getContext().ports().stateMachine().getWallOffsetMs(),
                 applied.getNumbering(),
                 applied.getHistory());
         Consumer<CompactionOutcome> backup = backupCallback;

@@ -128,7 +128,7 @@ class MessageCodecTest {
                         Layer.RAFT,
                         1,
                         new SnapshotDescriptor(
-                                2, 3, new SnapshotMetadata(raft, 7, true, fence, true, NUMBERING, HISTORY))),
+                                2, 3, new SnapshotMetadata(raft, 7, true, fence, true, -8, NUMBERING, HISTORY))),
                 new Message.HistoryConflict(9),
                 new Message.ChunkRequest(1, 2),
                 new Message.ChunkReply(1, 2, new byte[] {5, 6}),
