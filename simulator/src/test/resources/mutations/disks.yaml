@@ -120,7 +120,7 @@
 
 - name: snapshot_without_history
   rule: A snapshot keeps the leader history
-  test: scenario.ForkTest#contradictedNodeStops(io.relaymem.consensus.log.Layer,int,int,boolean)
+  test: scenario.ForkTest#nodeDownloadsNoSnapshotBeforeItHasAppliedItsOwnLog
   edits:
     - in: consensus.state.AppliedState
       from: "history = snapshot.history();"

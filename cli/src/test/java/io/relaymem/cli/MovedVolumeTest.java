@@ -95,10 +95,11 @@ class MovedVolumeTest {
         Commands.runCommand("compact", "--dir", fixture.getDirectory()).requireOutput();
         restartOnHost(firstHost, 1, 2, 3);
         requests.assertRecallOnEveryNode("marker", "on the volumes");
+
+        assertPersistentWitnessDirectoryIsRefused();
     }
 
-    @Test
-    void witnessDirectoryThatSurvivesARebootIsRefused() {
+    private void assertPersistentWitnessDirectoryIsRefused() {
         Path persistentDirectory = fixture.getDirectory().resolve("witness");
 
         assertThatThrownBy(() -> restartOnHost(persistentDirectory, 1)).hasMessageContaining("survives a reboot");

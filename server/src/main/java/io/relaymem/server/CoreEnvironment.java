@@ -86,7 +86,10 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
     @Override
     public void onEvent(Event event, String detail) {
         events.countEvent(event);
-        LOGGER.info("{} {}", event, detail);
+        switch (event) {
+            case DISK_SUPERSEDED, HISTORY_CONFLICT, DIVERGED -> LOGGER.warn("{} {}", event, detail);
+            default -> LOGGER.info("{} {}", event, detail);
+        }
     }
 
     @Override

@@ -77,9 +77,9 @@ public final class RandomRun {
             activity.runDigestDifferencePrefix();
         } else {
             if (Math.floorMod(seed, 7) == 3) {
-            activity.enableHostFaults(seed);
-        }
-        activity.runRandomPrefix();
+                activity.enableHostFaults(seed);
+            }
+            activity.runRandomPrefix();
         }
         if (Math.floorMod(seed, 10) == 3) {
             activity.startMassExpiry(new SeededRandom(~seed));

@@ -110,6 +110,7 @@ class MovedDiskTest extends Scenario {
                 MessageFilter.ofType(Message.BarrierReply.class, reply -> reply.status() == DiskStatus.CURRENT)
                         .from(B));
         script.replicateLogs();
+        holdMessages(MessageFilter.ofType(Message.PeerReport.class).from(B));
         getNode(B).setDiskStalled(true);
 
         deliverWithLaterGeneration(appends.getPackets().getLast());
