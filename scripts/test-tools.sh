@@ -5,6 +5,7 @@ declare -rA DEBIAN_PACKAGE_BY_PROGRAM=(
   [chromium]=chromium
   [curl]=curl
   [faketime]=faketime
+  [ip]=iproute2
   [mvn]=maven
   [node]=nodejs
   [npm]=npm

@@ -3,10 +3,13 @@ package io.relaymem.bench;
 import io.relaymem.bench.relaymem.ClientProtocol;
 import io.relaymem.bench.relaymem.ClusterTarget;
 import io.relaymem.bench.relaymem.EndpointTarget;
+import io.relaymem.bench.relaymem.ExternalBuild;
 import io.relaymem.bench.relaymem.FleetTarget;
+import io.relaymem.bench.spi.CpuAssignment;
 import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Workload;
 import io.relaymem.client.core.Addresses;
+import io.relaymem.cluster.LaunchOptions;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.LocalFleet;
 import io.relaymem.cluster.security.CredentialOptions;
@@ -42,8 +45,21 @@ public final class BenchCommand implements Callable<Integer> {
             names = "--address",
             paramLabel = "HOST:PORT",
             converter = AddressConverter.class,
-            description = "Use the cluster or fleet of the node with this RESP port, for a workload without events.")
+            description =
+                    "Use the cluster or fleet of the node with this RESP port, without performing the workload's events.")
     private @Nullable InetSocketAddress address;
+
+    @Option(
+            names = "--build",
+            paramLabel = "D",
+            description = "Run the nodes of the checkout or unpacked archive in this directory. Default: this build's.")
+    private @Nullable Path buildDirectory;
+
+    @Option(
+            names = "--io-threads",
+            paramLabel = "N",
+            description = "Event loops of each node. Default: as for `cluster up`.")
+    private @Nullable Integer ioThreadCount;
 
     @Option(names = "--protocol", paramLabel = "resp|http", description = "Client protocol. Default: resp.")
     private ClientProtocol protocol = ClientProtocol.RESP;
@@ -61,24 +77,32 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        return options.run(this::startTarget, Objects.requireNonNull(spec).commandLine());
+        CommandLine commandLine = Objects.requireNonNull(spec).commandLine();
+        boolean startsNodes = directory == null && address == null;
+        if (!startsNodes && (buildDirectory != null || ioThreadCount != null)) {
+            throw new ParameterException(
+                    commandLine, "--build and --io-threads cannot be applied to a running cluster");
+        }
+        return options.run(this::startTarget, startsNodes, commandLine);
     }
 
-    private Target startTarget(Workload workload) {
+    private Target startTarget(Workload workload, CpuAssignment cpus) {
         if (address == null && directory != null && LocalFleet.isFleetDirectory(directory)) {
             return attachFleet(directory);
         }
         if (address == null) {
+            Path launcher = buildDirectory == null ? null : ExternalBuild.findLauncher(buildDirectory);
             return directory == null
-                    ? ClusterTarget.startCluster(workload, protocol)
+                    ? ClusterTarget.startCluster(
+                            workload, protocol, new LaunchOptions(launcher, cpus.nodes()), ioThreadCount)
                     : ClusterTarget.attachCluster(LocalCluster.open(directory, credentials.readOptions()), protocol);
         }
         if (directory != null
                 || protocol == ClientProtocol.HTTP
-                || !workload.events().isEmpty()) {
+                || (!workload.events().isEmpty() && !options.hasStartTime())) {
             throw new ParameterException(
                     Objects.requireNonNull(spec).commandLine(),
-                    "--address cannot be combined with --dir, --protocol http or a workload that has events");
+                    "--address cannot be combined with --dir or --protocol http, and needs --start-at for a workload that has events");
         }
         return new EndpointTarget(List.of(address), credentials.readCredentials());
     }

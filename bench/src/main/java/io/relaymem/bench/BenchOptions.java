@@ -8,11 +8,15 @@ import io.relaymem.bench.run.Benchmark;
 import io.relaymem.bench.run.RateSearch;
 import io.relaymem.bench.run.RunSettings;
 import io.relaymem.bench.spi.BackgroundResult;
+import io.relaymem.bench.spi.CpuAssignment;
 import io.relaymem.bench.spi.TargetFactory;
 import io.relaymem.bench.workload.Workload;
 import io.relaymem.bench.workload.Workloads;
+import io.relaymem.cluster.CpuSet;
+import io.relaymem.cluster.delay.RoundTripOption;
 import io.relaymem.cluster.option.OptionChecks;
 import java.io.PrintWriter;
+import java.time.Instant;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -20,6 +24,7 @@ import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 
@@ -68,15 +73,50 @@ public final class BenchOptions {
             description = "Generator threads. Default: by the rate and the cores.")
     private @Nullable Integer threadCount;
 
+    @Option(
+            names = "--node-cpus",
+            paramLabel = "N",
+            description =
+                    "CPUs reserved for each node that the benchmark starts; 0 shares all CPUs. Default: a sixth of the CPUs.")
+    private @Nullable Integer cpusPerNode;
+
+    @Mixin
+    private RoundTripOption roundTrip = new RoundTripOption();
+
+    @Option(
+            names = "--start-at",
+            paramLabel = "UNIX_SECONDS",
+            description = "Start the timed part at this time, so that another program can perform the events.")
+    private @Nullable Long startUnixSeconds;
+
     @Option(names = "--json", description = "Print the report as JSON, with a timeline of each second.")
     private boolean json;
 
-    /** Runs the benchmark, prints its report, and returns the exit status. Progress goes to the error stream. */
-    public int run(TargetFactory targetFactory, CommandLine commandLine) {
+    /**
+     * Runs the benchmark, prints its report, and returns the exit status. Progress goes to the error stream.
+     *
+     * @param startsNodes false if {@code targetFactory} attaches to running nodes
+     */
+    public int run(TargetFactory targetFactory, boolean startsNodes, CommandLine commandLine) {
         Workload workload = parseOptions(commandLine);
+        if (!startsNodes && (cpusPerNode != null || roundTrip.isEnabled())) {
+            throw new ParameterException(
+                    commandLine, "--node-cpus and --round-trip-ms cannot be applied to a running cluster");
+        }
+        CpuAssignment cpus = startsNodes ? assignCpus(commandLine) : CpuAssignment.SHARED;
+        if (roundTrip.needsRelaunch()) {
+            return roundTrip.relaunchCommand(commandLine, cpus.forwarder());
+        }
         PrintWriter errors = commandLine.getErr();
-        RunSettings settings =
-                new RunSettings(targetFactory, workload, seed, chooseThreadCount(workload), errors::println);
+        RunSettings settings = new RunSettings(
+                targetFactory,
+                workload,
+                seed,
+                chooseThreadCount(workload, cpus),
+                cpus,
+                roundTrip.isEnabled(),
+                startUnixSeconds == null ? null : Instant.ofEpochSecond(startUnixSeconds),
+                errors::println);
         errors.println("Workload " + workload.name() + ", seed " + seed);
         boolean search = rate == null && !saturate;
         try {
@@ -102,6 +142,12 @@ public final class BenchOptions {
         if (saturate && rate != null) {
             throw new ParameterException(commandLine, "--rate and --saturate are mutually exclusive");
         }
+        if (startUnixSeconds != null && rate == null && !saturate) {
+            throw new ParameterException(commandLine, "--start-at needs --rate or --saturate");
+        }
+        long nowSeconds = Instant.now().getEpochSecond();
+        OptionChecks.requireRange(
+                commandLine, "--start-at", startUnixSeconds, nowSeconds, nowSeconds + Workload.MAX_DURATION_SECONDS);
         OptionChecks.requireRange(commandLine, "--rate", rate, 1, MAX_RATE);
         OptionChecks.requireRange(commandLine, "--duration", durationSeconds, 1, Workload.MAX_DURATION_SECONDS);
         OptionChecks.requireRange(commandLine, "--threads", threadCount, 1, MAX_THREAD_COUNT);
@@ -112,12 +158,25 @@ public final class BenchOptions {
         }
     }
 
+    private CpuAssignment assignCpus(CommandLine commandLine) {
+        CpuSet available = CpuSet.readCurrentAffinity();
+        OptionChecks.requireRange(
+                commandLine, "--node-cpus", cpusPerNode, 0, CpuAssignment.computeMaxCpusPerNode(available));
+        return CpuAssignment.divideCpus(available, cpusPerNode, roundTrip.isEnabled());
+    }
+
+    boolean hasStartTime() {
+        return startUnixSeconds != null;
+    }
+
     /** Uses few threads, because each one adds system calls and makes the batches that the nodes receive smaller. */
-    private int chooseThreadCount(Workload workload) {
+    private int chooseThreadCount(Workload workload, CpuAssignment cpus) {
         if (threadCount != null) {
             return threadCount;
         }
-        int maxThreadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD);
+        int maxThreadCount = cpus.generator().isEmpty()
+                ? Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD)
+                : Math.max(1, cpus.generator().getCpuCount() - 1);
         if (rate == null) {
             return maxThreadCount;
         }

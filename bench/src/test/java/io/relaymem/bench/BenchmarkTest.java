@@ -28,7 +28,7 @@ class BenchmarkTest {
         CommandLine commandLine =
                 new CommandLine(options).setOut(new PrintWriter(output)).setErr(new PrintWriter(new StringWriter()));
         commandLine.parseArgs((SMALL_RUN + arguments).split(" ", -1));
-        return options.run(_ -> target, commandLine);
+        return options.run((_, _) -> target, /* startsNodes= */ false, commandLine);
     }
 
     private JsonNode parseReport() throws IOException {

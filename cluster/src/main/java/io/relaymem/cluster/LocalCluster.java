@@ -39,11 +39,11 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
     private final NodeSupervisor supervisor;
     private final @Nullable PeerNetwork network;
 
-    private LocalCluster(ClusterDirectory directory, boolean ownsProxy, Credentials overrides) {
+    private LocalCluster(ClusterDirectory directory, boolean ownsProxy, Credentials overrides, LaunchOptions launch) {
         this.directory = directory;
         this.options = directory.readOptions();
         this.credentials = directory.readCredentials(options, overrides);
-        this.supervisor = new NodeSupervisor(directory, options, credentials);
+        this.supervisor = new NodeSupervisor(directory, options, credentials, launch);
         this.network = ownsProxy && options.proxyPeers() ? new PeerNetwork(options, directory.readNodes()) : null;
     }
 
@@ -53,13 +53,18 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
      * and those of an existing one keep running, because recovery needs them.
      */
     public static LocalCluster start(Path path, ClusterOptions creationOptions) {
+        return start(path, creationOptions, LaunchOptions.DEFAULTS);
+    }
+
+    /** Like {@link #start(Path, ClusterOptions)}; {@code launch} also applies to later starts through the result. */
+    public static LocalCluster start(Path path, ClusterOptions creationOptions, LaunchOptions launch) {
         ClusterDirectory directory = new ClusterDirectory(path);
         directory.runLocked(() -> {
             if (!directory.hasCluster()) {
                 new ClusterFormatter(directory, creationOptions).formatCluster();
             }
         });
-        LocalCluster cluster = new LocalCluster(directory, true, Credentials.NONE);
+        LocalCluster cluster = new LocalCluster(directory, true, Credentials.NONE, launch);
         try {
             cluster.startAllNodes();
             return cluster;
@@ -79,7 +84,7 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
 
     /** The token and the TLS context of {@code overrides}, where present, replace those of the directory. */
     public static LocalCluster open(Path path, Credentials overrides) {
-        return new LocalCluster(new ClusterDirectory(path), false, overrides);
+        return new LocalCluster(new ClusterDirectory(path), false, overrides, LaunchOptions.DEFAULTS);
     }
 
     public static boolean isClusterDirectory(Path path) {

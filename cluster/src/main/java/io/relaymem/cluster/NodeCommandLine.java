@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.io.IOUtils;
 
-/** Builds the command that runs a node with the JDK and the class path of the current process. */
+/** Builds the command that runs a node, by default with the JDK and the class path of the current process. */
 final class NodeCommandLine {
     private static final String JVM_OPTIONS_VARIABLE = "RELAYMEM_NODE_JVM_OPTIONS";
     private static final String CLASS_PATH_PREFIX_VARIABLE = "RELAYMEM_NODE_CLASS_PATH_PREFIX";
@@ -45,25 +45,48 @@ final class NodeCommandLine {
 
     private NodeCommandLine() {}
 
-    static List<String> buildCommand(ClusterOptions options, Path configFile) {
+    static ProcessBuilder buildProcess(ClusterOptions options, LaunchOptions launch, int nodeId, Path configFile) {
         List<String> command = new ArrayList<>(options.proxyPeers() ? SHARED_SESSION_PREFIX : OWN_SESSION_PREFIX);
-        StartupAffinity affinity = StartupAffinity.create();
+        CpuSet cpus = launch.getCpus(nodeId);
+        int coreCount =
+                cpus.isEmpty() ? Runtime.getRuntime().availableProcessors() : options.nodeCount() * cpus.getCpuCount();
+        Path launcher = launch.launcher();
+        if (launcher == null) {
+            StartupAffinity affinity =
+                    cpus.isEmpty() ? StartupAffinity.create() : new StartupAffinity(List.of(), List.of());
+            command.addAll(cpus.wrapCommand(buildJavaCommand(options, affinity, coreCount, configFile)));
+            return new ProcessBuilder(command);
+        }
+        command.addAll(cpus.wrapCommand(List.of(launcher.toString(), "node", "--config", configFile.toString())));
+        ProcessBuilder builder = new ProcessBuilder(command);
+        builder.environment().put(JVM_OPTIONS_VARIABLE, String.join(" ", listOverrides(options, coreCount)));
+        return builder;
+    }
+
+    private static List<String> buildJavaCommand(
+            ClusterOptions options, StartupAffinity affinity, int coreCount, Path configFile) {
+        List<String> command = new ArrayList<>();
         command.addAll(affinity.commandPrefix());
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(affinity.jvmOptions());
         List<String> defaultOptions = readDefaultJvmOptions();
         command.addAll(defaultOptions);
         command.add("-Dlogback.configurationFile=io/relaymem/cluster/node-logback.xml");
-        int coreCount = Runtime.getRuntime().availableProcessors();
         if (options.nodeCount() > coreCount) {
             command.addAll(DELAYED_OPTIMIZATION_OPTIONS);
             command.addAll(rescaleThresholds(defaultOptions));
         }
-        command.addAll(NodeFootprint.listJvmOptions(options, coreCount));
-        command.addAll(options.jvmOptions());
-        splitValues(readVariable(JVM_OPTIONS_VARIABLE), "\\s+").forEach(command::add);
+        command.addAll(listOverrides(options, coreCount));
         command.addAll(List.of("-cp", buildClassPath(), MAIN_CLASS, "--config", configFile.toString()));
         return command;
+    }
+
+    /** Returns the JVM options that follow those of node-jvm.options. */
+    private static List<String> listOverrides(ClusterOptions options, int coreCount) {
+        List<String> overrides = new ArrayList<>(NodeFootprint.listJvmOptions(options, coreCount));
+        overrides.addAll(options.jvmOptions());
+        splitValues(readVariable(JVM_OPTIONS_VARIABLE), "\\s+").forEach(overrides::add);
+        return overrides;
     }
 
     /** Returns the options with which the methods that {@code jvmOptions} compile early keep their absolute thresholds. */

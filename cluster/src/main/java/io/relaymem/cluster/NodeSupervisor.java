@@ -24,11 +24,13 @@ final class NodeSupervisor {
     private final ClusterDirectory directory;
     private final ClusterOptions options;
     private final Credentials credentials;
+    private final LaunchOptions launch;
 
-    NodeSupervisor(ClusterDirectory directory, ClusterOptions options, Credentials credentials) {
+    NodeSupervisor(ClusterDirectory directory, ClusterOptions options, Credentials credentials, LaunchOptions launch) {
         this.directory = directory;
         this.options = options;
         this.credentials = credentials;
+        this.launch = launch;
     }
 
     Optional<NodeProcess> findProcess(ClusterNode node) {
@@ -106,8 +108,8 @@ final class NodeSupervisor {
 
     private Process spawnProcess(ClusterNode node) {
         try {
-            Process process = new ProcessBuilder(
-                            NodeCommandLine.buildCommand(options, directory.getConfigFile(node.id())))
+            Process process = NodeCommandLine.buildProcess(
+                            options, launch, node.id(), directory.getConfigFile(node.id()))
                     .directory(directory.getNodeDirectory(node.id()).toFile())
                     .redirectInput(new File("/dev/null"))
                     .redirectOutput(directory.getConsoleFile(node.id()).toFile())

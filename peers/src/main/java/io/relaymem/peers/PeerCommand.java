@@ -53,8 +53,9 @@ final class PeerCommand implements Callable<Integer> {
             commandLine.getErr().println("Id-only variant: all recalls are by id, and memories have no vectors");
         }
         return options.run(
-                workload -> PeerCluster.startCluster(
-                        peer, name, workload, Objects.requireNonNullElseGet(basePort, FreePorts::findBasePort)),
+                (workload, cpus) -> PeerCluster.startCluster(
+                        peer, name, workload, cpus, Objects.requireNonNullElseGet(basePort, FreePorts::findBasePort)),
+                /* startsNodes= */ true,
                 commandLine);
     }
 

@@ -19,7 +19,6 @@ import io.relaymem.bench.spi.Driver;
 import io.relaymem.bench.spi.Sharding;
 import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Workload;
-import io.relaymem.server.affinity.ThreadPinner;
 import java.lang.foreign.Arena;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -50,7 +49,6 @@ public final class LoadGenerator implements AutoCloseable {
         loops = new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("generator", true), EpollIoHandler.newFactory());
         Workload workload = dataset.workload();
-        ThreadPinner.start();
         SplittableRandom seeds = new SplittableRandom(seed);
         for (int number = 0; number < threadCount; number++) {
             EventLoop loop = loops.next();

@@ -9,8 +9,6 @@ import java.util.concurrent.TimeUnit;
  * interval go out together; latency runs from the scheduled time, so it includes that wait and any lag of the generator.
  */
 final class OpenLoopStage extends TimedStage {
-    /** The failure cause of an arrival that the generator's bounds did not admit. */
-    private static final String NOT_SENT = "NOT_SENT";
 
     private static final int MAX_IN_FLIGHT_COUNT = 65_536;
 
@@ -53,7 +51,7 @@ final class OpenLoopStage extends TimedStage {
         GeneratedRequest request =
                 getInFlightCount() < MAX_IN_FLIGHT_COUNT ? thread.factory().drawRequest(write) : null;
         if (request == null) {
-            measurements.recordFailure(write, nextArrivalNanos, NOT_SENT);
+            measurements.recordUnsent(write, nextArrivalNanos);
         } else {
             submitRequest(request, startNanos + nextArrivalNanos, nowNanos);
         }

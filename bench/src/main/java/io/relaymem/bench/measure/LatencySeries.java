@@ -22,6 +22,7 @@ public final class LatencySeries {
     private final long limitNanos;
     private final Histogram[] histograms;
     private final int[] successCounts;
+    private final int[] unsentCounts;
     private final int[] windowRequestCounts;
     private final int[] windowLateCounts;
     private final SuccessTimeline successes;
@@ -31,6 +32,7 @@ public final class LatencySeries {
         histograms = new Histogram[durationSeconds];
         Arrays.setAll(histograms, _ -> createHistogram());
         successCounts = new int[durationSeconds];
+        unsentCounts = new int[durationSeconds];
         windowRequestCounts = new int[durationSeconds * WINDOWS_PER_SECOND];
         windowLateCounts = new int[windowRequestCounts.length];
         successes = new SuccessTimeline(durationSeconds);
@@ -54,6 +56,11 @@ public final class LatencySeries {
         recordLatency(scheduledNanos, FAILURE_MICROS, true);
     }
 
+    void recordUnsent(long scheduledNanos) {
+        recordFailure(scheduledNanos);
+        unsentCounts[(int) (scheduledNanos / SECOND_NANOS)]++;
+    }
+
     private void recordLatency(long scheduledNanos, long latencyMicros, boolean late) {
         int window = (int) (scheduledNanos / WINDOW_NANOS);
         histograms[window / WINDOWS_PER_SECOND].recordValue(latencyMicros);
@@ -65,6 +72,7 @@ public final class LatencySeries {
         for (int second = 0; second < histograms.length; second++) {
             histograms[second].add(other.histograms[second]);
             successCounts[second] += other.successCounts[second];
+            unsentCounts[second] += other.unsentCounts[second];
         }
         for (int window = 0; window < windowRequestCounts.length; window++) {
             windowRequestCounts[window] += other.windowRequestCounts[window];
@@ -83,9 +91,11 @@ public final class LatencySeries {
                 worstSecond = second;
             }
         }
+        long unsentCount = sumRange(unsentCounts, fromSecond, toSecond);
         return new LatencySummary(
                 total.getTotalCount(),
-                total.getCountAtValue(FAILURE_MICROS),
+                total.getCountAtValue(FAILURE_MICROS) - unsentCount,
+                unsentCount,
                 sumRange(windowLateCounts, fromSecond * WINDOWS_PER_SECOND, toSecond * WINDOWS_PER_SECOND),
                 getPercentileMs(total, 50),
                 getPercentileMs(total, 99),

@@ -64,6 +64,11 @@ public final class Measurements {
         failureCounts.merge(cause, 1L, Long::sum);
     }
 
+    /** Records an arrival that the generator did not send. It counts as over the limit, but not as failed. */
+    public void recordUnsent(boolean write, long scheduledNanos) {
+        (write ? writes : recalls).recordUnsent(scheduledNanos);
+    }
+
     /** Adds {@code other} to this object, and returns this object. */
     public Measurements addMeasurements(Measurements other) {
         recalls.addSeries(other.recalls);
@@ -90,19 +95,17 @@ public final class Measurements {
     }
 
     /**
-     * Returns the time from an event's start to the first moment from which both limits hold for one second, and at
-     * least until one second after the event's end. Returns null if the run has no such moment.
+     * Returns the time from {@code startSeconds} to the first moment from which both limits hold in every interval of one
+     * second until {@code horizonSeconds}. Returns null if they do not hold in the last one.
      */
-    public @Nullable Double findRecoverySeconds(double startSeconds, double endSeconds) {
+    public @Nullable Double findRecoverySeconds(double startSeconds, double horizonSeconds) {
         int startWindow = (int) (startSeconds * WINDOWS_PER_SECOND);
-        for (int from = startWindow; ; from++) {
-            int to = Math.max(from, (int) (endSeconds * WINDOWS_PER_SECOND)) + WINDOWS_PER_SECOND;
-            if (to > durationSeconds * WINDOWS_PER_SECOND) {
-                return null;
-            }
-            if (isWithinLimits(from, from + WINDOWS_PER_SECOND) && isWithinLimits(from, to)) {
-                return (double) (from - startWindow) / WINDOWS_PER_SECOND;
-            }
+        Double recoverySeconds = null;
+        for (int from = (int) (horizonSeconds * WINDOWS_PER_SECOND) - WINDOWS_PER_SECOND;
+                from >= startWindow && isWithinLimits(from, from + WINDOWS_PER_SECOND);
+                from--) {
+            recoverySeconds = (double) (from - startWindow) / WINDOWS_PER_SECOND;
         }
+        return recoverySeconds;
     }
 }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public record RunData(
         Measurements measurements,
         List<ResourceUsage> usageSamples,
+        @Nullable RoundTripSummary roundTrip,
         List<AppliedEvent> events,
         List<BackgroundResult> backgroundResults,
         @Nullable Long epochBefore,

@@ -12,6 +12,7 @@ import io.relaymem.client.core.ClusterLayout;
 import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.FreePorts;
+import io.relaymem.cluster.LaunchOptions;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.admin.DigestReport;
 import io.relaymem.cluster.admin.NodeStatus;
@@ -31,6 +32,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster whose processes run on this machine, so that they can be measured, killed and paused. */
 public final class ClusterTarget implements Target {
@@ -42,38 +44,47 @@ public final class ClusterTarget implements Target {
     private final LocalCluster cluster;
     private final ClientProtocol protocol;
     private final boolean temporary;
+    private final @Nullable Path launcher;
     private final EndpointTarget endpoint;
     private final Set<Integer> killedNodes = new HashSet<>();
     private final Set<Integer> pausedNodes = new HashSet<>();
 
-    private ClusterTarget(LocalCluster cluster, ClientProtocol protocol, boolean temporary) {
+    private ClusterTarget(LocalCluster cluster, ClientProtocol protocol, boolean temporary, @Nullable Path launcher) {
         this.cluster = cluster;
         this.protocol = protocol;
         this.temporary = temporary;
+        this.launcher = launcher;
         endpoint = new EndpointTarget(
                 cluster.getNodes().stream().map(ClusterNode::getRespAddress).toList(), cluster.getCredentials());
     }
 
     /** Uses the running {@code cluster}, and leaves it running. */
     public static Target attachCluster(LocalCluster cluster, ClientProtocol protocol) {
-        return new ClusterTarget(cluster, protocol, false);
+        return new ClusterTarget(cluster, protocol, false, null);
     }
 
     /** Starts a cluster for {@code workload} in a temporary directory; {@link #close} removes it. */
-    public static ClusterTarget startCluster(Workload workload, ClientProtocol protocol) {
-        ClusterOptions options = ClusterOptions.builder()
+    public static ClusterTarget startCluster(
+            Workload workload, ClientProtocol protocol, LaunchOptions launch, @Nullable Integer ioThreadCount) {
+        ClusterOptions.Builder options = ClusterOptions.builder()
                 .basePort(FreePorts.findBasePort())
                 .phase(Phase.valueOf(workload.phase().toUpperCase(Locale.ROOT)))
                 .maxMemoryBytes(Math.max(MIN_MEMORY_BYTES, workload.estimateDataBytes() * 6 / 5))
-                .dimension(workload.dimension() == 0 ? Limits.DEFAULT_DIMENSION : workload.dimension())
-                .build();
-        return startCluster(createDirectory(), options, protocol);
+                .dimension(workload.dimension() == 0 ? Limits.DEFAULT_DIMENSION : workload.dimension());
+        if (ioThreadCount != null) {
+            options.ioThreadCount(ioThreadCount);
+        }
+        return startCluster(createDirectory(), options.build(), launch, protocol);
     }
 
     /** After a failed start, neither {@code directory} nor a witness remains. */
-    static ClusterTarget startCluster(Path directory, ClusterOptions options, ClientProtocol protocol) {
+    static ClusterTarget startCluster(
+            Path directory, ClusterOptions options, LaunchOptions launch, ClientProtocol protocol) {
         try {
-            return new ClusterTarget(LocalCluster.start(directory, options), protocol, true);
+            if (launch.launcher() != null) {
+                ExternalBuild.createCluster(launch.launcher(), directory, options);
+            }
+            return new ClusterTarget(LocalCluster.start(directory, options, launch), protocol, true, launch.launcher());
         } catch (RuntimeException e) {
             LocalCluster.findCluster(directory).ifPresent(LocalCluster::destroy);
             FileUtils.deleteQuietly(directory.toFile());
@@ -91,7 +102,7 @@ public final class ClusterTarget implements Target {
 
     @Override
     public String getName() {
-        return endpoint.getName() + " (" + protocol + ")";
+        return endpoint.getName() + " (" + protocol + (launcher == null ? "" : ", " + launcher) + ")";
     }
 
     @Override

@@ -2,7 +2,6 @@ package io.relaymem.bench.relaymem;
 
 import io.netty.channel.EventLoop;
 import io.relaymem.api.Credentials;
-import io.relaymem.bench.BenchException;
 import io.relaymem.bench.spi.Driver;
 import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Action;
@@ -15,6 +14,7 @@ import io.relaymem.client.core.Discovery;
 import io.relaymem.client.core.RespProtocol;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 
@@ -22,12 +22,11 @@ import java.util.stream.Gatherers;
 public final class EndpointTarget implements Target {
     private static final int DELETION_CONCURRENCY = 256;
 
-    private final List<InetSocketAddress> addresses;
     private final ClientOptions options;
     private final List<ClusterLayout> clusters;
 
     public EndpointTarget(List<InetSocketAddress> addresses, Credentials credentials) {
-        this.addresses = addresses;
+
         options = ClientOptions.DEFAULTS.withCredentials(credentials);
         clusters = Discovery.discoverClusters(addresses, options);
     }
@@ -50,13 +49,19 @@ public final class EndpointTarget implements Target {
 
     @Override
     public String applyAction(Action action) {
-        throw new BenchException("action " + action + " needs the cluster's processes; use --dir");
+        return "external event " + action.name().toLowerCase(Locale.ROOT);
+    }
+
+    @Override
+    public List<InetSocketAddress> listRemoteNodes() {
+        return clusters.stream().flatMap(cluster -> cluster.nodes().stream()).toList();
     }
 
     @Override
     public void deleteNamespaces(List<String> namespaces) {
         try (RelaymemClient client = RelaymemClient.connect(
-                options, addresses.stream().map(Addresses::formatAddress).toArray(String[]::new))) {
+                options,
+                listRemoteNodes().stream().map(Addresses::formatAddress).toArray(String[]::new))) {
             namespaces.stream()
                     .map(namespace -> client.writeAsync(namespace, Change.forgetAll()))
                     .gather(Gatherers.windowFixed(DELETION_CONCURRENCY))

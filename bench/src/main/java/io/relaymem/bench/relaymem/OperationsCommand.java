@@ -9,6 +9,7 @@ import io.relaymem.bench.relaymem.OperationRequests.Kind;
 import io.relaymem.bench.spi.Driver;
 import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Workloads;
+import io.relaymem.cluster.LaunchOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -31,8 +32,11 @@ public final class OperationsCommand implements Runnable {
 
     @Override
     public void run() {
-        try (ClusterTarget target =
-                ClusterTarget.startCluster(Workloads.loadWorkload("steady", Map.of(), null), ClientProtocol.RESP)) {
+        try (ClusterTarget target = ClusterTarget.startCluster(
+                Workloads.loadWorkload("steady", Map.of(), null),
+                ClientProtocol.RESP,
+                LaunchOptions.DEFAULTS,
+                /* ioThreadCount= */ null)) {
             Thread shutdownHook = new Thread(target::close);
             Runtime.getRuntime().addShutdownHook(shutdownHook);
             System.out.println("protocol connections input operation   requests/s  node CPU us  failed");

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class ReportBuilder {
     static final String BURST_START = "burst started";
 
+    /** An event also delays the requests that were scheduled this long before it. */
+    private static final double IN_FLIGHT_SECONDS = 0.1;
+
     private final RunReport.Setup setup;
     private final RunData data;
     private final Measurements measurements;
@@ -41,12 +44,14 @@ public final class ReportBuilder {
                         IntervalReport.summarizeSeconds(measurements, second, second + 1),
                         summarizeResources(second, second + 1)))
                 .toList();
+        IntervalReport total = IntervalReport.summarizeRun(measurements);
         return new RunReport(
                 setup,
                 correct,
                 correct && measurements.isWithinLimits(),
                 warmup,
-                IntervalReport.summarizeRun(measurements),
+                total,
+                data.roundTrip() == null ? null : NetworkReport.convertLatencies(data.roundTrip(), total),
                 measurements.getFailureCounts(),
                 summarizeEvents(),
                 data.backgroundResults(),
@@ -71,18 +76,29 @@ public final class ReportBuilder {
         events.sort(Comparator.comparingDouble(AppliedEvent::startSeconds));
         return IntStream.range(0, events.size())
                 .mapToObj(i -> summarizeEvent(
-                        events.get(i), i + 1 < events.size() ? events.get(i + 1).startSeconds() : durationSeconds))
+                        events.get(i),
+                        findRecoveryHorizon(events.get(i), events),
+                        i + 1 < events.size() ? events.get(i + 1).startSeconds() : durationSeconds))
                 .toList();
     }
 
-    private EventReport summarizeEvent(AppliedEvent event, double nextEventSeconds) {
+    /** Returns the time of the first of {@code events} that leaves a whole second to judge after {@code event}. */
+    private double findRecoveryHorizon(AppliedEvent event, List<AppliedEvent> events) {
+        return events.stream()
+                .mapToDouble(next -> next.startSeconds() - IN_FLIGHT_SECONDS)
+                .filter(seconds -> seconds >= event.endSeconds() + 1)
+                .findFirst()
+                .orElse(durationSeconds);
+    }
+
+    private EventReport summarizeEvent(AppliedEvent event, double horizonSeconds, double nextEventSeconds) {
         int from = Math.min((int) event.startSeconds(), durationSeconds - 1);
         int to = Math.clamp((long) nextEventSeconds, from + 1, durationSeconds);
         return new EventReport(
                 event.description(),
                 event.startSeconds(),
                 event.endSeconds() - event.startSeconds(),
-                measurements.findRecoverySeconds(event.startSeconds(), event.endSeconds()),
+                measurements.findRecoverySeconds(event.startSeconds(), horizonSeconds),
                 IntervalReport.summarizeSeconds(measurements, from, to));
     }
 

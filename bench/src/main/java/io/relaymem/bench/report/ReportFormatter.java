@@ -7,7 +7,9 @@ import io.relaymem.bench.measure.ClusterSummary;
 import io.relaymem.bench.measure.LatencySummary;
 import io.relaymem.bench.report.RunReport.EventReport;
 import io.relaymem.bench.report.RunReport.ResourceReport;
+import io.relaymem.bench.spi.CpuAssignment;
 import io.relaymem.bench.spi.ReplicaComparison;
+import io.relaymem.cluster.CpuSet;
 import io.relaymem.cluster.support.JsonFiles;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,11 +17,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Formats a report as text or JSON. Both end with the headline figure. */
 public final class ReportFormatter {
-    private static final String TABLE_ROW = "%-8s %12s %10s %8s %8s %8s %8s %22s %12s";
+    private static final String TABLE_ROW = "%-8s %12s %10s %10s %8s %8s %8s %8s %22s %12s";
 
     private ReportFormatter() {}
 
@@ -31,16 +34,29 @@ public final class ReportFormatter {
     public static String formatText(RunReport report) {
         List<String> lines = new ArrayList<>();
         lines.add(formatSetup(report.setup()));
+        lines.add(formatCpus(report.setup().cpus()));
         if (report.warmup() != null) {
             lines.add("Untimed warm-up of " + report.setup().workload().warmupSeconds() + " s, second half: "
                     + formatInterval(report.warmup()));
         }
         lines.add("");
         lines.add(TABLE_ROW.formatted(
-                "(ms)", "requests", "failed", "p50", "p99", "p99.9", "max", "p99 of worst second", "longest gap"));
+                "(ms)",
+                "requests",
+                "failed",
+                "not sent",
+                "p50",
+                "p99",
+                "p99.9",
+                "max",
+                "p99 of worst second",
+                "longest gap"));
         addTableRow(lines, "recalls", report.total().recalls());
         addTableRow(lines, "writes", report.total().writes());
         lines.add("");
+        if (report.network() != null) {
+            lines.add(report.network().formatText());
+        }
         report.events().forEach(event -> lines.add(formatEvent(event)));
         report.backgroundResults().forEach(result -> lines.add(result.description()));
         addWorstCluster(lines, report.clusters(), "write gap", ClusterSummary::writeGapMs);
@@ -71,12 +87,24 @@ public final class ReportFormatter {
                 setup.generatorThreads());
     }
 
+    private static String formatCpus(CpuAssignment cpus) {
+        if (cpus.nodes().isEmpty()) {
+            return "CPUs: not assigned";
+        }
+        return "CPUs: nodes " + cpus.nodes().stream().map(CpuSet::formatList).collect(Collectors.joining(" | "))
+                + "; generator " + cpus.generator().formatList()
+                + (cpus.forwarder().isEmpty()
+                        ? ""
+                        : "; packet forwarder " + cpus.forwarder().formatList());
+    }
+
     private static void addTableRow(List<String> lines, String label, @Nullable LatencySummary summary) {
         if (summary != null) {
             lines.add(TABLE_ROW.formatted(
                     label,
                     formatCount(summary.count()),
                     formatCount(summary.failedCount()),
+                    formatCount(summary.unsentCount()),
                     formatMillis(summary.p50Ms()),
                     formatMillis(summary.p99Ms()),
                     formatMillis(summary.p999Ms()),
@@ -88,8 +116,8 @@ public final class ReportFormatter {
 
     private static String formatEvent(EventReport event) {
         String recovery = event.recoverySeconds() == null
-                ? "p99 did not return within the limits"
-                : "p99 within the limits after " + event.recoverySeconds() + " s";
+                ? "p99 did not stay within the limits"
+                : "p99 stayed within the limits after " + event.recoverySeconds() + " s";
         return String.format(
                 Locale.ROOT,
                 "At %.1f s, %s (took %.2f s); %s%n    then %s",
@@ -201,7 +229,8 @@ public final class ReportFormatter {
         return summary == null
                 ? ""
                 : formatP99(label, summary) + ", gap " + formatMillis(summary.longestGapMs()) + " ms, "
-                        + formatCount(summary.failedCount()) + " failed";
+                        + formatCount(summary.failedCount()) + " failed"
+                        + (summary.unsentCount() == 0 ? "" : ", " + formatCount(summary.unsentCount()) + " not sent");
     }
 
     private static String formatP99(String label, @Nullable LatencySummary summary) {

@@ -3,6 +3,7 @@ package io.relaymem.bench.report;
 import io.relaymem.bench.check.CheckResult;
 import io.relaymem.bench.measure.ClusterSummary;
 import io.relaymem.bench.spi.BackgroundResult;
+import io.relaymem.bench.spi.CpuAssignment;
 import io.relaymem.bench.spi.ReplicaComparison;
 import io.relaymem.bench.workload.Workload;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param correct no answer was wrong, and the replicas are equal or cannot be compared
  * @param withinLimits the run was correct and met both latency limits
+ * @param network null on loopback without a delay
  * @param failures the number of failed requests by cause
  * @param clusters empty unless the target is a fleet
  * @param epochBefore the leader's epoch at the start of the timed part
@@ -25,6 +27,7 @@ public record RunReport(
         boolean withinLimits,
         @Nullable IntervalReport warmup,
         IntervalReport total,
+        @Nullable NetworkReport network,
         Map<String, Long> failures,
         List<EventReport> events,
         List<BackgroundResult> backgroundResults,
@@ -37,12 +40,18 @@ public record RunReport(
         List<SecondReport> timeline) {
     /** The inputs; {@code offeredRate} is 0 for a closed loop. */
     public record Setup(
-            String target, long seed, long offeredRate, int generatorThreads, int cores, Workload workload) {}
+            String target,
+            long seed,
+            long offeredRate,
+            int generatorThreads,
+            int cores,
+            CpuAssignment cpus,
+            Workload workload) {}
 
     /**
      * An action, or the start or end of a burst.
      *
-     * @param recoverySeconds the time until both p99 limits held again, or null if they did not
+     * @param recoverySeconds the time until both p99 limits held in every second before the next event, or null
      * @param interval the seconds from this event to the next
      */
     public record EventReport(

@@ -1,11 +1,15 @@
 package io.relaymem.bench.run;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.relaymem.bench.BenchException;
 import io.relaymem.bench.check.CheckResult;
 import io.relaymem.bench.data.Dataset;
 import io.relaymem.bench.load.LoadGenerator;
 import io.relaymem.bench.load.Traffic;
 import io.relaymem.bench.measure.Measurements;
 import io.relaymem.bench.measure.ResourceUsage;
+import io.relaymem.bench.measure.RoundTripMeter;
+import io.relaymem.bench.measure.RoundTripSummary;
 import io.relaymem.bench.measure.RunData;
 import io.relaymem.bench.report.IntervalReport;
 import io.relaymem.bench.report.ReportBuilder;
@@ -15,6 +19,9 @@ import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Action;
 import io.relaymem.bench.workload.Workload;
 import io.relaymem.bench.workload.Workload.Event;
+import io.relaymem.cluster.CpuSet;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -31,10 +38,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A started target that holds the workload's data, and the runs on it. */
 public final class Benchmark implements AutoCloseable {
+    /** The time between the warm-up and a given start time, in which the last answers arrive. */
+    private static final Duration START_MARGIN = Duration.ofSeconds(2);
+
     private final RunSettings settings;
     private final Workload workload;
     private final Dataset dataset;
     private final Target target;
+    private final CpuSet initialAffinity = CpuSet.readCurrentAffinity();
+    private final int coreCount = Runtime.getRuntime().availableProcessors();
     private final Thread shutdownHook = new Thread(this::releaseResources);
     private final AtomicBoolean released = new AtomicBoolean();
     private volatile @Nullable LoadGenerator generator;
@@ -47,13 +59,14 @@ public final class Benchmark implements AutoCloseable {
                 workload,
                 settings.seed(),
                 "bench-%08x-".formatted(ThreadLocalRandom.current().nextInt()));
-        target = settings.targetFactory().start(workload);
+        target = settings.targetFactory().start(workload, settings.cpus());
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
 
     /** Starts a target, loads the data, applies {@code runs}, and releases the target, also on an interrupt. */
     public static <T> T runOnNewTarget(RunSettings settings, Function<Benchmark, T> runs) {
         try (Benchmark benchmark = new Benchmark(settings)) {
+            settings.cpus().generator().applyToCurrentProcess();
             benchmark.loadMemories();
             return runs.apply(benchmark);
         } catch (CompletionException e) {
@@ -100,8 +113,11 @@ public final class Benchmark implements AutoCloseable {
     public RunReport runWorkload(long rate) {
         // The first status request loads many classes, so it precedes the warm-up.
         var _ = target.findEpoch();
+        RoundTripSummary remoteRoundTrip = RoundTripMeter.measureHandshakes(target.listRemoteNodes());
+        waitForStartTime(Duration.ofSeconds(workload.warmupSeconds()).plus(START_MARGIN));
         IntervalReport warmup = runWarmup(rate);
         Long epochBefore = target.findEpoch().orElse(null);
+        waitForStartTime(Duration.ZERO);
         settings.progress()
                 .accept("Measuring for " + workload.durationSeconds() + " s " + ReportFormatter.formatLoad(rate));
         RunData data;
@@ -116,19 +132,29 @@ public final class Benchmark implements AutoCloseable {
             data = new RunData(
                     measurements,
                     samples,
+                    remoteRoundTrip.count() > 0 ? remoteRoundTrip : supervisor.waitForRoundTrip(),
                     events,
                     target.waitForBackgroundActions(),
                     epochBefore,
                     target.findEpoch().orElse(null));
         }
         RunReport.Setup setup = new RunReport.Setup(
-                target.getName(),
-                settings.seed(),
-                rate,
-                settings.threadCount(),
-                Runtime.getRuntime().availableProcessors(),
-                workload);
+                target.getName(), settings.seed(), rate, settings.threadCount(), coreCount, settings.cpus(), workload);
         return new ReportBuilder(setup, data).buildReport(warmup, checkAnswers(), target.compareReplicas());
+    }
+
+    /** If the settings have a start time, returns {@code leadTime} before it. */
+    private void waitForStartTime(Duration leadTime) {
+        Instant startTime = settings.startTime();
+        if (startTime == null) {
+            return;
+        }
+        Duration remaining = Duration.between(Instant.now(), startTime.minus(leadTime));
+        if (remaining.isNegative()) {
+            throw new BenchException(
+                    "--start-at is " + -remaining.toMillis() + " ms too early for loading and the warm-up");
+        }
+        Uninterruptibles.sleepUninterruptibly(remaining);
     }
 
     CheckResult checkAnswers() {
@@ -172,5 +198,8 @@ public final class Benchmark implements AutoCloseable {
     public void close() {
         releaseResources();
         Runtime.getRuntime().removeShutdownHook(shutdownHook);
+        if (!settings.cpus().generator().isEmpty()) {
+            initialAffinity.applyToCurrentProcess();
+        }
     }
 }

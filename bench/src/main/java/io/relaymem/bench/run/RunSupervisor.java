@@ -3,9 +3,12 @@ package io.relaymem.bench.run;
 import io.relaymem.bench.BenchException;
 import io.relaymem.bench.measure.ResourceMonitor;
 import io.relaymem.bench.measure.ResourceUsage;
+import io.relaymem.bench.measure.RoundTripMeter;
+import io.relaymem.bench.measure.RoundTripSummary;
 import io.relaymem.bench.measure.RunData.AppliedEvent;
 import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Workload.Event;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -15,16 +18,18 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the events of one timed run and samples resource usage, beside the generator threads. */
 final class RunSupervisor implements AutoCloseable {
     private final Target target;
     private final RunSettings settings;
     private final ResourceMonitor monitor;
-    private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor();
+    private final ScheduledExecutorService sampler = Executors.newScheduledThreadPool(2);
     private final ScheduledExecutorService eventExecutor = Executors.newSingleThreadScheduledExecutor();
     private final List<Future<ResourceUsage>> samples = new ArrayList<>();
     private final List<Future<AppliedEvent>> events = new ArrayList<>();
+    private @Nullable Future<RoundTripSummary> roundTrip;
 
     RunSupervisor(Target target, RunSettings settings) {
         this.target = target;
@@ -34,6 +39,10 @@ final class RunSupervisor implements AutoCloseable {
     }
 
     void scheduleTasks(long startNanos) {
+        if (settings.delayed()) {
+            Duration duration = Duration.ofSeconds(settings.workload().durationSeconds());
+            roundTrip = sampler.submit(() -> RoundTripMeter.measureLoopback(duration));
+        }
         for (int second = 1; second <= settings.workload().durationSeconds(); second++) {
             samples.add(sampler.schedule(
                     monitor::sampleUsage, computeDelayNanos(startNanos, second), TimeUnit.NANOSECONDS));
@@ -62,6 +71,12 @@ final class RunSupervisor implements AutoCloseable {
 
     List<ResourceUsage> waitForSamples() {
         return samples.stream().map(RunSupervisor::waitForResult).toList();
+    }
+
+    /** Returns null unless the network is delayed. */
+    @Nullable
+    RoundTripSummary waitForRoundTrip() {
+        return roundTrip == null ? null : waitForResult(roundTrip);
     }
 
     List<AppliedEvent> waitForEvents() {

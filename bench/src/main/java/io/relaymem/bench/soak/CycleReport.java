@@ -31,7 +31,7 @@ record CycleReport(
     }
 
     long countFailedRequests() {
-        return recalls.failedCount() + writes.failedCount();
+        return recalls.failedCount() + writes.failedCount() + recalls.unsentCount() + writes.unsentCount();
     }
 
     NodeUsage findHighestPeak() {

@@ -7,6 +7,7 @@ import io.relaymem.bench.relaymem.ClusterTarget;
 import io.relaymem.bench.report.RunReport;
 import io.relaymem.bench.run.Benchmark;
 import io.relaymem.bench.run.RunSettings;
+import io.relaymem.bench.spi.CpuAssignment;
 import io.relaymem.bench.workload.Action;
 import io.relaymem.bench.workload.Workload;
 import io.relaymem.bench.workload.Workloads;
@@ -62,10 +63,13 @@ final class Soak {
 
     private CycleReport runCycle(int index, Action action, int seconds) {
         RunSettings run = new RunSettings(
-                _ -> ClusterTarget.attachCluster(cluster, ClientProtocol.RESP),
+                (_, _) -> ClusterTarget.attachCluster(cluster, ClientProtocol.RESP),
                 createWorkload(index, action, seconds),
                 settings.seed + index,
                 1,
+                CpuAssignment.SHARED,
+                /* delayed= */ false,
+                /* startTime= */ null,
                 _ -> {});
         try (PeakUsageSampler sampler = new PeakUsageSampler(cluster)) {
             RunReport result = Benchmark.runOnNewTarget(run, benchmark -> benchmark.runWorkload(settings.rate));

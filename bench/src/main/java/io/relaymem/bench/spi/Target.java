@@ -2,6 +2,7 @@ package io.relaymem.bench.spi;
 
 import io.netty.channel.EventLoop;
 import io.relaymem.bench.workload.Action;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
 
@@ -37,6 +38,11 @@ public interface Target extends AutoCloseable {
     /** Returns the leader's epoch or term, which shows whether a run had an election. */
     default Optional<Long> findEpoch() {
         return Optional.empty();
+    }
+
+    /** Returns the nodes that may be on other machines, to which the network's round trip is measured. */
+    default List<InetSocketAddress> listRemoteNodes() {
+        return List.of();
     }
 
     /** Compares the state of all replicas, after the load has ended. */

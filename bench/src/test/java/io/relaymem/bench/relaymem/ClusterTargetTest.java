@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.FreePorts;
+import io.relaymem.cluster.LaunchOptions;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,8 @@ class ClusterTargetTest {
                 .jvmOptions(List.of("-XX:+NoSuchOption"))
                 .build();
 
-        assertThatThrownBy(() -> ClusterTarget.startCluster(parent.resolve("cluster"), options, ClientProtocol.RESP))
+        assertThatThrownBy(() -> ClusterTarget.startCluster(
+                        parent.resolve("cluster"), options, LaunchOptions.DEFAULTS, ClientProtocol.RESP))
                 .hasMessageContaining("NoSuchOption");
 
         assertThat(parent).isEmptyDirectory();

@@ -89,7 +89,7 @@ class SoakTest {
 
     private static CycleReport createCycle(NodeUsage usage, double p99Ms, long failedCount) {
         LatencySummary latency =
-                new LatencySummary(1_000, failedCount, failedCount, 1, p99Ms, p99Ms, p99Ms, 0, p99Ms, 10);
+                new LatencySummary(1_000, failedCount, 0, failedCount, 1, p99Ms, p99Ms, p99Ms, 0, p99Ms, 10);
         return new CycleReport(
                 "restart", true, new CheckResult(1, 1, 1, 1, 0, List.of()), latency, latency, List.of(usage));
     }

@@ -7,8 +7,8 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** The directories and loopback addresses of the five nodes. */
-public record NodeLayout(Path directory, int basePort) {
+/** The directories and loopback addresses of the five nodes, and the CPU count that sizes their event loops. */
+public record NodeLayout(Path directory, int basePort, int machineCpuCount) {
     public static final int NODE_COUNT = 5;
     public static final String HOST = "127.0.0.1";
 

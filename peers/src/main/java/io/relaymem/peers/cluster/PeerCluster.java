@@ -4,6 +4,7 @@ import static io.relaymem.peers.cluster.NodeLayout.NODE_COUNT;
 
 import io.netty.channel.EventLoop;
 import io.relaymem.bench.BenchException;
+import io.relaymem.bench.spi.CpuAssignment;
 import io.relaymem.bench.spi.Driver;
 import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Action;
@@ -33,24 +34,30 @@ public final class PeerCluster implements Target {
     private final Peer peer;
     private final String name;
     private final Workload workload;
+    private final CpuAssignment cpus;
     private final NodeLayout layout;
     private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
 
-    private PeerCluster(Peer peer, String name, Workload workload, int basePort) {
+    private PeerCluster(Peer peer, String name, Workload workload, CpuAssignment cpus, int basePort) {
         this.peer = peer;
         this.name = name;
         this.workload = workload;
+        this.cpus = cpus;
         try {
-            layout = new NodeLayout(Files.createTempDirectory("relaymem-peer-"), basePort);
+            layout = new NodeLayout(
+                    Files.createTempDirectory("relaymem-peer-"),
+                    basePort,
+                    Runtime.getRuntime().availableProcessors());
         } catch (IOException e) {
             throw new BenchException("cannot create the data directory: " + e, e);
         }
     }
 
     /** Returns once a node accepts writes. */
-    public static PeerCluster startCluster(Peer peer, String name, Workload workload, int basePort) {
+    public static PeerCluster startCluster(
+            Peer peer, String name, Workload workload, CpuAssignment cpus, int basePort) {
         workload.events().forEach(event -> requireSupport(peer, event.action()));
-        PeerCluster cluster = new PeerCluster(peer, name, workload, basePort);
+        PeerCluster cluster = new PeerCluster(peer, name, workload, cpus, basePort);
         // The load generator installs its own hook only after this method has returned.
         Thread shutdownHook = new Thread(cluster::close);
         Runtime.getRuntime().addShutdownHook(shutdownHook);
@@ -84,7 +91,7 @@ public final class PeerCluster implements Target {
 
     private Process startNode(int nodeIndex) {
         try {
-            return new ProcessBuilder(peer.prepareCommand(layout, nodeIndex))
+            return new ProcessBuilder(cpus.getNodeCpus(nodeIndex).wrapCommand(peer.prepareCommand(layout, nodeIndex)))
                     .directory(Files.createDirectories(layout.getDataDirectory(nodeIndex))
                             .toFile())
                     .redirectErrorStream(true)

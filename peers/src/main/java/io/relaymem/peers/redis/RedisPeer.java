@@ -57,7 +57,7 @@ public final class RedisPeer implements Peer {
         if (nodeIndex == PRIMARY_INDEX) {
             // Three replicas are the majority that syncs, so no read waits for an fsync on the primary's main thread.
             settings.put("appendfsync", "no");
-            settings.put("io-threads", chooseIoThreadCount());
+            settings.put("io-threads", chooseIoThreadCount(layout));
         } else {
             settings.put("appendfsync", "always");
             settings.put(
@@ -70,9 +70,8 @@ public final class RedisPeer implements Peer {
         return command;
     }
 
-    private static String chooseIoThreadCount() {
-        int count =
-                Math.clamp(Runtime.getRuntime().availableProcessors() / CORES_PER_IO_THREAD, 1, MAX_IO_THREAD_COUNT);
+    private static String chooseIoThreadCount(NodeLayout layout) {
+        int count = Math.clamp(layout.machineCpuCount() / CORES_PER_IO_THREAD, 1, MAX_IO_THREAD_COUNT);
         return System.getenv().getOrDefault("RELAYMEM_REDIS_IO_THREADS", Integer.toString(count));
     }
 

@@ -18,7 +18,7 @@ import io.relaymem.peers.resp.RespCodec;
 import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
 
-/** One process of a hash map that SOFAJRaft replicates. Its arguments are the directory, base port and node index. */
+/** One process of a hash map that SOFAJRaft replicates. Its arguments are a {@link NodeLayout} and the node index. */
 public final class MapNode {
     private static final int CORES_PER_EVENT_LOOP = 8;
 
@@ -27,8 +27,9 @@ public final class MapNode {
     public static void main(String[] arguments) {
         try {
             startNode(
-                    new NodeLayout(Path.of(arguments[0]), Integer.parseInt(arguments[1])),
-                    Integer.parseInt(arguments[2]));
+                    new NodeLayout(
+                            Path.of(arguments[0]), Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2])),
+                    Integer.parseInt(arguments[3]));
         } catch (Exception e) {
             // The library's threads would keep the process alive.
             LoggerFactory.getLogger(MapNode.class).error("cannot start the node", e);
@@ -45,7 +46,7 @@ public final class MapNode {
         MapStateMachine stateMachine = new MapStateMachine(getLeaderFile(layout, nodeIndex));
         Node node = startRaft(layout, nodeIndex, stateMachine);
         ThreadLocal<CommandBatcher> batchers = ThreadLocal.withInitial(() -> new CommandBatcher(node, stateMachine));
-        int loopCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_EVENT_LOOP);
+        int loopCount = Math.ceilDiv(layout.machineCpuCount(), CORES_PER_EVENT_LOOP);
         new ServerBootstrap()
                 .group(new MultiThreadIoEventLoopGroup(loopCount, EpollIoHandler.newFactory()))
                 .channel(EpollServerSocketChannel.class)

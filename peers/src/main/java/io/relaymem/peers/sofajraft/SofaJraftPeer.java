@@ -58,7 +58,10 @@ public final class SofaJraftPeer implements Peer {
         command.addAll(JVM_OPTIONS);
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), MapNode.class.getName()));
         command.addAll(List.of(
-                layout.directory().toString(), Integer.toString(layout.basePort()), Integer.toString(nodeIndex)));
+                layout.directory().toString(),
+                Integer.toString(layout.basePort()),
+                Integer.toString(layout.machineCpuCount()),
+                Integer.toString(nodeIndex)));
         return command;
     }
 

@@ -1,8 +1,10 @@
 package io.relaymem.verification.chaos;
 
 import io.relaymem.cluster.ClusterOptions;
+import io.relaymem.cluster.CpuSet;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
+import io.relaymem.cluster.delay.RoundTripOption;
 import io.relaymem.verification.CheckedRun;
 import io.relaymem.verification.OutputOptions;
 import io.relaymem.verification.ProgressPrinter;
@@ -21,7 +23,9 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The {@code chaos} command. */
 @Command(
@@ -71,13 +75,22 @@ public final class ChaosCommand implements Callable<Integer> {
     private @Nullable Path reportFile;
 
     @Mixin
+    private final RoundTripOption roundTrip = new RoundTripOption();
+
+    @Mixin
     private final OutputOptions output = new OutputOptions();
+
+    @Spec
+    private @Nullable CommandSpec spec;
 
     @Override
     public Integer call() throws IOException {
         output.requireAtLeast("--duration", durationSeconds, 1);
         output.requireAtLeast("--rate", rate, 0);
         output.requireAtLeast("--background-rate", backgroundRate, 0);
+        if (roundTrip.needsRelaunch()) {
+            return roundTrip.relaunchCommand(Objects.requireNonNull(spec).commandLine(), CpuSet.UNRESTRICTED);
+        }
         if (reportFile != null) {
             HtmlReport.requireReplaceable(reportFile);
         }
@@ -93,7 +106,8 @@ public final class ChaosCommand implements Callable<Integer> {
         HtmlReport.writeReport(
                 report,
                 "chaos --seed " + seed + " --duration " + durationSeconds + " --rate " + rate + " --background-rate "
-                        + backgroundRate,
+                        + backgroundRate
+                        + (roundTrip.isEnabled() ? " --round-trip-ms " + roundTrip.getRoundTripMs() : ""),
                 result,
                 timeline);
 

@@ -1,0 +1,82 @@
+package io.relaymem.cluster.delay;
+
+import io.relaymem.cluster.ClusterException;
+import io.relaymem.cluster.CpuSet;
+import io.relaymem.cluster.support.Programs;
+import java.io.IOException;
+import java.net.NetworkInterface;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The first process of a {@link DelayedNetwork}. It routes 127.0.0.0/8 through a TUN device, and forwards packets until
+ * its command exits. Its arguments are the round trip in nanoseconds, its own CPUs, and the command.
+ */
+public final class ForwarderMain {
+    private static final String DEVICE_NAME = "relaymem0";
+    private static final int DEVICE_QUEUE_LENGTH = 16_384;
+
+    private ForwarderMain() {}
+
+    public static void main(String[] arguments) {
+        // Without a forwarder the command would hang, so any failure ends both.
+        Thread.setDefaultUncaughtExceptionHandler((_, error) -> {
+            System.err.println("error: " + (error instanceof ClusterException ? error.getMessage() : error));
+            System.exit(1);
+        });
+        long delayNanos = Long.parseLong(arguments[0]) / 2;
+        CpuSet cpus = CpuSet.parseList(arguments[1]);
+        for (TunQueue queue : createDevice(Math.max(1, cpus.getCpuCount()))) {
+            Thread.ofPlatform()
+                    .name("forwarder")
+                    .daemon()
+                    .start(new PacketForwarder(queue, delayNanos, !cpus.isEmpty()));
+        }
+        List<String> command =
+                CpuSet.readCurrentAffinity().wrapCommand(List.of(arguments).subList(2, arguments.length));
+        cpus.applyToCurrentProcess();
+        System.exit(DelayedNetwork.runChildProcess(command));
+    }
+
+    private static List<TunQueue> createDevice(int queueCount) {
+        try {
+            requireNewNamespace();
+            List<TunQueue> queues = Stream.generate(() -> new TunQueue(DEVICE_NAME))
+                    .limit(queueCount)
+                    .toList();
+            configureRouting();
+            return queues;
+        } catch (IOException e) {
+            throw ClusterException.fromIoFailure("configure the network namespace", e);
+        }
+    }
+
+    /** The routing rules would break any network that is in use. In a new namespace, lo has no address yet. */
+    private static void requireNewNamespace() throws IOException {
+        if (NetworkInterface.getByName("lo") != null) {
+            throw new ClusterException("the packet forwarder must run in a new network namespace");
+        }
+    }
+
+    private static void configureRouting() throws IOException {
+        writeSetting(DEVICE_NAME, "route_localnet", "1");
+        writeSetting(DEVICE_NAME, "accept_local", "1");
+        runIpCommand("link set lo up");
+        runIpCommand("link set %s up mtu %d txqueuelen %d"
+                .formatted(DEVICE_NAME, PacketForwarder.MAX_PACKET_BYTES, DEVICE_QUEUE_LENGTH));
+        runIpCommand("route add 127.0.0.0/8 src 127.0.0.1 dev " + DEVICE_NAME);
+        // Only a packet that arrives from the device is delivered locally. All others take the route above.
+        runIpCommand("rule add priority 1 table local iif " + DEVICE_NAME);
+        runIpCommand("rule del priority 0");
+    }
+
+    private static void writeSetting(String deviceName, String setting, String value) throws IOException {
+        Files.writeString(Path.of("/proc/sys/net/ipv4/conf", deviceName, setting), value);
+    }
+
+    private static void runIpCommand(String arguments) {
+        Programs.runProgram(List.of(("ip " + arguments).split(" ", -1)));
+    }
+}

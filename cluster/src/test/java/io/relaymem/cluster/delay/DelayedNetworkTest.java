@@ -1,0 +1,67 @@
+package io.relaymem.cluster.delay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.apache.commons.io.function.Uncheck;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs assertions inside a delayed network. */
+class DelayedNetworkTest {
+    private static final Duration ROUND_TRIP = Duration.ofMillis(10);
+    private static final int EXPECTED_EXIT_STATUS = 42;
+
+    @Test
+    @Timeout(120)
+    void delaysPacketsWithoutChangingThem(@TempDir Path directory) throws Exception {
+        Path outputFile = directory.resolve("output");
+        List<String> command = DelayedNetwork.buildJavaCommand(EchoScenario.class, List.of());
+        Process process = new ProcessBuilder(new DelayedNetwork(ROUND_TRIP).wrapCommand(command))
+                .redirectErrorStream(true)
+                .redirectOutput(outputFile.toFile())
+                .start();
+        try {
+            assertThat(process.waitFor()).as(Files.readString(outputFile)).isEqualTo(EXPECTED_EXIT_STATUS);
+        } finally {
+            process.destroy();
+        }
+    }
+
+    static final class EchoScenario {
+        /** Exceeds the forwarder's ring buffer. */
+        private static final int TRANSFER_BYTES = 80 << 20;
+
+        public static void main(String[] arguments) throws IOException {
+            try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.2"));
+                    Socket client = new Socket(listener.getInetAddress(), listener.getLocalPort());
+                    Socket server = listener.accept()) {
+                for (int value = 0; value < 20; value++) {
+                    long startNanos = System.nanoTime();
+                    client.getOutputStream().write(value);
+                    server.getOutputStream().write(server.getInputStream().read());
+                    int echo = client.getInputStream().read();
+                    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(ROUND_TRIP);
+                    assertThat(echo).isEqualTo(value);
+                }
+                byte[] payload = new byte[TRANSFER_BYTES];
+                new SplittableRandom(1).nextBytes(payload);
+                Thread.startVirtualThread(
+                        () -> Uncheck.run(() -> client.getOutputStream().write(payload)));
+                assertThat(Arrays.mismatch(server.getInputStream().readNBytes(TRANSFER_BYTES), payload))
+                        .isEqualTo(-1);
+            }
+            System.exit(EXPECTED_EXIT_STATUS);
+        }
+    }
+}
