@@ -69,3 +69,11 @@
     - in: engine.WriteApplier
       from: "isUnchanged && !state.canAddBytes(fingerprintBytes)"
       to: "false"
+
+- name: recent_step_trusted_for_eviction
+  rule: A recent forward step of the clocks does not make the time of a request id past
+  test: scenario.LateRetryTest#idsEvictedDuringAClockStepDoNotBlockTheirTime
+  edits:
+    - in: engine.store.EvictionPolicy
+      from: "Math.min(wallClockMs, stableWallClockMs)"
+      to: "wallClockMs"

@@ -5,6 +5,7 @@ import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.EvictionPolicy;
 import io.relaymem.engine.store.FirstResult;
 import io.relaymem.engine.store.RequestIdTable;
+import io.relaymem.engine.store.WallOffset;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +20,7 @@ record WriteApplier(EngineState state, long epoch, long index, long timestampMs)
             return createResult(WriteStatus.INVALID_COMMAND, 0);
         }
         RequestIdTable requestIds = state.getRequestIds();
-        EvictionPolicy policy = new EvictionPolicy(
-                state.getSettings(), timestampMs, state.getWallOffset().toWallClockMs(timestampMs));
+        EvictionPolicy policy = createEvictionPolicy();
         FirstResult first = requestIds.findResult(command);
         if (command.version() != Command.VERSION_2) {
             requestIds.evictResults(command, index, policy);
@@ -57,13 +57,20 @@ record WriteApplier(EngineState state, long epoch, long index, long timestampMs)
         return createResult(status, transaction.getCount());
     }
 
-    private WriteStatus admitRequestId(long requestTimeMs) {
-        RequestIdTable requestIds = state.getRequestIds();
+    private EvictionPolicy createEvictionPolicy() {
+        WallOffset offset = state.getWallOffset();
+        return new EvictionPolicy(
+                state.getSettings(),
+                timestampMs,
+                offset.toWallClockMs(timestampMs),
+                timestampMs + offset.getStableOffsetMs(timestampMs));
+    }
 
+    private WriteStatus admitRequestId(long requestTimeMs) {
         if (requestTimeMs > state.getWallOffset().toLatestWallClockMs(timestampMs) + MAX_REQUEST_TIME_LEAD_MS) {
             return WriteStatus.REQUEST_ID_IN_FUTURE;
         }
-        return requestIds.getResultCount() < state.getSettings().maxRequestIdCount()
+        return state.getRequestIds().getResultCount() < state.getSettings().maxRequestIdCount()
                 ? WriteStatus.OK
                 : WriteStatus.OVERLOADED;
     }

@@ -14,9 +14,14 @@ import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An evicted UUIDv7 never applies again, and wrong clocks do not make the engine refuse the ids of correct ones. */
 final class EvictedUuidTest {
+    /** After this long, the engine takes a stepped wall clock as correct. */
+    private static final long TRUSTED_STEP_AGE_MS = 60 * MINUTE_MS;
+
     /** With these limits, every result past its retention is evicted, and only a future time is deferred. */
     @AutoClose
     private final RequestIdDriver driver =
@@ -67,6 +72,7 @@ final class EvictedUuidTest {
     void keepsTheGapWithTheTrueTimeOpenAlthoughItIsTheShortest() {
         applyWeeklyWrites(20);
         driver.setWallOffsetMs(DAY_MS);
+        driver.log.nowMs += TRUSTED_STEP_AGE_MS;
         driver.applyNewWrites(3);
         driver.evictResults(3);
         driver.setWallOffsetMs(0);
@@ -75,19 +81,23 @@ final class EvictedUuidTest {
                 .isEqualTo(OK);
     }
 
-    @Test
-    void idsEvictedAfterClockCorrectionRefuseNoNewIdWhenTheirTimeComes() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void idsOfAShortClockStepRefuseNoNewIdWhenTheirTimeComes(boolean isEvictedDuringStep) {
         driver.setWallOffsetMs(DAY_MS);
         long wrongTimeMs = driver.getWallClockMs();
-        List<String> futureIds = driver.applyNewWrites(100);
+        List<String> futureIds = driver.applyNewWrites(50);
+        if (isEvictedDuringStep) {
+            driver.evictResults(50);
+        }
         driver.setWallOffsetMs(0);
-        driver.evictResults(100);
+        driver.evictResults(50);
         driver.reloadSnapshot();
         driver.log.nowMs = wrongTimeMs;
 
         driver.applyNewWrites(100);
         assertThat(futureIds).map(driver::applyForget).containsOnly(REQUEST_ID_EXPIRED);
-        driver.log.nowMs += 11 * MINUTE_MS;
+        driver.log.nowMs += 20 * MINUTE_MS;
         assertThat(futureIds).map(driver::applyForget).containsOnly(REQUEST_ID_EXPIRED);
         assertThat(driver.getStatistics().requestIdBytes()).isZero();
     }
@@ -108,9 +118,10 @@ final class EvictedUuidTest {
     }
 
     @Test
-    void idsEvictedWhileClocksAreAheadRefuseNoNewIdWhenTheirTimeComes() {
+    void lastIdsOfALongClockStepRefuseNoNewIdWhenTheirTimeComes() {
         try (RequestIdDriver small = new RequestIdDriver(EngineOptions.of(2, 1 << 20))) {
             small.setWallOffsetMs(DAY_MS);
+            small.log.nowMs += TRUSTED_STEP_AGE_MS;
             long wrongTimeMs = small.getWallClockMs();
             List<String> futureIds = small.applyNewWrites(3_000);
             small.evictResults(3_000);

@@ -9,8 +9,9 @@ import io.relaymem.engine.format.Settings;
  *
  * @param timestampMs the entry's timestamp, which measures retentions
  * @param wallClockMs the cluster's wall clock at the entry, which is compared with the times in UUIDv7 ids
+ * @param stableWallClockMs that clock without a recent step, which may yet be reverted
  */
-public record EvictionPolicy(Settings settings, long timestampMs, long wallClockMs) {
+public record EvictionPolicy(Settings settings, long timestampMs, long wallClockMs, long stableWallClockMs) {
     /**
      * A partition identifies at least this many of its last ids exactly, however small max-memory is. That costs up to
      * 8 MiB in all, and makes as many writes harmless while all clocks are ahead, which the cluster cannot detect.
@@ -19,6 +20,9 @@ public record EvictionPolicy(Settings settings, long timestampMs, long wallClock
 
     /** Scales {@link #MIN_EXACT_ID_COUNT} down for a table with a lower {@code maxRequestIdCount} than the default. */
     private static final int MAX_IDS_PER_EXACT_ID = 4_096;
+
+    /** 128 MiB in each partition. */
+    private static final int MAX_DEFERRED_COUNT = 1 << 22;
 
     /** Returns how many results all partitions keep beyond their retention: a tenth of max-memory. */
     long getResultCapacity() {
@@ -36,7 +40,7 @@ public record EvictionPolicy(Settings settings, long timestampMs, long wallClock
     }
 
     long getMaxDeferredCount() {
-        return settings.maxRequestIdCount();
+        return Math.min(MAX_DEFERRED_COUNT, settings.maxRequestIdCount());
     }
 
     boolean isResultRetentionOver(long writtenAtMs) {
@@ -49,6 +53,7 @@ public record EvictionPolicy(Settings settings, long timestampMs, long wallClock
 
     /** Returns whether even a client that is half a retention behind has passed the second of {@code requestTimeMs}. */
     boolean isPast(long requestTimeMs) {
-        return requestTimeMs + MS_PER_SECOND <= wallClockMs - settings.requestIdRetentionMs() / 2;
+        return requestTimeMs + MS_PER_SECOND
+                <= Math.min(wallClockMs, stableWallClockMs) - settings.requestIdRetentionMs() / 2;
     }
 }

@@ -88,6 +88,19 @@ class LateRetryTest extends Scenario {
         assertThat(applyWrite(createUuid7(0), FORGET)).isEqualTo(OK);
     }
 
+    @Test
+    void idsEvictedDuringAClockStepDoNotBlockTheirTime() {
+        script.getCluster().getNodes().forEach(node -> node.getClock().setWallClockOffsetMs(20_000));
+        script.runFor(SECOND);
+        String timelyId = createUuid7(20_000);
+        assertThat(applyWrite(createUuid7(20_000), FORGET)).isEqualTo(OK);
+        evictResults();
+        script.getCluster().getNodes().forEach(node -> node.getClock().setWallClockOffsetMs(0));
+        script.runFor(16 * SECOND);
+
+        assertThat(applyWrite(timelyId, FORGET)).isEqualTo(OK);
+    }
+
     private void evictResults() {
         script.runFor(3 * SECOND);
         for (int count = 0; count < 30; count++) {
