@@ -253,7 +253,7 @@ public final class MemoryEngine implements AutoCloseable {
                     "index " + index + " is not above the applied index " + getAppliedIndex());
         }
         snapshots.releaseFinishedSnapshot();
-        // A write frees more than it stores, so garbage cannot take the memory in use beyond max-memory.
+        // A write frees more than it stores, so garbage does not accumulate on a node that is never idle.
         current.getMemories().freeGarbage(2L * commandLength, RECLAIMED_BYTES_PER_ENTRY + 2L * commandLength);
         current.getRequestIds().freeDiscardedPages(RECLAIMED_BYTES_PER_ENTRY);
         current.getMemories().compactForWrite(commandLength);

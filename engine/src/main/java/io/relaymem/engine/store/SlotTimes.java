@@ -41,6 +41,7 @@ public final class SlotTimes {
      *
      * @param nextExpiryMs the earliest expiry time of a memory that remains in any slot
      */
+    @SuppressWarnings("ReferenceEquality") // A page is copied only while both instances share it.
     SlotTimes advanceSlots(long entryIndex, int[] slots, long timeMs, long nextExpiryMs) {
         long[][] newPages = pages.clone();
         for (int slot : slots) {
