@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An entry of the history as one node applied it. {@code index} and {@code epoch} are those that clients see.
  *
+ * @param historyIndex the number of entries up to this one
  * @param key the namespace hash of a write, or the token of a control entry
  * @param write null unless {@code type} is {@code WRITE}
  * @param expirySlots empty unless {@code type} is {@code EXPIRE}
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record AppliedEntry(
         long index,
+        long historyIndex,
         long epoch,
         Position position,
         EntryType type,

@@ -2,6 +2,9 @@ package io.relaymem.simulator.cluster;
 
 import io.relaymem.simulator.disk.DiskImage;
 import io.relaymem.simulator.disk.SimulatedDisk;
+import io.relaymem.storage.NodeStorage;
+import io.relaymem.storage.snapshot.BackupInstaller;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Injects faults into one node's disk, and remembers them until a process start has recovered from them. */
@@ -81,6 +84,21 @@ public final class NodeDisk {
             wiped = false;
             remounted = true;
         }
+    }
+
+    /** Initializes the node again before its first start, from {@code backup} or without one. */
+    public void reformat(@Nullable SimulatedBackup backup) {
+        device.wipe();
+        device.removeWitness();
+        NodeStorage.formatDirectory(device, node.getStorageConfig(), directory -> {
+            if (backup != null) {
+                BackupInstaller.installSnapshot(directory, backup.snapshot(), sink -> {
+                    for (byte[] chunk : backup.chunks()) {
+                        sink.writeChunk(ByteBuffer.wrap(chunk));
+                    }
+                });
+            }
+        });
     }
 
     /** Flips one durable bit, also under a running process. */

@@ -103,6 +103,7 @@ record ObservedStateMachine(SimulatedNode node, StateMachine engine) implements 
                         node,
                         new AppliedEntry(
                                 index,
+                                applied.getHistoryIndex(),
                                 applied.getClientEpoch(),
                                 position,
                                 entry.getType(),

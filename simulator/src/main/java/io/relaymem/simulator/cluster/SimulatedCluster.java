@@ -43,6 +43,7 @@ public final class SimulatedCluster implements AutoCloseable {
     private final List<Attempt<?>> attempts = new ArrayList<>();
     private final List<AppliedEntry> history = new ArrayList<>();
     private @Nullable AppliedEntry fenceEntry;
+    private @Nullable SimulatedRestore restore;
 
     /** Formats the disks. Add the observers, then call {@link #startNodes}. */
     public SimulatedCluster(ClusterSettings settings, SeededRandom random) {
@@ -67,8 +68,28 @@ public final class SimulatedCluster implements AutoCloseable {
         observers.removeIf(type::isInstance);
     }
 
+    /** Initializes every node from a backup. It must be the first call. */
+    public void restoreBackup(SimulatedRestore newRestore) {
+        restore = newRestore;
+        events.runFor(newRestore.startNanos());
+        nodes.forEach(node -> node.getDisk().reformat(newRestore.backup()));
+    }
+
+    public @Nullable SimulatedRestore getRestore() {
+        return restore;
+    }
+
+    /** Returns whether an earlier cluster committed {@code entry}. */
+    public boolean isFromBackup(AppliedEntry entry) {
+        return restore != null
+                && entry.historyIndex() <= restore.backup().history().size();
+    }
+
     /** Starts every node that has no process. */
     public void startNodes() {
+        if (restore != null && history.isEmpty()) {
+            restore.backup().history().forEach(this::appendToHistory);
+        }
         nodes.forEach(SimulatedNode::startProcess);
     }
 
@@ -132,9 +153,14 @@ public final class SimulatedCluster implements AutoCloseable {
                 : own.merge(peers.getFirst().getNodeId(), peers.getFirst().getGeneration());
     }
 
-    /** Returns each entry as the first node applied it. The entry with index i is element i - 1. */
+    /** Returns each entry as the first node applied it. The entry with history index i is element i - 1. */
     public List<AppliedEntry> getHistory() {
         return history;
+    }
+
+    /** Returns the client index of the entry with {@code historyIndex}, or 0 if that is not positive. */
+    public long getClientIndex(int historyIndex) {
+        return historyIndex <= 0 ? 0 : history.get(historyIndex - 1).index();
     }
 
     /** Returns the fence's entry in the history, or null if no node has applied it. */
@@ -191,16 +217,21 @@ public final class SimulatedCluster implements AutoCloseable {
 
     void recordApplied(SimulatedNode node, AppliedEntry entry) {
         notifyObservers(observer -> observer.onApplied(node, entry));
-        if (entry.index() <= history.size()) {
+        if (entry.historyIndex() <= history.size()) {
             return;
-        }
-        history.add(entry);
-        if (entry.type() == EntryType.FENCE && fenceEntry == null) {
-            fenceEntry = entry;
         }
         if (entry.write() != null) {
             entry.write().attempt().getCommittedEntries().add(entry);
         }
+        appendToHistory(entry);
+    }
+
+    private void appendToHistory(AppliedEntry entry) {
+        history.add(entry);
+        if (entry.type() == EntryType.FENCE && fenceEntry == null) {
+            fenceEntry = entry;
+        }
+
         notifyObservers(observer -> observer.onCommitted(entry));
     }
 

@@ -104,6 +104,9 @@ public final class CoverageRecorder implements ClusterObserver {
     public void onSnapshotLoaded(SimulatedNode node, SnapshotMetadata snapshot, long digest) {
         boolean isDownload = startedNodes.contains(node);
         coverage.recordState(isDownload ? RareState.SNAPSHOT_INSTALLED : RareState.STARTED_FROM_SNAPSHOT);
+        recordIf(
+                isDownload && snapshot.numbering().lostRanges().size() > 1,
+                RareState.SNAPSHOT_INSTALLED_AFTER_TWO_RESTORES);
         boolean crossesFence = snapshot.fence() != null && nodesWithAppliedFence.add(node);
         recordIf(isDownload && crossesFence, RareState.SNAPSHOT_INSTALLED_ACROSS_FENCE);
     }
@@ -141,16 +144,23 @@ public final class CoverageRecorder implements ClusterObserver {
     @Override
     public void onApplied(SimulatedNode node, AppliedEntry entry) {
         recordExpiry(node, entry);
+        if (entry.type() == EntryType.INDEX_JUMP) {
+            coverage.recordState(
+                    entry.position().layer() == Layer.LEGACY
+                            ? RareState.INDEX_JUMP_IN_LEGACY_LAYER
+                            : RareState.INDEX_JUMP_IN_RAFT);
+        }
         LayerState legacy = node.getState().getLayer(Layer.LEGACY);
         recordIf(
-                entry.index() > cluster.getHistory().size()
+                entry.historyIndex() > cluster.getHistory().size()
                         && entry.position().layer() == Layer.LEGACY
-                        && entry.index() > legacy.getCommitIndex(),
+                        && entry.historyIndex() > legacy.getCommitIndex(),
                 RareState.LEGACY_ENTRY_COMMITTED_BY_FENCE);
         if (entry.type() == EntryType.FENCE) {
             nodesWithAppliedFence.add(node);
             coverage.recordState(RareState.FENCE_COMMITTED);
-            recordIf(legacy.getLog().getLastIndex() >= entry.index(), RareState.LEGACY_ENTRY_DISCARDED_BY_FENCE);
+            recordIf(entry.index() > entry.historyIndex(), RareState.FENCE_AFTER_RESTORE);
+            recordIf(legacy.getLog().getLastIndex() >= entry.historyIndex(), RareState.LEGACY_ENTRY_DISCARDED_BY_FENCE);
             recordIf(
                     !Objects.equals(lastAppendedFence, node.getState().getFence()),
                     RareState.EARLIER_FENCE_COMMITTED_AFTER_SECOND);
@@ -205,6 +215,7 @@ public final class CoverageRecorder implements ClusterObserver {
             recordIf(recall.getNode().getEngine().hasGarbage(), RareState.RECALL_SERVED_BEFORE_FREEING);
             recordIf(recall.getNode().getView().phase() == Phase.SEALING, RareState.RECALL_SERVED_WHILE_SEALING);
         } else if (attempt.getOutcome() instanceof RecallAttempt.Refused(Refusal refusal)) {
+            recordIf(refusal == Refusal.INDEX_LOST, RareState.RECALL_REFUSED_AS_LOST);
             recordIf(refusal == Refusal.REPLICA_BEHIND, RareState.RECALL_REFUSED_AS_BEHIND);
         } else if (attempt instanceof MigrationAttempt command) {
             recordIf(command.getStep() == MigrationStep.ABORT && command.isDone(), RareState.MIGRATION_ABORTED);

@@ -35,9 +35,9 @@ final class FenceEndsLegacy extends Invariant {
         maxLegacyCommitIndex =
                 Math.max(maxLegacyCommitIndex, state.getLayer(Layer.LEGACY).getCommitIndex());
         AppliedEntry committedFence = cluster.getFenceEntry();
-        if (committedFence != null && maxLegacyCommitIndex >= committedFence.index()) {
+        if (committedFence != null && maxLegacyCommitIndex >= committedFence.historyIndex()) {
             throw createViolation("the legacy layer committed index " + maxLegacyCommitIndex
-                    + ", but the fence has index " + committedFence.index());
+                    + ", but the fence has index " + committedFence.historyIndex());
         }
         Fence fence = state.getFence();
         if (fence != null && !state.getHardState().sealed()) {

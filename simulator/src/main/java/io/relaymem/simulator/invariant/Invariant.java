@@ -2,6 +2,7 @@ package io.relaymem.simulator.invariant;
 
 import io.relaymem.simulator.cluster.ClusterObserver;
 import io.relaymem.simulator.cluster.SimulatedCluster;
+import io.relaymem.simulator.cluster.SimulatedRestore;
 import io.relaymem.simulator.model.MemoryModel;
 import java.util.List;
 
@@ -32,6 +33,10 @@ public abstract class Invariant implements ClusterObserver {
                         new TimestampsCountElapsedTime(cluster),
                         new CorrectDiskDiagnosis())
                 .forEach(cluster::addObserver);
+        SimulatedRestore restore = cluster.getRestore();
+        if (restore != null) {
+            cluster.addObserver(new LostIndexesStayUnused(cluster, restore));
+        }
     }
 
     final InvariantViolation createViolation(String detail) {

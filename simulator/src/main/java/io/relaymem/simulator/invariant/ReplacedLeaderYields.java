@@ -1,5 +1,6 @@
 package io.relaymem.simulator.invariant;
 
+import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.simulator.cluster.AppliedEntry;
 import io.relaymem.simulator.cluster.SimulatedCluster;
@@ -16,12 +17,20 @@ final class ReplacedLeaderYields extends Invariant {
     /** For each epoch in the history, every node's monotonic time when its first entry was applied. */
     private final TreeMap<Long, Map<SimulatedNode, Long>> startNanosByEpoch = new TreeMap<>();
 
+    private Position lastPosition = Position.ORIGIN;
+
     ReplacedLeaderYields(SimulatedCluster cluster) {
         this.cluster = cluster;
     }
 
     @Override
     public void onCommitted(AppliedEntry entry) {
+        Position previous = lastPosition;
+        lastPosition = entry.position();
+        // A jump raises the epoch, but replaces no leader.
+        if (previous.layer() == lastPosition.layer() && previous.epoch() == lastPosition.epoch()) {
+            return;
+        }
         startNanosByEpoch.computeIfAbsent(
                 entry.epoch(),
                 _ -> cluster.getMachines().stream()

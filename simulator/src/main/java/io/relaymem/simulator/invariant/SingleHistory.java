@@ -1,5 +1,6 @@
 package io.relaymem.simulator.invariant;
 
+import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.simulator.cluster.AppliedEntry;
@@ -29,26 +30,31 @@ final class SingleHistory extends Invariant {
     @Override
     public void onApplied(SimulatedNode node, AppliedEntry entry) {
         long expectedIndex = appliedIndexes.merge(node, 1L, Long::sum);
-        if (entry.index() != expectedIndex) {
-            throw createViolation(node + " applied index " + entry.index() + ", expected " + expectedIndex);
+        if (entry.historyIndex() != expectedIndex) {
+            throw createViolation(node + " applied index " + entry.historyIndex() + ", expected " + expectedIndex);
         }
-        if (entry.index() <= history.size() && !getEntry(entry.index()).equals(entry)) {
-            throw createViolation(node + " applied " + entry + ", but the history has " + getEntry(entry.index()));
+        if (entry.historyIndex() <= history.size()
+                && !getEntry(entry.historyIndex()).equals(entry)) {
+            throw createViolation(
+                    node + " applied " + entry + ", but the history has " + getEntry(entry.historyIndex()));
         }
     }
 
     @Override
     public void onCommitted(AppliedEntry entry) {
-        if (entry.index() == 1) {
+        if (entry.historyIndex() == 1) {
             return;
         }
-        AppliedEntry previous = getEntry(entry.index() - 1);
+        AppliedEntry previous = getEntry(entry.historyIndex() - 1);
         boolean hasNewAuthority =
                 entry.position().layer() != previous.position().layer()
                         || entry.position().epoch() != previous.position().epoch();
-        boolean isEpochValid = hasNewAuthority ? entry.epoch() > previous.epoch() : entry.epoch() == previous.epoch();
-        if (!isEpochValid || entry.timestampMs() < previous.timestampMs()) {
-            throw createViolation("the epoch or timestamp of " + entry + " cannot follow " + previous);
+        boolean isJump = entry.type() == EntryType.INDEX_JUMP;
+        boolean isIndexValid = isJump ? entry.index() > previous.index() : entry.index() == previous.index() + 1;
+        boolean isEpochValid =
+                hasNewAuthority || isJump ? entry.epoch() > previous.epoch() : entry.epoch() == previous.epoch();
+        if (!isIndexValid || !isEpochValid || entry.timestampMs() < previous.timestampMs()) {
+            throw createViolation("the index, epoch or timestamp of " + entry + " cannot follow " + previous);
         }
     }
 
@@ -61,13 +67,14 @@ final class SingleHistory extends Invariant {
 
     @Override
     public void onSnapshotLoaded(SimulatedNode node, SnapshotMetadata snapshot, long digest) {
-        long index = snapshot.getClientIndex();
+        long index = snapshot.getHistoryIndex();
         appliedIndexes.put(node, index);
         if (index > history.size()) {
             throw createViolation(node + " loaded " + snapshot + ", but the history ends at " + history.size());
         }
         AppliedEntry entry = getEntry(index);
         if (digest != entry.digest()
+                || snapshot.getClientIndex() != entry.index()
                 || !snapshot.position().equals(entry.position())
                 || snapshot.timestampMs() != entry.timestampMs()) {
             throw createViolation(

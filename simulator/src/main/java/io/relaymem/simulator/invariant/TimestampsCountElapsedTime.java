@@ -72,7 +72,7 @@ final class TimestampsCountElapsedTime extends Invariant {
         hadDecisiveFaultyClock |= faultyCount > 0
                 && (countClocks(clock -> clock.readAnchor() == null) > 0
                         || (cluster.getNodes().size() == 3 && countClocks(NodeClock::hasBeenStepped) > 0));
-        if (entry.write() == null) {
+        if (entry.write() == null || cluster.isFromBackup(entry)) {
             return;
         }
         int toleratedCount = hadDecisiveFaultyClock ? 0 : 1;

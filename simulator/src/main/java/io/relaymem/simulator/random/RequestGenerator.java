@@ -99,7 +99,7 @@ final class RequestGenerator {
     }
 
     private long drawRecentIndex() {
-        return Math.max(0, cluster.getHistory().size() - random.nextInt(4));
+        return cluster.getClientIndex(cluster.getHistory().size() - random.nextInt(4));
     }
 
     private byte[] drawId() {

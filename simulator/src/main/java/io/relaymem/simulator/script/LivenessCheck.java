@@ -163,7 +163,7 @@ public final class LivenessCheck {
                     || !view.servesRecalls()
                     || view.quorumProblem() != null
                     || node.getEngine().getAppliedIndex()
-                            != cluster.getHistory().size()) {
+                            != cluster.getClientIndex(cluster.getHistory().size())) {
                 return false;
             }
         }
