@@ -7,11 +7,7 @@ public interface SummarySection {
     /** The ordinals are stored in snapshots. */
     enum Id {
         REQUEST_IDS,
-        CLOCK,
-        EXPIRY,
-        PAGING,
-        SKIPPED_INDEXES,
-        CONTROL
+        CLOCK
     }
 
     byte[] encodeSection();
