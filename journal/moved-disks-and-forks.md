@@ -58,3 +58,6 @@ Neither was timed.
 
 - A node could never become less than current while it ran, so nothing refused its waiting recalls. Seeds 9, 521 and 607 of the
   first 1,000 found recalls that a demoted node answered.
+- Five older mutations survived, because disk generations discard the same reply in their schedules: three of the confirmation
+  round and two of machine generations. Each now removes disk generations too. The older rules stay, since we have not shown
+  that they are redundant in every schedule.

@@ -120,7 +120,7 @@
 
 - name: snapshot_without_history
   rule: A snapshot keeps the leader history
-  test: scenario.ForkTest#nodeDownloadsNoSnapshotBeforeItHasAppliedItsOwnLog
+  test: scenario.ForkTest#downloadedSnapshotKeepsTheLeaderHistoryAcrossARestart
   edits:
     - in: consensus.state.AppliedState
       from: "history = snapshot.history();"

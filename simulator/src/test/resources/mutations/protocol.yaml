@@ -26,6 +26,10 @@
     - in: consensus.election.QuorumRound
       from: "enterStage(Stage.CONFIRMING);"
       to: "if (kind == RoundKind.SEAL) { onQuorumConfirmed(); return; } enterStage(Stage.CONFIRMING);"
+    # Disk generations discard the same reply in this schedule.
+    - in: consensus.recovery.DiskGenerationTracker
+      from: "DiskGenerations.createSuccessor(recordedGeneration, context.incarnation())"
+      to: "recordedGeneration"
 
 - name: seal_on_appended_intent
   rule: Sealing starts only after the intent is applied
@@ -149,6 +153,10 @@
     - in: consensus.election.QuorumRound
       from: "enterStage(Stage.CONFIRMING);"
       to: "if (kind == RoundKind.GRANT) { onQuorumConfirmed(); return; } enterStage(Stage.CONFIRMING);"
+    # Disk generations discard the same reply in this schedule.
+    - in: consensus.recovery.DiskGenerationTracker
+      from: "DiskGenerations.createSuccessor(recordedGeneration, context.incarnation())"
+      to: "recordedGeneration"
 
 - name: confirmation_by_any_incarnation
   rule: The process that replied must confirm
@@ -157,6 +165,10 @@
     - in: consensus.election.QuorumRound
       from: "|| reply.incarnation != incarnation"
       to: ""
+    # Disk generations discard the same reply in this schedule.
+    - in: consensus.recovery.DiskGenerationTracker
+      from: "DiskGenerations.createSuccessor(recordedGeneration, context.incarnation())"
+      to: "recordedGeneration"
 
 - name: no_vote_confirmation
   rule: Votes count only after a second round
@@ -616,6 +628,10 @@
     - in: consensus.recovery.Replacements
       from: "return !known.getGeneration(envelope.sender())"
       to: "return true || !known.getGeneration(envelope.sender())"
+    # Disk generations discard the same reply in this schedule.
+    - in: consensus.recovery.DiskGenerationTracker
+      from: "DiskGenerations.createSuccessor(recordedGeneration, context.incarnation())"
+      to: "recordedGeneration"
 
 - name: superseded_barrier_reply_stays
   rule: A replaced machine's counted barrier reply is discarded
@@ -656,6 +672,10 @@
     - in: consensus.recovery.RecoveredState
       from: "stored.merge(configured)"
       to: "configured"
+    # Disk generations discard the same reply in this schedule.
+    - in: consensus.recovery.DiskGenerationTracker
+      from: "DiskGenerations.createSuccessor(recordedGeneration, context.incarnation())"
+      to: "recordedGeneration"
 
 - name: replacement_trusts_old_disk
   rule: A replacement starts stale, whatever its disk holds

@@ -102,6 +102,20 @@ class ForkTest extends Scenario {
     }
 
     @Test
+    void downloadedSnapshotKeepsTheLeaderHistoryAcrossARestart() {
+        useSettings(FREQUENT_SNAPSHOTS);
+        script.enterRaftPhase(A);
+        commitWrites(A, 60);
+        restartWithEmptyDisk(C);
+        waitUntilCurrent(C, LEGACY);
+
+        getNode(C).restartProcess(CrashKind.PROCESS);
+
+        assertThat(getState(C).getApplied().getHistory())
+                .isEqualTo(getState(A).getApplied().getHistory());
+    }
+
+    @Test
     void nodeDownloadsNoSnapshotBeforeItHasAppliedItsOwnLog() {
         useSettings(FREQUENT_SNAPSHOTS);
         script.enterRaftPhase(A);
