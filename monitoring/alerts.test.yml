@@ -293,3 +293,18 @@ tests:
             exp_annotations:
               summary: The median wall clock was stepped by more than 1 s in the last hour.
       - { alertname: RelaymemClocksStepped, eval_time: 75m }
+
+  - interval: 30s
+    input_series:
+      - series: relaymem_tokens_file_invalid{cluster="c1", instance="n1"}
+        values: 0x19 1x19
+      - series: relaymem_tokens_file_outdated{cluster="c1", instance="n1"}
+        values: 0x39
+    alert_rule_test:
+      - { alertname: RelaymemTokensFileNotCurrent, eval_time: 9m }
+      - alertname: RelaymemTokensFileNotCurrent
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: { severity: warning, cluster: c1, instance: n1 }
+            exp_annotations:
+              summary: The node cannot load its tokens file, or that file lists a revoked token.

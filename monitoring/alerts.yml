@@ -170,3 +170,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: An fsync takes more than 10 ms on average.
+
+  - name: relaymem-security
+    rules:
+      - alert: RelaymemTokensFileNotCurrent
+        expr: relaymem_tokens_file_invalid + relaymem_tokens_file_outdated > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The node cannot load its tokens file, or that file lists a revoked token.
