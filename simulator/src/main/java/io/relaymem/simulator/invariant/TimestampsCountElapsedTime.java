@@ -11,7 +11,6 @@ import io.relaymem.simulator.cluster.WriteAttempt;
 import io.relaymem.simulator.event.EventQueue;
 import java.util.IdentityHashMap;
 import java.util.LongSummaryStatistics;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 
@@ -26,8 +25,8 @@ final class TimestampsCountElapsedTime extends Invariant {
     /** The cluster time minus the true time, at each moment at which a leader took the time from the wall clocks. */
     private final LongSummaryStatistics originsMs = new LongSummaryStatistics();
 
-    private final Map<Attempt<?>, Long> submissionTimesMs = new IdentityHashMap<>();
-    private final Map<SimulatedNode, Long> anchoringTimesMs = new IdentityHashMap<>();
+    private final IdentityHashMap<Attempt<?>, Long> submissionTimesMs = new IdentityHashMap<>();
+    private final IdentityHashMap<SimulatedNode, Long> anchoringTimesMs = new IdentityHashMap<>();
 
     /** Whether a faulty monotonic clock may have been the only anchor, or one of two while a wall clock was wrong. */
     private boolean hadDecisiveFaultyClock;
