@@ -1,6 +1,7 @@
 package io.relaymem.server;
 
 import io.netty.channel.Channel;
+import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.request.ClientBudget;
 import io.relaymem.server.request.RequestProcessor;
 import java.time.Duration;
@@ -45,9 +46,9 @@ final class GracefulStop {
     void drainNode() {
         resignLeadership();
         clientListeners.forEach(listener -> listener.close().awaitUninterruptibly(POLL_INTERVAL.toMillis()));
-        long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+        long deadlineNanos = MonotonicClock.getNanos() + DRAIN_TIMEOUT.toNanos();
         // Repeated, because a connection that was just accepted may not have reached its loop yet.
-        while (budget.getConnectionCount() > 0 && System.nanoTime() - deadlineNanos < 0) {
+        while (budget.getConnectionCount() > 0 && MonotonicClock.getNanos() - deadlineNanos < 0) {
             processors.forEach(processor -> processor.getLoop().execute(processor::closeConnectionsAfterReplies));
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
         }

@@ -19,6 +19,7 @@ import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.engine.EngineOptions;
 import io.relaymem.engine.EngineStatistics;
 import io.relaymem.engine.MemoryEngine;
+import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.SettingsChange;
@@ -190,14 +191,15 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
 
     @Override
     public ClusterView getView() {
-        return isLoaded() ? getReplica().getView().resolveAt(System.nanoTime()) : LOADING_VIEW;
+        return isLoaded() ? getReplica().getView().resolveAt(MonotonicClock.getNanos()) : LOADING_VIEW;
     }
 
     @Override
     public void collectReport(Executor executor, Consumer<NodeReport> callback) {
         loop.execute(() -> {
             NodeReport report = createReport();
-            executor.execute(() -> callback.accept(report.loading() ? report : report.resolveAt(System.nanoTime())));
+            executor.execute(
+                    () -> callback.accept(report.loading() ? report : report.resolveAt(MonotonicClock.getNanos())));
         });
     }
 
@@ -275,7 +277,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
             updateAddresses(replica.getGenerations());
         }
         long waitNanos = replica.poll();
-        return idleDetector.canPostponeTimers(config.nodeId(), replica.getView(), waitNanos, System.nanoTime())
+        return idleDetector.canPostponeTimers(config.nodeId(), replica.getView(), waitNanos, MonotonicClock.getNanos())
                 ? WakeupGrid.computeDelayNanos(Instant.now(), IdleDetector.WAKEUP_INTERVAL_NANOS)
                 : waitNanos;
     }

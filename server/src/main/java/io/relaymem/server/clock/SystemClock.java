@@ -19,7 +19,7 @@ public final class SystemClock implements Clock {
 
     @Override
     public long getMonotonicNanos() {
-        return System.nanoTime();
+        return MonotonicClock.getNanos();
     }
 
     @Override

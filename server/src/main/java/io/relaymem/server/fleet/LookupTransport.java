@@ -2,6 +2,7 @@ package io.relaymem.server.fleet;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.config.FleetNode;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.loop.Sockets;
@@ -46,7 +47,7 @@ final class LookupTransport implements RemoteCluster.Environment, AutoCloseable 
 
     @Override
     public long getNowNanos() {
-        return System.nanoTime();
+        return MonotonicClock.getNanos();
     }
 
     @Override

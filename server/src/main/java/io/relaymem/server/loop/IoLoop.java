@@ -3,6 +3,7 @@ package io.relaymem.server.loop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import io.relaymem.server.clock.MonotonicClock;
 import java.time.Instant;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -21,14 +22,14 @@ public final class IoLoop implements Executor {
     private final Thread thread;
     private final ManualIoEventLoop eventLoop;
     private final Consumer<Throwable> onFatalError;
-    private final DeferredTasks deferredTasks = new DeferredTasks(System::nanoTime);
+    private final DeferredTasks deferredTasks = new DeferredTasks(MonotonicClock::getNanos);
     private LongSupplier step = () -> Long.MAX_VALUE;
     private boolean running = true;
 
     public IoLoop(String threadName, Consumer<Throwable> onFatalError) {
         this.onFatalError = onFatalError;
         thread = new FastThreadLocalThread(this::runLoop, threadName);
-        eventLoop = new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory());
+        eventLoop = new ManualIoEventLoop(null, thread, Sockets.createIoHandlerFactory(), MonotonicClock.SYSTEM);
     }
 
     /** Starts the thread. {@code iterationStep} returns the nanoseconds for which the loop may then block. */

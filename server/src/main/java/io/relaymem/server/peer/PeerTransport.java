@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.port.Transport;
+import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.config.DialOverride;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
@@ -32,7 +33,7 @@ public final class PeerTransport implements Transport {
     private final SecureRandom random = new SecureRandom();
     private final InetSocketAddress listenAddress;
     private final List<PeerLink> links = new ArrayList<>();
-    private long nextRejectionLogNanos = System.nanoTime();
+    private long nextRejectionLogNanos = MonotonicClock.getNanos();
 
     public PeerTransport(NodeConfig config, IoLoop loop, PeerListener listener) {
         this.config = config;
@@ -121,7 +122,7 @@ public final class PeerTransport implements Transport {
 
     /** Rate-limited, because a misconfigured peer dials several times a second. */
     void logRejection(Channel channel, String reason) {
-        long nowNanos = System.nanoTime();
+        long nowNanos = MonotonicClock.getNanos();
         if (nowNanos - nextRejectionLogNanos >= 0) {
             nextRejectionLogNanos = nowNanos + REJECTION_LOG_INTERVAL_NANOS;
             LOGGER.warn("Closed the peer connection with {}: {}", channel.remoteAddress(), reason);

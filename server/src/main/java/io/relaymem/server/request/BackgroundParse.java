@@ -2,6 +2,7 @@ package io.relaymem.server.request;
 
 import io.relaymem.api.Request;
 import io.relaymem.api.RequestException;
+import io.relaymem.server.clock.MonotonicClock;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,7 @@ final class BackgroundParse {
     void runParser() {
         Supplier<Request> currentParser = parser;
         parser = null;
-        if (currentParser == null || System.nanoTime() - receivedNanos > MAX_QUEUE_NANOS) {
+        if (currentParser == null || MonotonicClock.getNanos() - receivedNanos > MAX_QUEUE_NANOS) {
             return;
         }
         try {

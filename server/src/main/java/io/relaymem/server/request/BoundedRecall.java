@@ -3,6 +3,7 @@ package io.relaymem.server.request;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.engine.MemoryView;
 import io.relaymem.engine.RecallSink;
+import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.reply.ReplyBuffer;
 import io.relaymem.server.reply.ReplyFormat;
 import java.util.List;
@@ -69,7 +70,7 @@ final class BoundedRecall implements RecallSink {
 
     @Override
     public void checkDeadline() {
-        if (System.nanoTime() - deadlineNanos > 0) {
+        if (MonotonicClock.getNanos() - deadlineNanos > 0) {
             throw Refusals.SCAN_TIMEOUT;
         }
     }

@@ -1,5 +1,6 @@
 package io.relaymem.server.request;
 
+import io.relaymem.server.clock.MonotonicClock;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -55,7 +56,7 @@ final class ConnectionSet {
     }
 
     void checkTimeouts() {
-        long nowNanos = System.nanoTime();
+        long nowNanos = MonotonicClock.getNanos();
         List.copyOf(connections).forEach(connection -> connection.checkTimeouts(nowNanos));
     }
 

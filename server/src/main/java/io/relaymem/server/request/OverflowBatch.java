@@ -1,6 +1,7 @@
 package io.relaymem.server.request;
 
 import io.netty.buffer.ByteBuf;
+import io.relaymem.server.clock.MonotonicClock;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -31,14 +32,14 @@ final class OverflowBatch<T> {
 
     /** Runs on the other thread. {@code encoder} returns null for a recall that the loop must execute. */
     void executeRecalls(Function<T, @Nullable ByteBuf> encoder) {
-        long startNanos = System.nanoTime();
+        long startNanos = MonotonicClock.getNanos();
         do {
             int index = nextIndex.getAndIncrement();
             if (index >= replies.length) {
                 return;
             }
             replies[index] = encoder.apply(recalls.get(index));
-        } while (System.nanoTime() - startNanos < MAX_RUN_NANOS);
+        } while (MonotonicClock.getNanos() - startNanos < MAX_RUN_NANOS);
     }
 
     /** Passes the unclaimed recalls to {@code requeue}. Runs on the loop, at any time. */

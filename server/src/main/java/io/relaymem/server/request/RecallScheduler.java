@@ -3,6 +3,7 @@ package io.relaymem.server.request;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.RequestException;
 import io.relaymem.engine.MemoryEngine;
+import io.relaymem.server.clock.MonotonicClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -42,8 +43,8 @@ final class RecallScheduler {
     /** Recalls from a slow barrier. They use spare capacity, so that they do not delay all the recalls that follow. */
     private final ArrayDeque<PendingRecall> burstQueue = new ArrayDeque<>();
 
-    private long lastExpiryScanNanos = System.nanoTime();
-    private long overflowResumeNanos = System.nanoTime();
+    private long lastExpiryScanNanos = MonotonicClock.getNanos();
+    private long overflowResumeNanos = MonotonicClock.getNanos();
     private int workerRecallCount;
     private boolean quietQueueSelected;
 

@@ -1,5 +1,7 @@
 package io.relaymem.server.request;
 
+import io.relaymem.server.clock.MonotonicClock;
+
 /**
  * Counts a large reply against the {@link ClientBudget} while a worker encodes it. One reply can have 400 MB, so the
  * workers together could otherwise take the direct memory that the log and the peer connections need.
@@ -18,7 +20,7 @@ final class ReplyReservation {
     boolean tryReserveBytes(int byteCount) {
         boolean hasSpace = budget.tryReserveReplyBytes(reservedBytes, byteCount);
         reservedBytes = hasSpace ? byteCount : 0;
-        return hasSpace && System.nanoTime() - deadlineNanos < 0;
+        return hasSpace && MonotonicClock.getNanos() - deadlineNanos < 0;
     }
 
     void releaseBytes() {

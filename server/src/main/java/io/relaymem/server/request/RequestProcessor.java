@@ -10,6 +10,7 @@ import io.relaymem.api.parse.RequestKind;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.engine.WriteStatus;
+import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.loop.BatchQueue;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.reply.ReplyBuffer;
@@ -39,7 +40,7 @@ public final class RequestProcessor {
     /** The longest wait with open requests, so that {@link RequestTimeout} observes when the loop wakes up late. */
     private static final long OPEN_REQUEST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    final RequestTimeout timeout = new RequestTimeout(System.nanoTime());
+    final RequestTimeout timeout = new RequestTimeout(MonotonicClock.getNanos());
     final ClientBudget budget;
     final ConnectionSet connections;
     final RequestAdmission admission;
@@ -56,7 +57,7 @@ public final class RequestProcessor {
     private final ArrayDeque<PendingRequest> unblockedRequests = new ArrayDeque<>();
     private final BatchQueue<PendingRequest> submissions;
     private final BatchQueue<PendingRequest> completions;
-    private long nowNanos = System.nanoTime();
+    private long nowNanos = MonotonicClock.getNanos();
     private boolean parsingTimed;
     private long parsingStartNanos;
 
@@ -156,7 +157,7 @@ public final class RequestProcessor {
     }
 
     long refreshTime() {
-        nowNanos = System.nanoTime();
+        nowNanos = MonotonicClock.getNanos();
         timeout.recordActivity(nowNanos);
         return nowNanos;
     }
@@ -243,7 +244,7 @@ public final class RequestProcessor {
     }
 
     private void submitToReplica(List<PendingRequest> requests) {
-        long submissionNanos = System.nanoTime();
+        long submissionNanos = MonotonicClock.getNanos();
         for (PendingRequest request : requests) {
             if (isTooLateForReplica(request, submissionNanos)) {
                 request.refuse(Refusal.OVERLOADED);
