@@ -1,0 +1,24 @@
+# Keeping a digest difference
+
+**Problem.** Reports lived only in memory. On five processes of f513f7e, node 5 got a substituted class that flips one bit of its
+digest. `migrate check` reported it; after nodes 1 to 4 had restarted in turn, `migrate handoff` succeeded. It now gets
+`MIGRATION_BLOCKED`. By reading, 64 later checks also evicted the difference.
+
+| Option | Verdict |
+|---|---|
+| Require a fresh check before each handoff | Misses a differing node that is unreachable, and needs the lease holder. Not built. |
+| Store it in each node's hard state, and gossip it | Wiped disks and a cut-off leader need another quorum round. Not built. |
+| Record it in the legacy history and in snapshots | Raft's leader may lag in that log, and cannot catch up without a lease holder. Not built. |
+| Record it in the Raft log, and judge `HandoffIntent` when it is applied | Chosen. That log is never compacted before the fence, so no snapshot format changes. |
+
+- A difference in the phase `legacy` enables Raft, which is the state after an abort.
+- Verdicts merge by (generation, index, strength). Letting the last entry win would make nodes with different subsets of the reports
+  overwrite each other for ever.
+- A check that finds the same difference again is recorded again, in 13 bytes for each node. Otherwise a delayed equal verdict from
+  between the two checks would clear it.
+- Running a new check inside a blocked handoff was considered and dropped: an irreversible step should not clear its own
+  obstacle. Only a marked node that starts without a usable disk runs a check by itself.
+- The node that takes the handoff command may not know the difference yet, so Raft's leader itself refuses to resign for it.
+
+1,500 seeds with an injected difference (26, 76, ... 74,976) passed. A handoff was blocked in 1,486, and in 1,232 on a node whose
+snapshot covered the check.
