@@ -12,10 +12,15 @@ import java.time.Duration;
 final class OneWrongClockIsHarmless extends Invariant {
     private static final long TOLERANCE_MS = Duration.ofMinutes(5).toMillis();
 
+    private final SimulatedCluster cluster;
     private final EventQueue events;
     private int wrongClockMask;
 
+    /** The cluster that made the backup was checked too, so several of its clocks were wrong. */
+    private boolean isBackupFarAhead;
+
     OneWrongClockIsHarmless(SimulatedCluster cluster) {
+        this.cluster = cluster;
         this.events = cluster.getEvents();
     }
 
@@ -28,7 +33,8 @@ final class OneWrongClockIsHarmless extends Invariant {
 
     @Override
     public void onCommitted(AppliedEntry entry) {
-        if (Integer.bitCount(wrongClockMask) <= 1 && isFarAhead(entry.timestampMs())) {
+        isBackupFarAhead |= cluster.isFromBackup(entry) && isFarAhead(entry.timestampMs());
+        if (!isBackupFarAhead && Integer.bitCount(wrongClockMask) <= 1 && isFarAhead(entry.timestampMs())) {
             throw createViolation(entry + " is far ahead of the true time " + NodeClock.getTrueWallClockMs(events));
         }
     }

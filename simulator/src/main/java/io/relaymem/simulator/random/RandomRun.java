@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The run of one seed: random settings, a scripted prefix, coarse or timed faults or both, and the liveness check. */
 public final class RandomRun {
+    /** Prime, so that the seeds with restores include those of every other kind. */
+    private static final int RESTORE_SEED_INTERVAL = 23;
+
     /** What a run did. {@code failure} is null if it passed. */
     public record Result(
             long seed,
@@ -47,8 +50,23 @@ public final class RandomRun {
             try {
                 ClockFaults clockFaults = new ClockFaults(cluster, seed);
                 clockFaults.startSteps();
-                boolean hadQuorum = runSchedule(new Script(cluster), clockFaults, seed);
+                Script script = new Script(cluster);
+                boolean hadQuorum = runSchedule(script, clockFaults, seed);
                 coverage.recordState(hadQuorum ? RareState.LIVENESS_CHECKED : RareState.NO_QUORUM_LEFT);
+                if (hadQuorum && Math.floorMod(seed, RESTORE_SEED_INTERVAL) == 0) {
+                    Consumer<SimulatedCluster> observerInstaller = restored -> {
+                        if (traceOutput != null) {
+                            restored.addObserver(new TracePrinter(restored, traceOutput));
+                        }
+                        restored.addObserver(traceHash);
+                        restored.addObserver(new CoverageRecorder(restored, coverage));
+                    };
+                    new RandomRestores(
+                                    observerInstaller,
+                                    restored ->
+                                            runSchedule(restored, new ClockFaults(restored.getCluster(), seed), seed))
+                            .runRestores(script);
+                }
             } catch (RuntimeException | AssertionError error) {
                 failure = error;
             }
@@ -73,13 +91,15 @@ public final class RandomRun {
         if (Math.floorMod(seed, 3) == 1) {
             activity.enableRequestIdFaults(seed);
         }
-        if (Math.floorMod(seed, 50) == 26) {
+        if (Math.floorMod(seed, 50) == 26 && script.getCluster().getRestore() == null) {
             activity.runDigestDifferencePrefix();
         } else {
             if (Math.floorMod(seed, 7) == 3) {
                 activity.enableHostFaults(seed);
             }
-            activity.runRandomPrefix();
+            if (script.getCluster().getFenceEntry() == null) {
+                activity.runRandomPrefix();
+            }
         }
         if (Math.floorMod(seed, 10) == 3) {
             activity.startMassExpiry(new SeededRandom(~seed));
