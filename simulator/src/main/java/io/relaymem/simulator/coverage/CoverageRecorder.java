@@ -125,7 +125,7 @@ public final class CoverageRecorder implements ClusterObserver {
             case CLOCK_ANCHORED ->
                 recordIf(
                         detail.startsWith("source=wall_clocks") && ++wallClockAnchorCount > 1,
-                        RareState.TIME_TAKEN_FROM_WALL_CLOCKS_AFTER_REBOOTS);
+                        RareState.TIME_TAKEN_FROM_WALL_CLOCKS_AGAIN);
             case DISK_SUPERSEDED ->
                 recordIf(node.getDisk().hasOtherHosts(), RareState.COPY_WITH_MATCHING_WITNESS_SUPERSEDED);
             case BECAME_LEADER -> {
