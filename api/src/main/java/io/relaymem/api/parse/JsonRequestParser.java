@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -51,8 +52,11 @@ public final class JsonRequestParser {
 
     /** Like {@link #parseFilter}, but refuses a filter or condition that is null or empty, as a forget-all does. */
     public static Filter parseDeletionFilter(byte[] json) {
+        Consumer<String> rejectCondition = name -> {
+            throw RequestBuilder.createEmptyConditionError(name);
+        };
         return JsonReader.readDocument(
-                "filter", json, reader -> new FilterParser(reader, RequestBuilder::rejectEmptyCondition).readFilter());
+                "filter", json, reader -> new FilterParser(reader, rejectCondition).readFilter());
     }
 
     private RequestBuilder readRequest(int dimension) throws IOException {

@@ -5,6 +5,7 @@ import io.relaymem.api.MemoryTimes;
 import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.Request;
+import io.relaymem.api.RequestException;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.api.filter.Filter;
 import java.util.ArrayList;
@@ -157,8 +158,8 @@ public final class RequestBuilder {
         emptyConditionName = name;
     }
 
-    static void rejectEmptyCondition(String name) {
-        throw RequestErrors.createInvalid(name
+    static RequestException createEmptyConditionError(String name) {
+        return RequestErrors.createInvalid(name
                 + " must not be null or empty in a forget-all; to delete all memories, give neither filter nor tags");
     }
 
@@ -227,7 +228,7 @@ public final class RequestBuilder {
 
     private Operation createForgetAll() {
         if (emptyConditionName != null) {
-            rejectEmptyCondition(emptyConditionName);
+            throw createEmptyConditionError(emptyConditionName);
         }
         if (tags != null) {
             return new Operation.ForgetMatching(

@@ -78,8 +78,9 @@ class BulkChangeTest {
         JsonNode result = sendRequest("forget-all", forget);
         assertThat(result.required("count").asInt()).isEqualTo(10);
         rememberMemory(15);
-        fixture.killNodes(fixture.listAllNodes());
-        fixture.startNodes(fixture.listAllNodes());
+        cluster.getNodeIds().forEach(cluster::killNodes);
+        cluster.getNodeIds().forEach(cluster::startNode);
+        cluster.waitUntilServing(ClusterFixture.TIMEOUT);
 
         assertThat(sendRequest("forget-all", forget)).isEqualTo(result);
         String command =
@@ -130,7 +131,7 @@ class BulkChangeTest {
 
     private List<String> runRespWrite(String command) {
         return ProgramResult.runRedisCli(
-                cluster.getNode(fixture.waitForLeader()),
+                cluster.getNode(cluster.waitForLeader(ClusterFixture.TIMEOUT)),
                 command.replace('\'', '"').split(" ", -1));
     }
 
