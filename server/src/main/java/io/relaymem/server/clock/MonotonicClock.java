@@ -1,6 +1,7 @@
 package io.relaymem.server.clock;
 
 import io.netty.util.concurrent.Ticker;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
@@ -50,7 +51,7 @@ public final class MonotonicClock implements Ticker {
 
     long readNanos() {
         while (true) {
-            Window current = window.get();
+            Window current = Objects.requireNonNull(window.get());
             long sourceNanos = source.getAsLong();
             long elapsedNanos = sourceNanos - current.startNanos;
             if (elapsedNanos >= 0 && elapsedNanos < WINDOW_NANOS) {
