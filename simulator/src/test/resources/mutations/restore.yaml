@@ -2,7 +2,7 @@
 
 - name: restore_without_jump
   rule: The first entry after a restored backup is a jump
-  test: scenario.RestoreTest#versionsAndIndexesOfTheLostHistoryAreRefused
+  test: scenario.RestoreTest#versionsAndIndexesOfTheLostHistoryAreRefused(io.relaymem.consensus.log.Layer)
   edits:
     - in: consensus.replication.Leader
       from: "appendJumpAfterRestore(); startIndex"
@@ -34,7 +34,7 @@
 
 - name: jump_without_random_part
   rule: Two restores at one clock reading share no index
-  test: scenario.RestoreTest#restoresAtOneWrongClockReadingShareNoIndex
+  test: scenario.RestoreTest#restoresAtOneWrongClockReadingShareNoIndex(long)
   edits:
     - in: consensus.numbering.RestoreJumps
       from: "+ random.nextLong(randomTickCount * INDEXES_PER_TICK + 1)"
@@ -42,7 +42,7 @@
 
 - name: lost_index_served
   rule: A recall that names a lost index is refused
-  test: scenario.RestoreTest#versionsAndIndexesOfTheLostHistoryAreRefused
+  test: scenario.RestoreTest#versionsAndIndexesOfTheLostHistoryAreRefused(io.relaymem.consensus.log.Layer)
   edits:
     - in: consensus.read.ReadBarrier
       from: "else if (namesLostIndex(read))"
@@ -58,7 +58,7 @@
 
 - name: every_jump_loses_indexes
   rule: Only the jump of a restore loses the indexes that it skips
-  test: scenario.IndexJumpTest#writesAroundAJumpCommitOnceAndSkippedIndexesAreServed
+  test: scenario.IndexJumpTest#writesAroundAJumpCommitOnceAndSkippedIndexesAreServed(io.relaymem.consensus.log.Layer)
   edits:
     - in: consensus.numbering.ClientNumbering
       from: "if (isEndOfBackup(historyIndex - 1))"
@@ -66,7 +66,7 @@
 
 - name: jump_moves_fence
   rule: A jump after the fence does not move it
-  test: scenario.IndexJumpTest#writesAroundAJumpCommitOnceAndSkippedIndexesAreServed
+  test: scenario.IndexJumpTest#writesAroundAJumpCommitOnceAndSkippedIndexesAreServed(io.relaymem.consensus.log.Layer)
   edits:
     - in: consensus.numbering.ClientNumbering
       from: "origin, raised, fenceOffsets, ranges"
@@ -82,7 +82,7 @@
 
 - name: jump_supersedes_writes
   rule: A jump's higher epoch supersedes no appended or forwarded write
-  test: scenario.IndexJumpTest#writesAroundAJumpCommitOnceAndSkippedIndexesAreServed
+  test: scenario.IndexJumpTest#writesAroundAJumpCommitOnceAndSkippedIndexesAreServed(io.relaymem.consensus.log.Layer)
   edits:
     - in: consensus.write.WriteRouter
       from: "state.getApplied().getHistoryEpoch()"
@@ -106,7 +106,7 @@
 
 - name: origin_unchecked
   rule: Nodes that were initialized from different states exchange no message
-  test: scenario.RestoreTest#nodesOfAnotherOriginNeitherJoinNorServe
+  test: scenario.RestoreTest#nodesOfAnotherOriginNeitherJoinNorServe(boolean)
   edits:
     - in: consensus.state.PeerOrigins
       from: "if (!origin.conflictsWith(getOwnOrigin()))"
@@ -114,7 +114,7 @@
 
 - name: unconfirmed_state_served
   rule: A node serves no min_index recall until a quorum of its origin has committed
-  test: scenario.RestoreTest#nodesOfAnotherOriginNeitherJoinNorServe
+  test: scenario.RestoreTest#nodesOfAnotherOriginNeitherJoinNorServe(boolean)
   edits:
     - in: consensus.read.ReadBarrier
       from: "else if (state.getOrigins().isUnconfirmed())"

@@ -52,7 +52,7 @@ final class SingleHistory extends Invariant {
         boolean isJump = entry.type() == EntryType.INDEX_JUMP;
         boolean isIndexValid = isJump ? entry.index() > previous.index() : entry.index() == previous.index() + 1;
         boolean isEpochValid =
-                hasNewAuthority || isJump ? entry.epoch() > previous.epoch() : entry.epoch() == previous.epoch();
+                (hasNewAuthority || isJump) ? entry.epoch() > previous.epoch() : entry.epoch() == previous.epoch();
         if (!isIndexValid || !isEpochValid || entry.timestampMs() < previous.timestampMs()) {
             throw createViolation("the index, epoch or timestamp of " + entry + " cannot follow " + previous);
         }

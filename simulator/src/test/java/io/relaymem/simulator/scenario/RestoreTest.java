@@ -192,7 +192,7 @@ class RestoreTest extends Scenario {
         exchangeMessages();
         script.runAll().replicateLogs();
 
-        assertThat(script.commitWrite(A).isAcknowledged()).isTrue();
+        assertThat(script.waitForAnswer(script.submitWrite(A)).isAcknowledged()).isTrue();
     }
 
     private SimulatedBackup createBackupIn(Layer layer) {
