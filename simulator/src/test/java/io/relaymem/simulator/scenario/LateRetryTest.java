@@ -54,7 +54,7 @@ class LateRetryTest extends Scenario {
     @Test
     void clientThatIsBehindIsRefusedOnlyWithinAnEvictedInterval() {
         for (int hourCount = 0; hourCount < 12; hourCount++) {
-            assertThat(applyWrite(createUuid7(-hourCount * (hourCount + 1) * HOUR_MS), FORGET))
+            assertThat(applyWrite(createUuid7(-HOUR_MS * hourCount * (hourCount + 1)), FORGET))
                     .isEqualTo(OK);
         }
         evictResults();
