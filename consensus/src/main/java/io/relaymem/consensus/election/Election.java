@@ -37,8 +37,10 @@ public final class Election {
     /** Separates the campaigns of different nodes. It is drawn once for each campaign. */
     private long jitterNanos;
 
-    /** The elections in which this node has campaigned or voted since it last knew a leader. */
+    /** The elections in which this node has campaigned or voted since it last knew a stable leader. */
     private int electionCount;
+
+    private long lastElectionNanos;
 
     /** The extra time that the next candidate gets, after its pre-vote, to make its own vote durable. */
     private long backoffNanos;
@@ -106,6 +108,9 @@ public final class Election {
                 && !state.isLeader(layer)
                 && nowNanos - leaderContactNanos > timeouts.electionNanos()) {
             state.clearLeader(layer, "it is silent");
+        }
+        if (electionCount > 0 && state.isLeader(layer)) {
+            resetBackoff();
         }
         round.retryFetch(nowNanos);
         if (!isEligible()) {
@@ -215,14 +220,18 @@ public final class Election {
     /** Waits for the result of an election, for twice as long after each that had no winner. */
     private void supportCandidate(int nodeId, long durationNanos) {
         electionCount++;
+        lastElectionNanos = context.getNowNanos();
         int backoffShift = Math.clamp(electionCount - ELECTIONS_WITHOUT_BACKOFF, 0, MAX_BACKOFF_SHIFT);
         long baseNanos = timeouts.electionNanos() / 2 + jitterNanos;
         backoffNanos = (baseNanos << backoffShift) - baseNanos;
         supportNode(nodeId, durationNanos + backoffNanos);
     }
 
+    /** A winner that a late rival deposes at once does not show that the nodes wait long enough. */
     private void resetBackoff() {
-        electionCount = 0;
+        if (context.getNowNanos() - lastElectionNanos > 2 * timeouts.getContactNanos()) {
+            electionCount = 0;
+        }
         backoffNanos = 0;
     }
 
