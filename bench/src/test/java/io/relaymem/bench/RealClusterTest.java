@@ -8,7 +8,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.WriteResult;
+import io.relaymem.bench.check.CheckResult;
+import io.relaymem.bench.noisy.NoisyUser;
 import io.relaymem.bench.relaymem.ClientProtocol;
+import io.relaymem.bench.workload.Workload;
+import io.relaymem.bench.workload.Workloads;
 import io.relaymem.client.Change;
 import io.relaymem.client.Memory;
 import io.relaymem.client.Query;
@@ -23,7 +27,10 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -119,28 +126,70 @@ class RealClusterTest {
     @ParameterizedTest
     @EnumSource
     void mainJobHasNoWrongAnswer(ClientProtocol protocol) throws IOException {
+        JsonNode report = runCorrectBenchmark("--workload=main-job", "--protocol=" + protocol);
+
+        assertThat(report.get("epoch_after").asLong())
+                .isGreaterThan(report.get("epoch_before").asLong());
+    }
+
+    @Test
+    void plainClientsSurviveHeavyWritesAndAPausedLeader() throws IOException {
+        JsonNode report = runCorrectBenchmark(
+                "--workload=heavy-writes",
+                "--set=client=plain",
+                "--set=plain_client_count=20",
+                // The handoff happens only once, and is left to main-job.
+                "--set=events=[{\"at_seconds\":20,\"action\":\"pause_leader\"},{\"at_seconds\":40,\"action\":\"resume\"}]");
+
+        assertThat(report.at("/events/0/description").asText()).startsWith("paused the leader");
+    }
+
+    @Test
+    void noisyUserReportsChangedMemories() {
+        Workload workload = Workloads.loadWorkload("noisy-user", Map.of("noisy_user_scale", "0.002"), 2);
+        List<String> namespaces = NoisyUser.listNamespaces("changed-");
+        try (RelaymemClient client = connectClient();
+                NoisyUser user = new NoisyUser(connectClient(), workload, "changed-", 1)) {
+            user.loadMemories();
+            user.startLoadingExpiringMemories(Instant.now().plusSeconds(3));
+            user.waitUntilLoaded();
+            user.startActivities(System.nanoTime());
+            CheckResult noChecks = new CheckResult(0, 0, 0, 0, 0, List.of());
+
+            assertThat(user.waitForActivities()).hasSize(4);
+            assertThat(user.addChecks(noChecks).wrongExamples()).isEmpty();
+
+            namespaces.forEach(namespace ->
+                    client.write(namespace, Change.remember("m000", "changed").withMetadata("{\"selected\":1}")));
+
+            assertThat(String.join("\n", user.addChecks(noChecks).wrongExamples()))
+                    .contains(namespaces);
+        }
+    }
+
+    private static JsonNode runCorrectBenchmark(String... options) throws IOException {
         StringWriter output = new StringWriter();
 
         int status = new CommandLine(new BenchCommand())
                 .setOut(new PrintWriter(output))
-                .execute(
-                        "--dir=" + cluster.getDirectory(),
-                        "--protocol=" + protocol,
-                        "--workload=main-job",
-                        "--rate=500",
-                        "--json",
-                        "--duration=6",
-                        "--set=warmup_seconds=0",
-                        "--set=dimension=2",
-                        "--set=exact_check_fraction=1",
-                        "--set=namespaces=[{\"count\":10,\"memories\":50,\"traffic_weight\":1}]");
+                .execute(Stream.concat(
+                                Stream.of(options),
+                                Stream.of(
+                                        "--dir=" + cluster.getDirectory(),
+                                        "--rate=500",
+                                        "--json",
+                                        "--duration=6",
+                                        "--set=warmup_seconds=0",
+                                        "--set=dimension=2",
+                                        "--set=exact_check_fraction=1",
+                                        "--set=namespaces=[{\"count\":10,\"memories\":50,\"traffic_weight\":1}]"))
+                        .toArray(String[]::new));
 
         JsonNode report = new ObjectMapper().readTree(output.toString());
         assertThat(report.at("/checks/wrong_examples")).isEmpty();
         assertThat(report.at("/replicas").asText()).isEqualTo("EQUAL");
         assertThat(status).isZero();
         assertThat(report.at("/checks/exact_count").asInt()).isPositive();
-        assertThat(report.get("epoch_after").asLong())
-                .isGreaterThan(report.get("epoch_before").asLong());
+        return report;
     }
 }

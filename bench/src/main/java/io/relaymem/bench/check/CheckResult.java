@@ -1,6 +1,7 @@
 package io.relaymem.bench.check;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The result of all answer checks since the data was loaded.
@@ -14,4 +15,16 @@ public record CheckResult(
         long exactCount,
         long readBackCount,
         long wrongCount,
-        List<String> wrongExamples) {}
+        List<String> wrongExamples) {
+    /** Returns this result with {@code addedCount} further answers, of which {@code violations} were wrong. */
+    public CheckResult addAnswers(long addedCount, Violations violations) {
+        return new CheckResult(
+                answerCount + addedCount,
+                listAndSearchCount,
+                exactCount,
+                readBackCount,
+                wrongCount + violations.getCount(),
+                Stream.concat(wrongExamples.stream(), violations.getExamples().stream())
+                        .toList());
+    }
+}

@@ -16,7 +16,9 @@ public final class Violations {
         /** A list or search differs from the reference at the index that it returned. */
         INEXACT,
         /** A write's index or count is impossible. */
-        ACKNOWLEDGEMENT
+        ACKNOWLEDGEMENT,
+        /** Memories disappeared over a second before or after their expiry time, or reappeared. */
+        EXPIRY
     }
 
     private static final int MAX_EXAMPLE_COUNT = 10;
@@ -24,7 +26,7 @@ public final class Violations {
     private final List<String> examples = new ArrayList<>();
     private long count;
 
-    synchronized void addViolation(Kind kind, String description) {
+    public synchronized void addViolation(Kind kind, String description) {
         if (count++ < MAX_EXAMPLE_COUNT) {
             examples.add(kind + ": " + description);
         }

@@ -18,6 +18,7 @@ import io.relaymem.bench.measure.Measurements;
 import io.relaymem.bench.spi.Driver;
 import io.relaymem.bench.spi.Sharding;
 import io.relaymem.bench.spi.Target;
+import io.relaymem.bench.workload.ClientType;
 import io.relaymem.bench.workload.Workload;
 import java.lang.foreign.Arena;
 import java.util.ArrayDeque;
@@ -53,8 +54,10 @@ public final class LoadGenerator implements AutoCloseable {
         for (int number = 0; number < threadCount; number++) {
             EventLoop loop = loops.next();
 
-            Driver driver = target.openDriver(
-                    loop, Math.ceilDiv(workload.connections(), threadCount), workload.pipelineDepth());
+            Driver driver = workload.client() == ClientType.PLAIN
+                    ? target.openPlainDriver(loop, Math.max(1, (workload.plainClientCount() + number) / threadCount))
+                    : target.openDriver(
+                            loop, Math.ceilDiv(workload.connections(), threadCount), workload.pipelineDepth());
             threads.add(new GeneratorThread(
                     number,
                     loop,

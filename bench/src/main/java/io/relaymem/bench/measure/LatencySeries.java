@@ -120,9 +120,11 @@ public final class LatencySeries {
     }
 
     /** Returns true if at most 1% of the requests in the windows failed or exceeded the limit. */
-    boolean isWithinLimit(int fromWindow, int toWindow) {
-        return 100 * sumRange(windowLateCounts, fromWindow, toWindow)
-                <= sumRange(windowRequestCounts, fromWindow, toWindow);
+    boolean isWithinLimit(int[] windows) {
+        return Arrays.stream(windows)
+                        .mapToLong(window -> windowRequestCounts[window] - 100L * windowLateCounts[window])
+                        .sum()
+                >= 0;
     }
 
     private static long sumRange(int[] counts, int from, int to) {

@@ -4,10 +4,12 @@ import static io.relaymem.bench.measure.LatencySeries.WINDOWS_PER_SECOND;
 
 import io.relaymem.bench.spi.Sharding;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The outcomes of one run's requests. Each thread records its own, and they are added up afterwards. */
@@ -87,11 +89,22 @@ public final class Measurements {
     }
 
     public boolean isWithinLimits() {
-        return isWithinLimits(0, durationSeconds * WINDOWS_PER_SECOND);
+        return isWithinLimitsExcept(List.of(), 0);
     }
 
-    private boolean isWithinLimits(int fromWindow, int toWindow) {
-        return recalls.isWithinLimit(fromWindow, toWindow) && writes.isWithinLimit(fromWindow, toWindow);
+    /** Like {@link #isWithinLimits()}, without the requests of the {@code lengthSeconds} after each of {@code startSeconds}. */
+    public boolean isWithinLimitsExcept(List<Double> startSeconds, double lengthSeconds) {
+        BitSet windows = new BitSet();
+        windows.set(0, durationSeconds * WINDOWS_PER_SECOND);
+        for (double seconds : startSeconds) {
+            int from = (int) (seconds * WINDOWS_PER_SECOND);
+            windows.clear(from, from + (int) (lengthSeconds * WINDOWS_PER_SECOND));
+        }
+        return areWindowsWithinLimits(windows.stream().toArray());
+    }
+
+    private boolean areWindowsWithinLimits(int[] windows) {
+        return recalls.isWithinLimit(windows) && writes.isWithinLimit(windows);
     }
 
     /**
@@ -102,7 +115,9 @@ public final class Measurements {
         int startWindow = (int) (startSeconds * WINDOWS_PER_SECOND);
         Double recoverySeconds = null;
         for (int from = (int) (horizonSeconds * WINDOWS_PER_SECOND) - WINDOWS_PER_SECOND;
-                from >= startWindow && isWithinLimits(from, from + WINDOWS_PER_SECOND);
+                from >= startWindow
+                        && areWindowsWithinLimits(
+                                IntStream.range(from, from + WINDOWS_PER_SECOND).toArray());
                 from--) {
             recoverySeconds = (double) (from - startWindow) / WINDOWS_PER_SECOND;
         }

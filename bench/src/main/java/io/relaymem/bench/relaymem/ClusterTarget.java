@@ -8,6 +8,7 @@ import io.relaymem.bench.spi.ReplicaComparison;
 import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Action;
 import io.relaymem.bench.workload.Workload;
+import io.relaymem.client.RelaymemClient;
 import io.relaymem.client.core.ClusterLayout;
 import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.ClusterOptions;
@@ -115,6 +116,18 @@ public final class ClusterTarget implements Target {
         // Like common HTTP clients, the driver does not pipeline.
         return openPipelinedDriver(
                 loop, protocol, connectionCount, protocol == ClientProtocol.HTTP ? 1 : pipelineDepth);
+    }
+
+    @Override
+    public Driver openPlainDriver(EventLoop loop, int clientCount) {
+        return protocol == ClientProtocol.RESP
+                ? endpoint.openPlainDriver(loop, clientCount)
+                : Target.super.openPlainDriver(loop, clientCount);
+    }
+
+    @Override
+    public RelaymemClient connectClient() {
+        return endpoint.connectClient();
     }
 
     Driver openPipelinedDriver(EventLoop loop, ClientProtocol driverProtocol, int connectionCount, int pipelineDepth) {

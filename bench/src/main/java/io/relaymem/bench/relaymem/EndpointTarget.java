@@ -2,6 +2,8 @@ package io.relaymem.bench.relaymem;
 
 import io.netty.channel.EventLoop;
 import io.relaymem.api.Credentials;
+import io.relaymem.bench.BenchException;
+import io.relaymem.bench.plain.PlainDriver;
 import io.relaymem.bench.spi.Driver;
 import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Action;
@@ -48,6 +50,21 @@ public final class EndpointTarget implements Target {
     }
 
     @Override
+    public Driver openPlainDriver(EventLoop loop, int clientCount) {
+        if (clusters.size() > 1) {
+            throw new BenchException("client=plain needs one cluster, but the fleet has " + clusters.size());
+        }
+        return PlainDriver.connectClients(loop, listRemoteNodes(), options.credentials(), clientCount);
+    }
+
+    @Override
+    public RelaymemClient connectClient() {
+        return RelaymemClient.connect(
+                options,
+                listRemoteNodes().stream().map(Addresses::formatAddress).toArray(String[]::new));
+    }
+
+    @Override
     public String applyAction(Action action) {
         return "external event " + action.name().toLowerCase(Locale.ROOT);
     }
@@ -59,9 +76,7 @@ public final class EndpointTarget implements Target {
 
     @Override
     public void deleteNamespaces(List<String> namespaces) {
-        try (RelaymemClient client = RelaymemClient.connect(
-                options,
-                listRemoteNodes().stream().map(Addresses::formatAddress).toArray(String[]::new))) {
+        try (RelaymemClient client = connectClient()) {
             namespaces.stream()
                     .map(namespace -> client.writeAsync(namespace, Change.forgetAll()))
                     .gather(Gatherers.windowFixed(DELETION_CONCURRENCY))

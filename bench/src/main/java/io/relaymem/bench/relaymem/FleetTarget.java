@@ -9,6 +9,7 @@ import io.relaymem.bench.spi.ReplicaComparison;
 import io.relaymem.bench.spi.Sharding;
 import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Action;
+import io.relaymem.client.RelaymemClient;
 import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.LocalFleet;
@@ -88,6 +89,11 @@ public final class FleetTarget implements Target {
     @Override
     public Driver openDriver(EventLoop loop, int connectionCount, int pipelineDepth) {
         return endpoint.openDriver(loop, connectionCount, pipelineDepth);
+    }
+
+    @Override
+    public RelaymemClient connectClient() {
+        return endpoint.connectClient();
     }
 
     @Override

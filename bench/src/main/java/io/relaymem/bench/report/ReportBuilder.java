@@ -10,7 +10,9 @@ import io.relaymem.bench.report.RunReport.EventReport;
 import io.relaymem.bench.report.RunReport.ResourceReport;
 import io.relaymem.bench.report.RunReport.SecondReport;
 import io.relaymem.bench.spi.ReplicaComparison;
+import io.relaymem.bench.workload.Action;
 import io.relaymem.bench.workload.Workload.Burst;
+import io.relaymem.bench.workload.Workload.Event;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -48,7 +50,7 @@ public final class ReportBuilder {
         return new RunReport(
                 setup,
                 correct,
-                correct && measurements.isWithinLimits(),
+                correct && isWithinLimits(),
                 warmup,
                 total,
                 data.roundTrip() == null ? null : NetworkReport.convertLatencies(data.roundTrip(), total),
@@ -62,6 +64,14 @@ public final class ReportBuilder {
                 checks,
                 replicas,
                 timeline);
+    }
+
+    private boolean isWithinLimits() {
+        List<Double> pauseSeconds = setup.workload().events().stream()
+                .filter(event -> event.action() == Action.PAUSE_LEADER)
+                .map(Event::atSeconds)
+                .toList();
+        return measurements.isWithinLimitsExcept(pauseSeconds, setup.workload().unjudgedPauseSeconds());
     }
 
     private List<EventReport> summarizeEvents() {
@@ -86,7 +96,7 @@ public final class ReportBuilder {
     private double findRecoveryHorizon(AppliedEvent event, List<AppliedEvent> events) {
         return events.stream()
                 .mapToDouble(next -> next.startSeconds() - IN_FLIGHT_SECONDS)
-                .filter(seconds -> seconds >= event.endSeconds() + 1)
+                .filter(seconds -> seconds >= event.startSeconds() + 1)
                 .findFirst()
                 .orElse(durationSeconds);
     }

@@ -9,6 +9,7 @@ import io.relaymem.bench.report.RunReport.EventReport;
 import io.relaymem.bench.report.RunReport.ResourceReport;
 import io.relaymem.bench.spi.CpuAssignment;
 import io.relaymem.bench.spi.ReplicaComparison;
+import io.relaymem.bench.workload.ClientType;
 import io.relaymem.cluster.CpuSet;
 import io.relaymem.cluster.support.JsonFiles;
 import java.util.ArrayList;
@@ -62,6 +63,10 @@ public final class ReportFormatter {
         addWorstCluster(lines, report.clusters(), "write gap", ClusterSummary::writeGapMs);
         addWorstCluster(lines, report.clusters(), "write p99", ClusterSummary::writeP99Ms);
         addWorstCluster(lines, report.clusters(), "recall p99", ClusterSummary::recallP99Ms);
+        if (report.setup().workload().unjudgedPauseSeconds() > 0) {
+            lines.add("The verdict omits the first " + report.setup().workload().unjudgedPauseSeconds()
+                    + " s of the leader's pause; the percentiles include it");
+        }
         if (!report.failures().isEmpty()) {
             lines.add("Failures: " + report.failures());
         }
@@ -77,8 +82,11 @@ public final class ReportFormatter {
     private static String formatSetup(RunReport.Setup setup) {
         return String.format(
                 Locale.ROOT,
-                "%s on %s for %d s %s; seed %d, %d cores, generator threads: %d",
+                "%s%s on %s for %d s %s; seed %d, %d cores, generator threads: %d",
                 setup.workload().name(),
+                setup.workload().client() == ClientType.PLAIN
+                        ? " from " + setup.workload().plainClientCount() + " plain clients"
+                        : "",
                 setup.target(),
                 setup.workload().durationSeconds(),
                 formatLoad(setup.offeredRate()),

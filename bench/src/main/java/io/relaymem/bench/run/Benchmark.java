@@ -11,6 +11,7 @@ import io.relaymem.bench.measure.ResourceUsage;
 import io.relaymem.bench.measure.RoundTripMeter;
 import io.relaymem.bench.measure.RoundTripSummary;
 import io.relaymem.bench.measure.RunData;
+import io.relaymem.bench.noisy.NoisyUser;
 import io.relaymem.bench.report.IntervalReport;
 import io.relaymem.bench.report.ReportBuilder;
 import io.relaymem.bench.report.ReportFormatter;
@@ -22,11 +23,13 @@ import io.relaymem.bench.workload.Workload.Event;
 import io.relaymem.cluster.CpuSet;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -43,6 +46,11 @@ public final class Benchmark implements AutoCloseable {
 
     private final RunSettings settings;
     private final Workload workload;
+
+    /** Independent of the seed, so that runs on one cluster never share a namespace. */
+    private final String namespacePrefix =
+            "bench-%08x-".formatted(ThreadLocalRandom.current().nextInt());
+
     private final Dataset dataset;
     private final Target target;
     private final CpuSet initialAffinity = CpuSet.readCurrentAffinity();
@@ -54,11 +62,7 @@ public final class Benchmark implements AutoCloseable {
     private Benchmark(RunSettings settings) {
         this.settings = settings;
         workload = settings.workload();
-        // The prefix does not depend on the seed, so that runs on one cluster never share a namespace.
-        dataset = Dataset.create(
-                workload,
-                settings.seed(),
-                "bench-%08x-".formatted(ThreadLocalRandom.current().nextInt()));
+        dataset = Dataset.create(workload, settings.seed(), namespacePrefix);
         target = settings.targetFactory().start(workload, settings.cpus());
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
@@ -111,11 +115,26 @@ public final class Benchmark implements AutoCloseable {
 
     /** Runs the warm-up, the timed part with its bursts and events, and the checks. */
     public RunReport runWorkload(long rate) {
+        if (workload.noisyUserScale() == 0) {
+            return measureWorkload(rate, Optional.empty());
+        }
+        try (NoisyUser noisyUser = new NoisyUser(target.connectClient(), workload, namespacePrefix, settings.seed())) {
+            settings.progress().accept("Loading the noisy user's memories");
+            noisyUser.loadMemories();
+            return measureWorkload(rate, Optional.of(noisyUser));
+        }
+    }
+
+    private RunReport measureWorkload(long rate, Optional<NoisyUser> noisyUser) {
         // The first status request loads many classes, so it precedes the warm-up.
         var _ = target.findEpoch();
         RoundTripSummary remoteRoundTrip = RoundTripMeter.measureHandshakes(target.listRemoteNodes());
         waitForStartTime(Duration.ofSeconds(workload.warmupSeconds()).plus(START_MARGIN));
+        Instant plannedStart =
+                Objects.requireNonNullElse(settings.startTime(), Instant.now().plusSeconds(workload.warmupSeconds()));
+        noisyUser.ifPresent(user -> user.startLoadingExpiringMemories(plannedStart));
         IntervalReport warmup = runWarmup(rate);
+        noisyUser.ifPresent(NoisyUser::waitUntilLoaded);
         Long epochBefore = target.findEpoch().orElse(null);
         waitForStartTime(Duration.ZERO);
         settings.progress()
@@ -123,10 +142,12 @@ public final class Benchmark implements AutoCloseable {
         RunData data;
         try (RunSupervisor supervisor = new RunSupervisor(target, settings)) {
             Measurements measurements = getGenerator()
-                    .sendTraffic(
-                            new Traffic(rate, workload.durationSeconds(), workload.bursts()),
-                            supervisor::scheduleTasks);
-            List<RunData.AppliedEvent> events = supervisor.waitForEvents();
+                    .sendTraffic(new Traffic(rate, workload.durationSeconds(), workload.bursts()), startNanos -> {
+                        supervisor.scheduleTasks(startNanos);
+                        noisyUser.ifPresent(user -> user.startActivities(startNanos));
+                    });
+            List<RunData.AppliedEvent> events = new ArrayList<>(supervisor.waitForEvents());
+            noisyUser.ifPresent(user -> events.addAll(user.waitForActivities()));
             List<ResourceUsage> samples = supervisor.waitForSamples();
             undoFaults();
             data = new RunData(
@@ -140,7 +161,9 @@ public final class Benchmark implements AutoCloseable {
         }
         RunReport.Setup setup = new RunReport.Setup(
                 target.getName(), settings.seed(), rate, settings.threadCount(), coreCount, settings.cpus(), workload);
-        return new ReportBuilder(setup, data).buildReport(warmup, checkAnswers(), target.compareReplicas());
+        CheckResult checks = checkAnswers();
+        CheckResult allChecks = noisyUser.map(user -> user.addChecks(checks)).orElse(checks);
+        return new ReportBuilder(setup, data).buildReport(warmup, allChecks, target.compareReplicas());
     }
 
     /** If the settings have a start time, returns {@code leadTime} before it. */
@@ -190,6 +213,9 @@ public final class Benchmark implements AutoCloseable {
                 target.deleteNamespaces(IntStream.range(0, dataset.keys().getNamespaceCount())
                         .mapToObj(dataset.keys()::formatName)
                         .toList());
+                if (workload.noisyUserScale() > 0) {
+                    target.deleteNamespaces(NoisyUser.listNamespaces(namespacePrefix));
+                }
             }
         }
     }

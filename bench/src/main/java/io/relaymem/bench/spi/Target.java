@@ -1,7 +1,9 @@
 package io.relaymem.bench.spi;
 
 import io.netty.channel.EventLoop;
+import io.relaymem.bench.BenchException;
 import io.relaymem.bench.workload.Action;
+import io.relaymem.client.RelaymemClient;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +23,16 @@ public interface Target extends AutoCloseable {
      * @param pipelineDepth the maximum number of unanswered requests on one connection
      */
     Driver openDriver(EventLoop loop, int connectionCount, int pipelineDepth);
+
+    /** Like {@link #openDriver}, for the thread's share of the plain clients. */
+    default Driver openPlainDriver(EventLoop loop, int clientCount) {
+        throw new BenchException("client=plain is not supported for " + getName());
+    }
+
+    /** Opens a client with the whole API, for the noisy user. */
+    default RelaymemClient connectClient() {
+        throw new BenchException("noisy_user_scale must be 0 for " + getName());
+    }
 
     /** Performs {@code action}, blocking, and returns a description such as "killed node 2". */
     String applyAction(Action action);

@@ -26,12 +26,16 @@ public record Workload(
         int dimension,
         int vectorClusters,
         double vectorSpread,
+        ClientType client,
+        int plainClientCount,
         int connections,
         int pipelineDepth,
         int saturationConcurrency,
         int sendIntervalMicros,
         double exactCheckFraction,
         boolean expectOverload,
+        double unjudgedPauseSeconds,
+        double noisyUserScale,
         List<Burst> bursts,
         List<Event> events) {
     public static final int MAX_DURATION_SECONDS = 3_600;
@@ -42,6 +46,7 @@ public record Workload(
     private static final int MAX_MEMORY_COUNT = 100_000_000;
     private static final int MEMORY_OVERHEAD_BYTES = 64;
     private static final int TAG_BYTES = 8;
+    private static final int NOISY_USER_BYTES = 400 << 20;
     private static final int MAX_WEIGHT = 1_000_000;
 
     /** {@code count} namespaces of about {@code memories} memories, which together get {@code trafficWeight}. */
@@ -92,6 +97,9 @@ public record Workload(
         requireRange("dimension", dimension, searchWeight > 0 ? 1 : 0, Limits.MAX_DIMENSION);
         requireRange("vector_clusters", vectorClusters, 1, 10_000);
         requireRange("vector_spread", vectorSpread, 0, 1_000);
+        requireRange("plain_client_count", plainClientCount, 1, 10_000);
+        requireRange("unjudged_pause_seconds", unjudgedPauseSeconds, 0, MAX_DURATION_SECONDS);
+        requireRange("noisy_user_scale", noisyUserScale, 0, 1);
         requireRange("connections", connections, 1, 50_000);
         requireRange("pipeline_depth", pipelineDepth, 1, 65_536);
         requireRange("saturation_concurrency", saturationConcurrency, 1, 16_384);
@@ -129,6 +137,6 @@ public record Workload(
                 + dimension * Float.BYTES
                 + maxTagsPerMemory * TAG_BYTES
                 + MEMORY_OVERHEAD_BYTES;
-        return getMemoryCount() * memoryBytes;
+        return getMemoryCount() * memoryBytes + (long) (noisyUserScale * NOISY_USER_BYTES);
     }
 }

@@ -23,7 +23,17 @@ import org.jspecify.annotations.Nullable;
 /** Reads workloads. Each is a JSON object whose fields replace those of {@code steady}. */
 public final class Workloads {
     public static final List<String> NAMES = List.of(
-            "main-job", "steady", "small-users", "large-namespace", "point", "many-clients", "write-only", "storm");
+            "main-job",
+            "steady",
+            "small-users",
+            "large-namespace",
+            "point",
+            "many-clients",
+            "write-only",
+            "storm",
+            "plain-clients",
+            "heavy-writes",
+            "noisy-user");
 
     private static final ObjectMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

@@ -3,6 +3,7 @@ package io.relaymem.bench.measure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -25,9 +26,28 @@ class MeasurementsTest {
         assertThat(summary.longestGapMs()).isCloseTo(301, within(0.2));
         assertThat(summary.worstSecond()).isEqualTo(2);
         assertThat(measurements.isWithinLimits()).isFalse();
-        assertThat(measurements.findRecoverySeconds(2.5, 2.8)).isEqualTo(0.6);
-        assertThat(measurements.findRecoverySeconds(1, 1)).isZero();
-        assertThat(measurements.findRecoverySeconds(4.5, 4.5)).isNull();
+        assertThat(measurements.findRecoverySeconds(2.5, 5)).isEqualTo(0.6);
+        assertThat(measurements.findRecoverySeconds(1, 2.5)).isZero();
+        // The limits hold from 1 s to 2.8 s, but do not stay so.
+        assertThat(measurements.findRecoverySeconds(1, 5)).isEqualTo(2.1);
+        assertThat(measurements.findRecoverySeconds(1, 3.5)).isNull();
+        assertThat(measurements.findRecoverySeconds(4.5, 5)).isNull();
+        assertThat(measurements.isWithinLimitsExcept(List.of(2.5), 1)).isTrue();
+        assertThat(measurements.isWithinLimitsExcept(List.of(2.0), 1)).isFalse();
+    }
+
+    @Test
+    void unsentRequestsAreOverTheLimitButNotFailed() {
+        Measurements otherThread = new Measurements(5, /* sharding= */ null);
+        otherThread.recordUnsent(false, 0);
+        measurements.recordSuccess(false, 0, MILLISECOND);
+        measurements.addMeasurements(otherThread);
+
+        assertThat(measurements.getRecalls().summarizeSeconds(0, 5))
+                .extracting(LatencySummary::count, LatencySummary::failedCount, LatencySummary::unsentCount)
+                .containsExactly(2L, 0L, 1L);
+        assertThat(measurements.getFailureCounts()).isEmpty();
+        assertThat(measurements.isWithinLimits()).isFalse();
     }
 
     @Test

@@ -24,9 +24,10 @@ class WorkloadsTest {
 
     @Test
     void everyBuiltInWorkloadFitsTheDefaultMemoryLimit() {
+        // The noisy user's million memories come on top.
         assertThat(Workloads.NAMES)
-                .allSatisfy(name -> assertThat(
-                                Workloads.loadWorkload(name, Map.of(), null).estimateDataBytes())
+                .allSatisfy(name -> assertThat(Workloads.loadWorkload(name, Map.of("noisy_user_scale", "0"), null)
+                                .estimateDataBytes())
                         .isBetween(1L, 200L << 20));
     }
 

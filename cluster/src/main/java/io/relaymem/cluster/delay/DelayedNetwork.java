@@ -5,6 +5,7 @@ import io.relaymem.cluster.CpuSet;
 import io.relaymem.cluster.support.Programs;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,6 +39,19 @@ public record DelayedNetwork(Duration roundTrip, CpuSet forwarderCpus) {
                 List.of(Long.toString(roundTrip.toNanos()), forwarderCpus.formatList())));
         wrapped.addAll(command);
         return wrapped;
+    }
+
+    /**
+     * Removes the delay from the connections to a range of ports, so that a path through a proxy on those ports is delayed
+     * only once. It has no effect outside a delayed network.
+     */
+    public static void exemptPorts(int firstPort, int lastPort) {
+        if (Files.exists(Path.of("/proc/sys/net/ipv4/conf", ForwarderMain.DEVICE_NAME))) {
+            for (String selector : List.of("sport", "dport")) {
+                ForwarderMain.runIpCommand(
+                        "rule add priority 2 table local " + selector + " " + firstPort + "-" + lastPort);
+            }
+        }
     }
 
     /** Returns the command that runs {@code mainClass} with the class path and the JVM options of this process. */

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * its command exits. Its arguments are the round trip in nanoseconds, its own CPUs, and the command.
  */
 public final class ForwarderMain {
-    private static final String DEVICE_NAME = "relaymem0";
+    static final String DEVICE_NAME = "relaymem0";
     private static final int DEVICE_QUEUE_LENGTH = 16_384;
 
     private ForwarderMain() {}
@@ -76,7 +76,7 @@ public final class ForwarderMain {
         Files.writeString(Path.of("/proc/sys/net/ipv4/conf", deviceName, setting), value);
     }
 
-    private static void runIpCommand(String arguments) {
+    static void runIpCommand(String arguments) {
         Programs.runProgram(List.of(("ip " + arguments).split(" ", -1)));
     }
 }

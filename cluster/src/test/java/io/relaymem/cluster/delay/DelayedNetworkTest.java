@@ -61,7 +61,27 @@ class DelayedNetworkTest {
                 assertThat(Arrays.mismatch(server.getInputStream().readNBytes(TRANSFER_BYTES), payload))
                         .isEqualTo(-1);
             }
+            checkExemptPort();
             System.exit(EXPECTED_EXIT_STATUS);
+        }
+
+        private static void checkExemptPort() throws IOException {
+            int port = 1_234;
+            DelayedNetwork.exemptPorts(port, port);
+            long initialByteCount = readUndelayedByteCount();
+            try (ServerSocket listener = new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+                    Socket client = new Socket(listener.getInetAddress(), port);
+                    Socket server = listener.accept()) {
+                client.getOutputStream().write(new byte[10_000]);
+                server.getOutputStream().write(server.getInputStream().readNBytes(10_000));
+                assertThat(client.getInputStream().readNBytes(10_000)).hasSize(10_000);
+            }
+            assertThat(readUndelayedByteCount() - initialByteCount).isGreaterThan(20_000);
+        }
+
+        private static long readUndelayedByteCount() throws IOException {
+            return Long.parseLong(
+                    Files.readString(Path.of("/proc/net/dev")).replaceFirst("(?s).* lo: *(\\d+).*", "$1"));
         }
     }
 }

@@ -4,6 +4,7 @@ import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.CpuSet;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
+import io.relaymem.cluster.delay.DelayedNetwork;
 import io.relaymem.cluster.delay.RoundTripOption;
 import io.relaymem.verification.CheckedRun;
 import io.relaymem.verification.OutputOptions;
@@ -123,6 +124,8 @@ public final class ChaosCommand implements Callable<Integer> {
     private RunResult runPlan(ChaosPlan plan, ScenarioRunner runner, ProgressPrinter progress, Timeline timeline)
             throws IOException {
         ClusterOptions options = createClusterOptions(plan);
+        DelayedNetwork.exemptPorts(
+                options.getProxyPort(1, 1), options.getProxyPort(options.nodeCount(), options.nodeCount()));
         progress.printStep("Seed %d: %d faults, %d maintenance steps, lease %d ms, snapshot trigger %s, I/O threads %d"
                 .formatted(
                         seed,

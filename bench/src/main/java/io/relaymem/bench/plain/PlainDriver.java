@@ -1,0 +1,98 @@
+package io.relaymem.bench.plain;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.ssl.SslHandler;
+import io.relaymem.api.Credentials;
+import io.relaymem.api.Request;
+import io.relaymem.bench.spi.Completion;
+import io.relaymem.bench.spi.Driver;
+import io.relaymem.client.ClientOptions;
+import io.relaymem.client.core.Addresses;
+import io.relaymem.client.core.RespProtocol;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+
+/** Gives each request to a random one of many {@link PlainClient}s, which share only an event loop. */
+public final class PlainDriver implements Driver {
+    private static final int CONNECT_TIMEOUT_MS = 2_000;
+
+    private final EventLoop loop;
+    private final List<InetSocketAddress> nodes;
+    private final List<String> redirectTargets;
+    private final Credentials credentials;
+    private final RespProtocol protocol;
+    private final List<PlainClient> clients = new ArrayList<>();
+
+    private PlainDriver(EventLoop loop, List<InetSocketAddress> nodes, Credentials credentials) {
+        this.loop = loop;
+        this.nodes = nodes;
+        this.credentials = credentials;
+        redirectTargets = nodes.stream().map(Addresses::formatAddress).toList();
+        // Only the handshake and the reply decoder are used. A pipeline depth of 1 selects ordered replies.
+        protocol = new RespProtocol(ClientOptions.DEFAULTS.withConnections(1, 1).withCredentials(credentials));
+    }
+
+    /** Connects {@code clientCount} clients one after another, blocking, so that no request waits behind handshakes. */
+    public static Driver connectClients(
+            EventLoop loop, List<InetSocketAddress> nodes, Credentials credentials, int clientCount) {
+        PlainDriver driver = new PlainDriver(loop, nodes, credentials);
+        boolean responsive = true;
+        for (int count = 0; count < clientCount; count++) {
+            PlainClient client = loop.submit(() -> new PlainClient(driver, nodes.size()))
+                    .syncUninterruptibly()
+                    .getNow();
+            driver.clients.add(client);
+            // A silent node costs one timeout, not one for each client.
+            responsive = responsive && client.waitForHandshakes(CONNECT_TIMEOUT_MS);
+        }
+        return driver;
+    }
+
+    @Override
+    public void submit(Request request, Completion completion) {
+        new PlainCall(clients.get(ThreadLocalRandom.current().nextInt(clients.size())), request, completion).startTry();
+    }
+
+    PlainConnection openConnection(int nodeIndex) {
+        InetSocketAddress node = nodes.get(nodeIndex);
+        Channel channel = new EpollSocketChannel();
+        channel.config().setOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
+        SSLContext tlsContext = credentials.tlsContext();
+        if (tlsContext != null) {
+            SSLEngine engine = tlsContext.createSSLEngine(node.getHostString(), node.getPort());
+            engine.setUseClientMode(true);
+            engine.setSSLParameters(Credentials.createTlsParameters());
+            channel.pipeline().addLast(new SslHandler(engine));
+        }
+        PlainConnection connection = new PlainConnection(channel);
+        protocol.initializePipeline(channel.pipeline(), connection);
+        channel.pipeline().addLast(connection);
+        var _ = loop.register(channel);
+        var _ = channel.closeFuture().addListener(_ -> connection.onClosed());
+        // A refusal can be immediate, so the caller must first be able to queue its attempt.
+        loop.execute(() -> channel.connect(node).addListener(ChannelFutureListener.CLOSE_ON_FAILURE));
+        return connection;
+    }
+
+    /** Returns the index of the node at {@code address}, or -1. */
+    int findNodeIndex(String address) {
+        return redirectTargets.indexOf(address);
+    }
+
+    EventLoop getLoop() {
+        return loop;
+    }
+
+    @Override
+    public void close() {
+        clients.forEach(PlainClient::close);
+    }
+}

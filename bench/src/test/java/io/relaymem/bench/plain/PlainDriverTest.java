@@ -1,0 +1,147 @@
+package io.relaymem.bench.plain;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.relaymem.api.Credentials;
+import io.relaymem.api.ErrorCode;
+import io.relaymem.api.Operation;
+import io.relaymem.api.Request;
+import io.relaymem.api.WriteRequest;
+import io.relaymem.bench.spi.Completion;
+import io.relaymem.bench.spi.Driver;
+import io.relaymem.client.core.RecallReply;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The plain client's commands, timeouts and retries, against scripted servers. */
+class PlainDriverTest {
+    private static final String COMMAND = "MEM.FORGET n m REQID r";
+    private static final String WRITE_REPLY = "*3\r\n:1\r\n:7\r\n:1\r\n";
+    private static final Request WRITE = new WriteRequest(
+            new byte[] {'n'}, new byte[] {'r'}, List.of(new Operation.Forget(new byte[] {'m'}, Operation.ANY_VERSION)));
+
+    private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+    private final List<ServerSocket> listeners = new ArrayList<>();
+    private final List<String> commands = new CopyOnWriteArrayList<>();
+
+    @AfterEach
+    void closeSockets() throws IOException {
+        var _ = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        for (ServerSocket listener : listeners) {
+            listener.close();
+        }
+    }
+
+    @Test
+    void triesFourTimesWithTimeoutAndBackoff() throws IOException {
+        startServer("");
+        Driver driver = connectClients(1);
+        long startNanos = System.nanoTime();
+
+        assertThat(sendWrite(driver)).isEqualTo("OUTCOME_UNKNOWN");
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                .isGreaterThanOrEqualTo(Duration.ofMillis(4 * 200 + 3 * 20));
+        assertThat(commands).containsExactly("PING", COMMAND, COMMAND, COMMAND, COMMAND);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"OVERLOADED, 4", "MEMORY_FULL, 1"})
+    void repeatsOnlyRetryableErrors(String code, int expectedTryCount) throws IOException {
+        startServer("-ERR " + code + " refused\r\n");
+        Driver driver = connectClients(1);
+        // Class loading can make the first request time out.
+        sendWrite(driver);
+        commands.clear();
+
+        assertThat(sendWrite(driver)).isEqualTo(code);
+        assertThat(commands).hasSize(expectedTryCount);
+    }
+
+    @Test
+    void followsRedirectsAndAvoidsAStoppedNode() throws IOException {
+        int leaderPort = startServer(WRITE_REPLY).getLocalPort();
+        startServer("-MOVED 1 127.0.0.1:" + leaderPort + "\r\n");
+        startServer("").close();
+        Driver driver = connectClients(3);
+
+        for (int count = 0; count < 100; count++) {
+            assertThat(sendWrite(driver)).isEqualTo("index 7");
+        }
+        assertThat(commands).filteredOn("PING"::equals).hasSize(6);
+        // About half of the writes go to the follower first.
+        assertThat(commands).filteredOn(COMMAND::equals).hasSizeBetween(120, 180);
+    }
+
+    private Driver connectClients(int clientCount) {
+        List<InetSocketAddress> nodes = listeners.stream()
+                .map(listener -> new InetSocketAddress("127.0.0.1", listener.getLocalPort()))
+                .toList();
+        return PlainDriver.connectClients(loops.next(), nodes, Credentials.NONE, clientCount);
+    }
+
+    private String sendWrite(Driver driver) {
+        CompletableFuture<String> outcome = new CompletableFuture<>();
+        loops.execute(() -> driver.submit(WRITE, new OutcomeRecorder(outcome)));
+        return outcome.orTimeout(30, TimeUnit.SECONDS).join();
+    }
+
+    private ServerSocket startServer(String reply) throws IOException {
+        ServerSocket listener = new ServerSocket(0, 16, InetAddress.getLoopbackAddress());
+        listeners.add(listener);
+        Thread.startVirtualThread(() -> serveConnection(listener, reply));
+        return listener;
+    }
+
+    private void serveConnection(ServerSocket listener, String reply) {
+        try (Socket socket = listener.accept()) {
+            Thread.startVirtualThread(() -> serveConnection(listener, reply));
+            BufferedReader input = new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII));
+            for (String header = input.readLine(); header != null; header = input.readLine()) {
+                List<String> arguments = input.lines()
+                        .filter(line -> !line.startsWith("$"))
+                        .limit(Integer.parseInt(header.substring(1)))
+                        .toList();
+                commands.add(String.join(" ", arguments));
+                socket.getOutputStream().write((arguments.contains("PING") ? "+PONG\r\n" : reply).getBytes(US_ASCII));
+            }
+        } catch (IOException _) {
+            // The test has closed the listener, or the client its connection.
+        }
+    }
+
+    private record OutcomeRecorder(CompletableFuture<String> outcome) implements Completion {
+        @Override
+        public void onWritten(long index, int count) {
+            outcome.complete("index " + index);
+        }
+
+        @Override
+        public void onRecalled(RecallReply reply) {
+            outcome.complete("a recall");
+        }
+
+        @Override
+        public void onFailed(ErrorCode code, String message) {
+            outcome.complete(code.name());
+        }
+    }
+}

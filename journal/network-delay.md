@@ -1,0 +1,50 @@
+# A benchmark that looks like a deployment
+
+## Problem
+
+Every headline figure came from loopback, where a round trip costs 0.1 ms. On five machines a recall took 2.4 round trips, and
+missed its limit at 3,500 requests/s; no local run could show that. The benchmark also favoured relaymem: only its nodes pinned
+their threads, every request went through its own client, and "recovered" meant one good second.
+
+All runs below are functional checks on 8 vCPUs with a load average of 17 to 26. They say nothing about speed or accuracy.
+
+## The delay
+
+| Option | Verdict |
+|---|---|
+| `tc netem` | The development kernel does not have it. |
+| A timer inside the nodes and the client | Not built: it changes the measured code, and cannot measure an older build or a peer. |
+| TCP proxies, as `chaos` has between peers | Not built: `MOVED` and `CLUSTER NODES` name the real ports, and a proxy acknowledges data at once, so TCP itself sees no delay. |
+| A network namespace that routes loopback through a TUN device | Kept. It covers every process, and needs only `unshare` and `ip`. |
+
+- A JVM cannot enter a user namespace once it has threads, so the command runs itself again below `ForwarderMain`. The forwarder is
+  thereby a separate process that does not allocate, and the generator's collections do not delay packets.
+- A sleeping forwarder adds up to four wake-ups to a round trip, and the sending node pays for two. With CPUs of its own it polls
+  instead, one device queue on each. In `chaos` and the tests it sleeps, because they must run on two cores.
+- In the first version, `chaos` delayed peer messages twice, before and after its partition proxy. The proxy's ports are now exempt.
+- A packet's delay starts when it is read, so a forwarder that falls behind adds time. The report therefore divides by the round trip
+  that it measured during the run. The first run showed why: 10 ms became 13.1 at p50 and 41 at p99 on the overloaded machine.
+  Recalls of f513f7e took 2.61 of those round trips at p50, within the 2.4 to 2.7 of five machines.
+
+## CPUs
+
+Each node gets a sixth of the CPUs, because the generator costs about as much as one node. A pool of spare CPUs for all nodes would
+help a restarted node's compiler on 8 cores, but a node would count them as its own, and no deployment has one. The cost of equal
+shares is that a leader, or Redis's primary, cannot use the followers' idle CPUs; `--node-cpus 0` measures that case.
+
+## Another build
+
+Putting the other build's jar on the nodes' class path would leave formatting to this build, whose files an older node need not
+read. Its `cluster start-node` under `taskset` would see five nodes on one CPU and delay compilation. So its `cluster up` creates
+the files, and its `node` command runs them. Its nodes have therefore been restarted once before the run, and a restart includes
+the launcher script.
+
+## Workloads
+
+- **Plain clients choose among their established connections.** If they also chose a dead node, a fifth of the requests of 10 s
+  would wait for the 20 ms backoff. That is 3.3% of the run, so no server could meet the limit at any rate.
+- They have their own encoder and retry logic, so that nothing the Java client gains can reach them. They share its reply decoder.
+- **The noisy user's million memories are written during the warm-up**, with one absolute expiry time. With a TTL, expiry would be
+  spread over the loading time, and the run would measure the loading.
+- The noisy user runs in the generator's process, on its own threads. Its 60 MB replies caused 26 pauses in 20 s, under 1 ms in
+  total. A separate process would also keep the collector off the generator's CPUs; it was not built.
