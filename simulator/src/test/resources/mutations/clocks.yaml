@@ -151,3 +151,11 @@
     - in: consensus.time.ClusterClock
       from: "samples.estimateClusterTime(deriveTimeFromWallClocks(own, samples))"
       to: "samples.estimateClusterTime(Long.MIN_VALUE)"
+
+- name: wall_offset_is_no_write
+  rule: A new wall offset counts as a write to every namespace
+  test: scenario.ClockTest#recallWaitsForANewWallOffset
+  edits:
+    - in: consensus.log.RecentWrites
+      from: "type == EntryType.WALL_OFFSET"
+      to: "false"

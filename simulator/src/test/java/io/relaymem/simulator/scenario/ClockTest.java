@@ -134,6 +134,31 @@ class ClockTest extends Scenario {
     }
 
     @Test
+    void recallWaitsForANewWallOffset() {
+        script.enterRaftPhase(A);
+        long expiresAtMs = rememberMemory("long", LONG_TTL_MS);
+        script.replicateLogs();
+        Interceptor appends = holdMessages(selectAppends(Layer.RAFT).to(C));
+        stepClocks(DAY_MS, ALL_NODES);
+        // With only two replies that acknowledge the entry, C cannot commit it by itself.
+        holdMessages(MessageFilter.ofType(Message.BarrierReply.class).from(D, E));
+        getNode(C).setDiskStalled(true);
+        script.getNetwork()
+                .deliverPacket(appends.getPackets().stream()
+                        .filter(packet ->
+                                ((Message.Append) packet.message()).entries().entryCount() > 0)
+                        .findFirst()
+                        .orElseThrow());
+
+        RecallAttempt recall = script.submitRecall(C);
+        exchangeMessages();
+        getNode(C).setDiskStalled(false);
+        appends.releasePackets();
+
+        assertThat(findExpiryMs(recall, "long")).contains(expiresAtMs + DAY_MS);
+    }
+
+    @Test
     void reportsOfStoppedNodesAgeOut() {
         script.enterRaftPhase(A);
         stepClocks(DAY_MS, D, E);
@@ -340,8 +365,11 @@ class ClockTest extends Scenario {
     }
 
     private Optional<Long> findExpiryMs(String id) {
-        RecallAttempt recall =
-                script.waitForAnswer(script.submitRecall(getLeader().getId()));
+        return findExpiryMs(script.submitRecall(getLeader().getId()), id);
+    }
+
+    private Optional<Long> findExpiryMs(RecallAttempt recall, String id) {
+        script.waitForAnswer(recall);
         if (!(recall.getOutcome() instanceof RecallAttempt.Served served)) {
             throw new IllegalStateException(recall + " has the outcome " + recall.getOutcome());
         }
