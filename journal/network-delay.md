@@ -26,6 +26,9 @@ All runs below are functional checks on 8 vCPUs with a load average of 17 to 26.
   that it measured during the run. The first run showed why: 10 ms became 13.1 at p50 and 41 at p99 on the overloaded machine.
   Recalls of f513f7e took 2.61 of those round trips at p50, within the 2.4 to 2.7 of five machines.
 
+Not yet known: the forwarder's accuracy at 35,000 requests/s. At a load average of 34, 2 ms became 6.8, and 1,000 plain clients fell
+seconds behind at 3,500 requests/s while the generator got 0.38 of a core. No answer was wrong.
+
 ## CPUs
 
 Each node gets a sixth of the CPUs, because the generator costs about as much as one node. A pool of spare CPUs for all nodes would

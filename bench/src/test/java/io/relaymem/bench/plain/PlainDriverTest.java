@@ -93,7 +93,7 @@ class PlainDriverTest {
 
     private Driver connectClients(int clientCount) {
         List<InetSocketAddress> nodes = listeners.stream()
-                .map(listener -> new InetSocketAddress("127.0.0.1", listener.getLocalPort()))
+                .map(listener -> new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), listener.getLocalPort()))
                 .toList();
         return PlainDriver.connectClients(loops.next(), nodes, Credentials.NONE, clientCount);
     }
