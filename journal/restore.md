@@ -65,3 +65,11 @@ file. It now answers nothing until it has applied an entry.
 
 A released backup is checked by the slots of its namespaces. That cannot show that a backup lacks some of the cluster's slots.
 A statistical test could, but hash tags skew the slots, and a false refusal would block a disaster recovery.
+
+## Results
+
+The steps above now give `VERSION_MISMATCH` and `INDEX_LOST`, and the third node serves nothing and is named by all three. The
+documented restore of one cluster was run on a fleet of six processes from `fleet configure`, and `steady` then had 0 wrong of
+900,925 answers on that fleet. The simulator's first 1,200 seeds with restores pass, and its 16 mutations are caught. Its first
+runs found only faults of the harness: scripted prefixes that need the legacy phase, and a clock invariant that blamed the
+restored cluster for its backup's timestamps.

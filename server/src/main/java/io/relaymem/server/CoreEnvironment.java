@@ -87,7 +87,7 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
     public void onEvent(Event event, String detail) {
         events.countEvent(event);
         switch (event) {
-            case DISK_SUPERSEDED, HISTORY_CONFLICT, DIVERGED -> LOGGER.warn("{} {}", event, detail);
+            case DISK_SUPERSEDED, HISTORY_CONFLICT, ORIGIN_CONFLICT, DIVERGED -> LOGGER.warn("{} {}", event, detail);
             default -> LOGGER.info("{} {}", event, detail);
         }
     }
