@@ -49,8 +49,7 @@ final class NamespaceOrder {
     void removeRequest(PendingRequest request, Collection<PendingRequest> unblocked) {
         PendingRequest predecessor = request.predecessor;
         PendingRequest successor = request.successor;
-        request.predecessor = null;
-        request.successor = null;
+        request.leavePipeline();
         if (predecessor != null) {
             predecessor.successor = successor;
         }

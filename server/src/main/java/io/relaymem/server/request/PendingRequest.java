@@ -76,7 +76,16 @@ abstract sealed class PendingRequest permits PendingWrite, PendingRecall {
             last.pipelineDelay = new PipelineDelay(receivedNanos);
         }
         pipelineDelay = last.pipelineDelay;
+        pipelineDelay.addRequest();
         countedDelayNanos = pipelineDelay.getTotalNanos();
+    }
+
+    final void leavePipeline() {
+        predecessor = null;
+        successor = null;
+        if (pipelineDelay != null) {
+            pipelineDelay.removeRequest();
+        }
     }
 
     final void recordServed(long nowNanos) {

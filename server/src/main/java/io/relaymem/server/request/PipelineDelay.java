@@ -10,6 +10,11 @@ import java.util.concurrent.TimeUnit;
 final class PipelineDelay {
     private static final long MAX_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** A pipeline that never has this many unanswered requests keeps its timeouts, and thus the 2 s bound. */
+    private static final int BULK_REQUEST_COUNT = 64;
+
+    private int requestCount = 1;
+    private boolean isBulk;
     private long totalNanos;
     private long stepStartNanos;
 
@@ -21,8 +26,19 @@ final class PipelineDelay {
         return totalNanos;
     }
 
+    void addRequest() {
+        requestCount++;
+        isBulk |= requestCount >= BULK_REQUEST_COUNT;
+    }
+
+    void removeRequest() {
+        requestCount--;
+    }
+
     void recordServedRequest(long nowNanos) {
-        totalNanos += Math.min(nowNanos - stepStartNanos, MAX_STEP_NANOS);
+        if (isBulk) {
+            totalNanos += Math.min(nowNanos - stepStartNanos, MAX_STEP_NANOS);
+        }
         stepStartNanos = nowNanos;
     }
 

@@ -11,6 +11,8 @@ import io.relaymem.consensus.request.WriteSubmission;
 import io.relaymem.engine.EngineOptions;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.http.HttpConnection;
+import io.relaymem.server.http.OperatorEndpoints;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.loop.Sockets;
 import io.relaymem.server.resp.RespConnection;
@@ -48,6 +50,7 @@ class RequestOrderTest {
     private volatile MemoryEngine servingEngine = engine;
     private volatile Channel lastChannel;
     private int port;
+    private int httpPort;
     private SocketClient client;
 
     @BeforeEach
@@ -81,6 +84,15 @@ class RequestOrderTest {
             RespConnection.initializeChannel(
                     channel, processor, (StatusSource) replica, /* fleet= */ null, new ClientSecurity(config));
         });
+        httpPort = config.getNode(1).httpPort();
+        OperatorEndpoints endpoints = new OperatorEndpoints(
+                (StatusSource) replica, (ReplicaGateway) replica, /* metrics= */ null, /* tokens= */ null);
+        Sockets.bindListener(
+                "HTTP",
+                Sockets.resolveAddress("127.0.0.1", httpPort),
+                List.of(loop),
+                channel -> HttpConnection.initializeChannel(
+                        channel, processor, config, endpoints, /* fleet= */ null, new ClientSecurity(config)));
         client = new SocketClient(port);
     }
 
@@ -190,6 +202,29 @@ class RequestOrderTest {
             loop.execute(takeRead()::allow);
             assertThat(client.readValues(2)).containsExactly(List.of(1L, index, 0L), List.of(0L, "$-1", List.of()));
         }
+    }
+
+    @Test
+    void raisesMinIndexToTheIndexOfAForwardedWrite() throws Exception {
+        try (SocketClient http = new SocketClient(httpPort)) {
+            http.sendText(SocketClient.formatPost("/v1/forget-all", "{\"namespace\":\"a\",\"request_id\":\"1\"}")
+                    + SocketClient.formatPost("/v1/list", "{\"namespace\":\"a\",\"min_index\":0}"));
+            applyWrite(takeWrite(), 7);
+
+            assertThat(takeRead().getMinIndex()).isEqualTo(7);
+        }
+    }
+
+    @Test
+    void keepsTheDeadlinesOfAShortChain() throws Exception {
+        client.sendLines("MEM.FORGET a m REQID 1", "MEM.GET a m", "MEM.GET b m");
+        WriteSubmission write = takeWrite();
+        takeRead();
+        long latestDeadlineNanos = System.nanoTime() + new RequestTimeout(0).getTimeoutNanos();
+        TimeUnit.MILLISECONDS.sleep(100);
+        applyWrite(write, 1);
+
+        assertThat(takeRead().getDeadlineNanos() - latestDeadlineNanos).isNegative();
     }
 
     @Test
