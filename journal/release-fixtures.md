@@ -1,0 +1,16 @@
+# Opening the data of a release
+
+The fixes changed what applying an entry does: eviction leaves fingerprints, and a write first expires its namespace. After an
+upgrade, each node replays the WAL from its own snapshot index.
+
+| Option | Verdict |
+|---|---|
+| Apply released entries under the new rules | Not built. A node with an older snapshot would keep fingerprints that another has already dropped, and the digests would differ. |
+| Require a compaction before the upgrade | Not built. A crashed or forgotten node could not be opened. |
+| An entry's format version selects its rules | Chosen. The rules of command version 2 stay in the engine. |
+
+`cli/src/test/fixtures` holds three data directories, their witnesses and a backup of f513f7e, in `shadow` and in `raft`, with
+the release's own answers. One node compacts midway and one serves the backup, so that the nodes replay different parts of a WAL
+with evictions, expiry and changed settings. To get evictions without a wait of 10 minutes, the first 2,500 writes ran 20
+minutes in the past under libfaketime. The `raft` fixture records 143 memories and 663 repeats: 504 successes, 150 failed
+conditions and 9 expired ids.
