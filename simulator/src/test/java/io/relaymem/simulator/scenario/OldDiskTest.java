@@ -89,6 +89,8 @@ class OldDiskTest extends Scenario {
         Map<Integer, DiskImage> oldDisks = deposeDWithoutItsKnowledge();
         rebootWithOldDisk(A, oldDisks.get(A));
         waitUntilUnverified(A);
+        // Reports after the freeze would make D append a wall offset, which blocks recalls in every namespace.
+        holdMessages(MessageFilter.ofType(Message.PeerReport.class).to(D));
 
         // B supplies a barrier that D cannot reach, so D asks for the namespace's last write.
         RecallAttempt recall = script.runOnly(A, B, D, E).submitRecall(D);
