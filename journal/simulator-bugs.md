@@ -141,3 +141,17 @@ and its test are removed.
 | 351959 (false alarm) | None | None: an expiry entry now covers all due memories of a namespace, so the model's order among ties, which was the fix, no longer exists. |
 
 The scenario for seed 12 needs no full disk: the false alarm only required a leader outside the list of healthy nodes.
+
+## Retransmitted chunk requests doubled a source's reads
+
+Seed 135053 on commit 6f37e0d failed liveness. Four nodes downloaded 305 chunks each from the leader. Their windows queued
+80 reads of about 3 ms, longer than the retransmission timeout of 120 ms. Nothing was lost, but since the fix for seed 440316
+a timeout repeats the whole window. The source read each chunk again, which lengthened the queue and caused the next timeout:
+2,031 requests named 1,066 different chunks, and no download finished within the check's 5.4 s.
+
+A source now ignores a request while it has the same read pending for that node. That changes the seed's earlier schedule, so
+the fix was also enabled only from the end of the faults: the same four downloads then finish in 3.9 s, and the seed passes.
+`LostChunksTest#retransmittedRequestForAQueuedChunkCausesNoSecondRead` catches the mutation `queued_chunk_read_again`.
+
+A longer timeout was rejected, because a slower disk exceeds any fixed one. A request that crosses its reply on the network
+still causes a second read.

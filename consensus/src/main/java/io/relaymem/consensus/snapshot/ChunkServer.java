@@ -6,6 +6,8 @@ import io.relaymem.consensus.port.SnapshotStore;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.state.SnapshotReads;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,9 @@ final class ChunkServer {
 
     private static final int BATCHES_PER_BACKUP_CHUNK = 4;
 
+    private record PendingRead(int nodeId, Message.ChunkRequest request) {}
+
+    private final Set<PendingRead> pendingReads = new HashSet<>();
     private final ReplicaContext context;
     private final SnapshotReads reads;
     private final SnapshotStore store;
@@ -40,9 +45,15 @@ final class ChunkServer {
             return;
         }
         transferEndNanos = context.getNowNanos() + context.getTimeouts().getContactNanos();
+        PendingRead read = new PendingRead(nodeId, request);
+        // A second read for a retransmitted request would lengthen the queue, and so cause the next timeout.
+        if (!pendingReads.add(read)) {
+            return;
+        }
         reads.onReadStarted();
         store.readChunk(
                 request.snapshotId(), request.offset(), context.getLimits().batchBytes(), bytes -> {
+                    pendingReads.remove(read);
                     reads.onReadFinished();
                     byte[] chunk = bytes == null ? new byte[0] : bytes;
                     context.send(nodeId, new Message.ChunkReply(request.snapshotId(), request.offset(), chunk));

@@ -12,11 +12,7 @@ import org.junit.jupiter.api.Test;
 class LostChunksTest extends Scenario {
     @Test
     void lostWindowOfChunksCostsOneTimeout() {
-        useSettings(FREQUENT_SNAPSHOTS.withLogLimits(new LogLimits(
-                4096, 100, 1 << 16, 1 << 20, 64, FREQUENT_SNAPSHOTS.logLimits().snapshots())));
-        script.enterRaftPhase(A);
-        script.runOnly(A, B, C);
-        commitWrites(A, 50);
+        commitWritesWithoutNodesDAndE();
         Interceptor chunks = holdMessages(MessageFilter.ofType(Message.ChunkReply.class));
         script.runAll().runUntil("20 chunks are lost", () -> chunks.getPackets().size() >= 20);
         exchangeMessages();
@@ -26,5 +22,42 @@ class LostChunksTest extends Scenario {
 
         assertThat(getState(E).getApplied().getPosition())
                 .isEqualTo(getState(A).getApplied().getPosition());
+    }
+
+    @Test
+    void retransmittedRequestForAQueuedChunkCausesNoSecondRead() {
+        commitWritesWithoutNodesDAndE();
+        MessageFilter requestFilter =
+                MessageFilter.ofType(Message.ChunkRequest.class).from(E);
+        Interceptor requests = holdMessages(requestFilter);
+        Interceptor replies =
+                holdMessages(MessageFilter.ofType(Message.ChunkReply.class).to(E));
+        script.runAll()
+                .runUntil(
+                        "the request for offset 0 is retransmitted",
+                        () -> requests.getPackets().stream()
+                                        .filter(packet -> ((Message.ChunkRequest) packet.message()).offset() == 0)
+                                        .count()
+                                > 1);
+
+        getNode(A).setDiskStalled(true);
+        requests.releasePackets();
+        exchangeMessages();
+        holdMessages(requestFilter);
+        getNode(A).setDiskStalled(false);
+        script.runFor(TimeUnit.MILLISECONDS.toNanos(600));
+
+        assertThat(replies.getPackets())
+                .map(packet -> ((Message.ChunkReply) packet.message()).offset())
+                .hasSizeGreaterThanOrEqualTo(20)
+                .doesNotHaveDuplicates();
+    }
+
+    private void commitWritesWithoutNodesDAndE() {
+        useSettings(FREQUENT_SNAPSHOTS.withLogLimits(new LogLimits(
+                4096, 100, 1 << 16, 1 << 20, 64, FREQUENT_SNAPSHOTS.logLimits().snapshots())));
+        script.enterRaftPhase(A);
+        script.runOnly(A, B, C);
+        commitWrites(A, 50);
     }
 }
