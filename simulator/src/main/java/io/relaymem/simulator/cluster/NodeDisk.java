@@ -71,7 +71,10 @@ public final class NodeDisk {
     public void unmountVolume() {
         node.crashProcess(CrashKind.PROCESS);
         unmountedVolume = copyImage();
+        // The volume stays intact, so it still descends from every witness.
+        boolean hadOtherHistories = hasOtherHistories;
         wipeData();
+        hasOtherHistories = hadOtherHistories;
     }
 
     /** Kills the process and returns the unmounted volume, if any. The node must not have rejoined without it. */
