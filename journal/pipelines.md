@@ -16,7 +16,7 @@
 | Keep the last index for each connection and namespace | Not built. The recall can arrive after the reply, so the table would have no bound. |
 | Keep one index for each connection, and raise `min_index` to it | Chosen. It takes 8 bytes. A recall on another namespace may wait for that index too. |
 
-A listing waits for all earlier requests, and the connection reads nothing until it is answered.
+A listing waits for all earlier requests, and later ones wait for it.
 
 The first test, 2,000 pairs through 40 transfers on real nodes, also passed on f513f7e: the race is too rare. `RequestOrderTest`
 therefore takes the replica's role, and asserts the index that the recall asks for.
@@ -35,3 +35,14 @@ replies no longer counts either. Admission measures a write's delay from its sta
 begin shedding, and a connection with blocked requests pauses when half of the loop's request memory is in use.
 
 Left: expensive recalls on many namespaces are still refused after 650 ms in the loop's queue, also from a single pipeline.
+
+## Commands behind a listing
+
+`chaos --seed 83445 --duration 60` on a510b2d and 8 dedicated cores had 35 replies after more than 2 s, all on the leader's ordered
+connection in the first seconds. The connection stopped reading at each listing. Commands aged in the socket behind several
+listings, and then got a whole timeout, so they were served after up to 2.4 s instead of being refused.
+
+| Option | Verdict |
+|---|---|
+| Keep reading, and hold the commands in `NamespaceOrder` while their timeouts run | Chosen. From 1,024 held commands on, a served predecessor renews their timeout, so a bulk pipeline is still slowed down. |
+| Also raise the threshold of a namespace from 64 to 256 | Rejected: `servesAChainThatTakesLongerThanTheRequestTimeout` failed. That run had up to 135 unanswered commands on one namespace, so `chaos` can still reach the exception if no listing separates them. |

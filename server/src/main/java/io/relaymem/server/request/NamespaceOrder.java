@@ -2,23 +2,31 @@ package io.relaymem.server.request;
 
 import io.netty.util.collection.LongObjectHashMap;
 import io.relaymem.api.parse.RequestKind;
+import java.util.ArrayDeque;
 import java.util.Collection;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Makes one connection's requests on a namespace take effect in order. The unfinished requests of a namespace form a
  * linked list. Only its first run is started: consecutive recalls, which share a read barrier, or consecutive writes,
  * whose order the replica keeps. A hash collision only orders more than necessary. A listing of namespaces depends on
- * all of them, so it waits for every earlier request; the connection reads no later one meanwhile.
+ * all of them, so it waits for every earlier request, and every later one waits for it.
  */
 final class NamespaceOrder {
+    /** Once this many requests are held, the wait for a listing that is served does not count towards their timeouts. */
+    private static final int BULK_HELD_COUNT = ClientConnection.MAX_OPEN_REPLIES / 2;
+
     private final LongObjectHashMap<PendingRequest> lastRequests = new LongObjectHashMap<>();
-    private @Nullable PendingRequest blockedListing;
+
+    /** The requests from a waiting listing on, or behind a started one. In the socket, their timeouts would not run. */
+    private final ArrayDeque<PendingRequest> heldRequests = new ArrayDeque<>(0);
+
+    private boolean isListingStarted;
+    private boolean isBulk;
     private int blockedCount;
     private long lastWriteIndex;
 
     boolean hasBlockedRequests() {
-        return blockedCount > 0;
+        return blockedCount > 0 || !heldRequests.isEmpty();
     }
 
     /** Returns the highest index of an answered write. This node may not have applied it, if it forwarded the write. */
@@ -32,10 +40,20 @@ final class NamespaceOrder {
 
     /** Appends {@code request}, and returns whether it may start at once. */
     boolean addRequest(PendingRequest request) {
-        if (request.kind == RequestKind.NAMESPACES && !lastRequests.isEmpty()) {
-            blockedListing = request;
-            return false;
+        if (heldRequests.isEmpty() && canLink(request)) {
+            return linkRequest(request);
         }
+        heldRequests.add(request);
+        isBulk |= heldRequests.size() >= BULK_HELD_COUNT;
+        return false;
+    }
+
+    private boolean canLink(PendingRequest request) {
+        return lastRequests.isEmpty() || (!isListingStarted && request.kind != RequestKind.NAMESPACES);
+    }
+
+    private boolean linkRequest(PendingRequest request) {
+        isListingStarted = request.kind == RequestKind.NAMESPACES;
         PendingRequest last = lastRequests.put(request.namespaceHash, request);
         if (last != null) {
             request.followRequest(last);
@@ -46,7 +64,7 @@ final class NamespaceOrder {
     }
 
     /** Removes the finished {@code request}, and adds the requests that may now start to {@code unblocked}. */
-    void removeRequest(PendingRequest request, Collection<PendingRequest> unblocked) {
+    void removeRequest(PendingRequest request, long nowNanos, Collection<PendingRequest> unblocked) {
         PendingRequest predecessor = request.predecessor;
         PendingRequest successor = request.successor;
         request.leavePipeline();
@@ -62,28 +80,33 @@ final class NamespaceOrder {
             lastRequests.put(request.namespaceHash, predecessor);
         } else {
             lastRequests.remove(request.namespaceHash);
-            if (blockedListing != null) {
-                advanceListing(blockedListing, request, unblocked);
+            if (!heldRequests.isEmpty()) {
+                releaseHeldRequests(request, nowNanos, unblocked);
             }
         }
     }
 
-    private void advanceListing(PendingRequest listing, PendingRequest finished, Collection<PendingRequest> unblocked) {
-        // The listing has waited through the pipeline delay that postponed the deadline of the finished request.
-        if (finished.deadlineNanos - listing.deadlineNanos > 0) {
-            listing.deadlineNanos = finished.deadlineNanos;
+    private void releaseHeldRequests(PendingRequest finished, long nowNanos, Collection<PendingRequest> unblocked) {
+        // Held requests have waited through the pipeline delay that postponed the deadline of the finished request.
+        heldRequests.element().postponeDeadline(finished.deadlineNanos);
+        while (!heldRequests.isEmpty() && canLink(heldRequests.element())) {
+            PendingRequest request = heldRequests.remove();
+            request.postponeDeadline(finished.deadlineNanos);
+            if (isBulk && finished.served) {
+                request.postponeDeadline(nowNanos + request.connection.processor.timeout.getTimeoutNanos());
+            }
+            if (linkRequest(request)) {
+                unblocked.add(request);
+            }
         }
-        if (lastRequests.isEmpty()) {
-            blockedListing = null;
-            addRequest(listing);
-            unblocked.add(listing);
-        }
+        isBulk &= !heldRequests.isEmpty();
     }
 
     /** Marks the requests behind {@code write}, which may still commit, so that they do not overtake it. */
     void markUnknownOutcome(PendingWrite write) {
-        if (blockedListing != null) {
-            blockedListing.followsUnknownOutcome = true;
+        for (PendingRequest held : heldRequests) {
+            held.followsUnknownOutcome |=
+                    held.kind == RequestKind.NAMESPACES || held.namespaceHash == write.namespaceHash;
         }
         for (PendingRequest later = write.successor; later != null; later = later.successor) {
             later.followsUnknownOutcome = true;

@@ -36,6 +36,7 @@ abstract sealed class PendingRequest permits PendingWrite, PendingRecall {
     PendingRequest successor;
 
     boolean started;
+    boolean served;
     boolean followsUnknownOutcome;
 
     /** Shared with the predecessors and successors; null if the request never had any. */
@@ -88,7 +89,14 @@ abstract sealed class PendingRequest permits PendingWrite, PendingRecall {
         }
     }
 
+    final void postponeDeadline(long minDeadlineNanos) {
+        if (minDeadlineNanos - deadlineNanos > 0) {
+            deadlineNanos = minDeadlineNanos;
+        }
+    }
+
     final void recordServed(long nowNanos) {
+        served = true;
         if (pipelineDelay != null) {
             pipelineDelay.recordServedRequest(nowNanos);
         }

@@ -97,9 +97,6 @@ public final class RequestProcessor {
         if (!format.isOrdered() || connection.order.addRequest(pending)) {
             startRequest(pending);
         }
-        if (kind == RequestKind.NAMESPACES && format.isOrdered()) {
-            connection.pauseUntilAnswered();
-        }
     }
 
     /** Accepts a request of {@code wireBytes}, or answers it with the result of {@link #findRefusal}. */
@@ -211,7 +208,7 @@ public final class RequestProcessor {
             if (request.predecessor == null && request.successor instanceof PendingRecall next && next.deferred) {
                 recalls.resumeDeferredRecall(next);
             }
-            request.connection.order.removeRequest(request, unblockedRequests);
+            request.connection.order.removeRequest(request, nowNanos, unblockedRequests);
         }
     }
 

@@ -241,6 +241,43 @@ class RequestOrderTest {
     }
 
     @Test
+    void countsTheWaitBehindAListingTowardsTheTimeout() throws Exception {
+        client.sendLines("MEM.NAMESPACES", "MEM.GET a m");
+        ReadSubmission listing = takeRead();
+        TimeUnit.NANOSECONDS.sleep(new RequestTimeout(0).getTimeoutNanos());
+        loop.execute(listing::allow);
+
+        assertOverloadedReplies(2);
+        assertThat(submissions).isEmpty();
+    }
+
+    @Test
+    void servesALongPipelineOfListingsBeyondTheTimeout() throws Exception {
+        int listingCount = MAX_OPEN_REPLIES;
+        client.sendText("MEM.NAMESPACES\r\n".repeat(listingCount));
+        for (int index = 0; index < listingCount; index++) {
+            TimeUnit.MILLISECONDS.sleep(1);
+            loop.execute(takeRead()::allow);
+        }
+
+        assertThat(client.readValues(listingCount)).containsOnly(List.of(0L, "$-1", List.of()));
+    }
+
+    @Test
+    void refusesAWriteThatFollowsAnUnknownOutcomeAndAListing() throws Exception {
+        client.sendLines("MEM.FORGET a m REQID 1", "MEM.NAMESPACES", "MEM.FORGET a m REQID 2", "MEM.GET b m");
+        WriteSubmission write = takeWrite();
+        loop.execute(() -> write.complete(new WriteOutcome.Refused(Refusal.OUTCOME_UNKNOWN)));
+        loop.execute(takeRead()::allow);
+
+        assertThat(client.readValue()).asString().contains("OUTCOME_UNKNOWN");
+        assertThat(client.readValues(2))
+                .allSatisfy(
+                        reply -> assertThat(reply).asString().contains(Refusals.PREDECESSOR_UNDECIDED.getMessage()));
+        assertThat(client.readValue()).isEqualTo(List.of(0L, "$-1", List.of()));
+    }
+
+    @Test
     void answersEveryRecallOfABurstOnce() throws Exception {
         int recallCount = 500;
         assertThat(client.callInline("CLIENT UNORDERED ON")).isEqualTo("+OK");
