@@ -56,6 +56,27 @@ Decisions within it:
 - A JVM needs `FAKETIME_FORCE_MONOTONIC_FIX=0` with `FAKETIME_DONT_FAKE_MONOTONIC=1`, or its timed waits return at once. With
   only the first, they hang (libfaketime 0.9.10).
 
+## A drift within the median interval
+
+Six of 200,000 seeds on 6f37e0d (85580, 109905, 131028, 149792, 183764, 189382) never gave a write the true time. In each, the
+leader of three nodes was 264 to 424 ms ahead of its healthy follower, and neither moved. A node that cannot receive keeps
+echoing an old uptime, so its delay bound can be large, and the median interval then contains both times. The wall offset is a
+median of exact values, and followed the other two nodes. The leader's wall clock thus looked stepped, and its stamps stayed ahead.
+
+| Option | Result |
+|---|---|
+| Stop echoing old samples | Rejected on paper: a slow link gives the same interval. |
+| Replace the node's own sample by the wall clocks' time | Rejected on paper: two of five nodes can still confirm each other's drift. |
+| Move to the wall clock minus the offset, within the interval, if the medians confirm both | Chosen. The liveness check is unchanged. |
+
+The cost: a wall clock error within the delay bound cannot be told from such a drift, and changes TTLs by its size, at most 0.9 s.
+
+The correction masked the mutations `own_monotonic_clock_as_time` and `unbounded_report_delay`. Their scenarios now also run
+with a wrong wall clock on the faulty node, where it does not apply.
+
+The mutation `unverified_in_namespace_barrier` also survived. Its scenario freezes a leader, which then appended a wall offset,
+and that entry blocked the recall without the rule. The scenario now withholds the clock reports from that leader.
+
 ## A day ahead for 11 minutes
 
 Three nodes with `--max-memory 1m` were created a day ahead, and took 3,100 writes from a client that was also ahead. After the

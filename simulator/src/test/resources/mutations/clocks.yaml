@@ -98,7 +98,7 @@
 
 - name: unbounded_report_delay
   rule: A report counts only if its delay is bounded
-  test: scenario.ClockTest#reportsThatEchoTheTimeBeforeAJumpDoNotConfirmIt
+  test: scenario.ClockTest#reportsThatEchoTheTimeBeforeAJumpDoNotConfirmIt(long)
   edits:
     - in: consensus.time.PeerClocks
       from: "&& maxDelayMs <= delayLimitMs"
@@ -106,7 +106,7 @@
 
 - name: unconfirmed_leader_clock
   rule: A leader uses its clock only while recent reports of a majority confirm it
-  test: scenario.ClockTest#reportsThatEchoTheTimeBeforeAJumpDoNotConfirmIt
+  test: scenario.ClockTest#reportsThatEchoTheTimeBeforeAJumpDoNotConfirmIt(long)
   edits:
     - in: consensus.time.ClusterClock
       from: "samples.getMajorityUptimeMs() + peerClocks.getAgeLimitMs()"
@@ -114,7 +114,7 @@
 
 - name: own_monotonic_clock_as_time
   rule: Each node corrects its cluster time towards the median
-  test: scenario.ClockTest#leadersMonotonicClockRateDoesNotChangeATtl(int)
+  test: scenario.ClockTest#leadersMonotonicClockRateDoesNotChangeATtl(int,long)
   edits:
     - in: consensus.time.ClusterClock
       from: "samples.estimateClusterTime(deriveTimeFromWallClocks(own, samples)) .clampTime(own.clusterTimeMs())"
@@ -159,3 +159,11 @@
     - in: consensus.log.RecentWrites
       from: "type == EntryType.WALL_OFFSET"
       to: "false"
+
+- name: drift_within_median_is_kept
+  rule: A confirmed wall clock corrects a drift within the median interval
+  test: scenario.ClockTest#largeDelayBoundOfOneNodeDoesNotHideTheLeadersDrift
+  edits:
+    - in: consensus.time.ClusterClock
+      from: "correctDriftWithinMedian(own, samples);"
+      to: ""

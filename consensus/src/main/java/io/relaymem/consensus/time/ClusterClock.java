@@ -106,8 +106,7 @@ public final class ClusterClock {
             timeMs = state.getApplied().getTimestampMs();
         }
         if (timeMs != own.clusterTimeMs()) {
-            anchor = new Anchor(own.uptimeMs(), timeMs);
-            clock.getAnchorStore().writeAnchor(anchor);
+            storeAnchor(own.uptimeMs(), timeMs);
         }
         if (!own.hasClusterTime()) {
             context.reportEvent(
@@ -119,6 +118,9 @@ public final class ClusterClock {
         wallClockCorrectionMs = wallClockMs - own.wallClockMs();
         measuredWallOffsetMs = samples.estimateWallOffset(timeMs, wallOffsetMs).clampTime(wallOffsetMs);
         synchronizedUntilMs = samples.getMajorityUptimeMs() + peerClocks.getAgeLimitMs();
+        if (timeMs == own.clusterTimeMs()) {
+            correctDriftWithinMedian(own, samples);
+        }
     }
 
     /** Returns whether recent samples of a majority confirm this node's cluster time. */
@@ -151,6 +153,26 @@ public final class ClusterClock {
         long wallOffsetMs = stateMachine.getWallOffsetMs();
         return new ClockStatus(
                 own.hasClusterTime() ? own.wallClockMs() - own.clusterTimeMs() : wallOffsetMs, wallOffsetMs);
+    }
+
+    /**
+     * A large delay bound widens the median interval, which then hides a drift of this node's uptime. If the medians confirm
+     * both its wall clock and the wall offset, their difference locates the cluster time within that interval.
+     */
+    private void correctDriftWithinMedian(ClockReading own, SampleSet samples) {
+        long wallOffsetMs = stateMachine.getWallOffsetMs();
+        long wallClockTimeMs = own.wallClockMs() - wallOffsetMs;
+        if (wallClockCorrectionMs == 0
+                && Math.abs(measuredWallOffsetMs - wallOffsetMs) <= OFFSET_TOLERANCE_MS
+                && Math.abs(wallClockTimeMs - own.clusterTimeMs()) > OFFSET_TOLERANCE_MS) {
+            storeAnchor(
+                    own.uptimeMs(), samples.estimateClusterTime(wallClockTimeMs).clampTime(wallClockTimeMs));
+        }
+    }
+
+    private void storeAnchor(long uptimeMs, long clusterTimeMs) {
+        anchor = new Anchor(uptimeMs, clusterTimeMs);
+        clock.getAnchorStore().writeAnchor(anchor);
     }
 
     /** Returns the first cluster time since the machine started, or {@link ClockReading#NO_TIME} to wait for it. */

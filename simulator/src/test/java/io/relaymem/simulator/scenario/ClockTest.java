@@ -24,6 +24,7 @@ import io.relaymem.simulator.script.Script;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Steps of the wall clocks and faulty monotonic clocks. The client's clock is always correct. */
@@ -189,9 +190,10 @@ class ClockTest extends Scenario {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {25, 300})
-    void leadersMonotonicClockRateDoesNotChangeATtl(int ratePercent) {
+    @CsvSource({"25, 0", "300, 0", "25, 86400000", "300, 86400000"})
+    void leadersMonotonicClockRateDoesNotChangeATtl(int ratePercent, long wallClockErrorMs) {
         script.enterRaftPhase(A);
+        getNode(A).getClock().setWallClockOffsetMs(wallClockErrorMs);
         script.runFor(SECOND);
         getNode(A).getClock().setRatePercent(ratePercent);
         rememberMemory("minute", 60_000);
@@ -203,9 +205,11 @@ class ClockTest extends Scenario {
         assertThat(script.getCluster().getHistory()).noneMatch(entry -> entry.type() == EntryType.WALL_OFFSET);
     }
 
-    @Test
-    void reportsThatEchoTheTimeBeforeAJumpDoNotConfirmIt() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, -DAY_MS})
+    void reportsThatEchoTheTimeBeforeAJumpDoNotConfirmIt(long wallClockErrorMs) {
         script.enterLegacyPhase(A);
+        getNode(B).getClock().setWallClockOffsetMs(wallClockErrorMs);
         script.runFor(SECOND);
         rememberMemory("minute", 60_000);
         holdMessages(MessageFilter.ofType(Message.PeerReport.class).from(B));
@@ -223,16 +227,7 @@ class ClockTest extends Scenario {
 
     @Test
     void oneSlowClockOfTheTwoRemainingNodesDoesNotExtendATtl() {
-        ClusterSettings defaults = ClusterSettings.DEFAULT;
-        useSettings(new ClusterSettings(
-                3,
-                defaults.timeouts(),
-                defaults.logLimits(),
-                defaults.engine(),
-                defaults.requestTimeoutNanos(),
-                defaults.walLatencyNanos(),
-                defaults.backgroundLatencyNanos(),
-                defaults.inputDelayNanos()));
+        useThreeNodes();
         script.enterRaftPhase(A);
         script.runFor(SECOND);
         rememberMemory("minute", 60_000);
@@ -299,6 +294,34 @@ class ClockTest extends Scenario {
         restartAfterDowntime(CrashKind.PROCESS, 0, ALL_NODES);
 
         assertNewWritesAreCorrect();
+    }
+
+    @Test
+    void largeDelayBoundOfOneNodeDoesNotHideTheLeadersDrift() {
+        useThreeNodes();
+        script.enterRaftPhase(A);
+        script.runFor(SECOND);
+        // A's uptime gains 400 ms. C echoes the earlier uptime, so its delay bound grows by as much.
+        holdMessages(MessageFilter.ofType(Message.PeerReport.class).to(C));
+        getNode(A).getClock().setRatePercent(200);
+        script.runFor(400 * MILLISECOND);
+        getNode(A).getClock().setRatePercent(100);
+        script.runFor(2 * SECOND);
+
+        assertNewWritesAreCorrect();
+    }
+
+    private void useThreeNodes() {
+        ClusterSettings defaults = ClusterSettings.DEFAULT;
+        useSettings(new ClusterSettings(
+                3,
+                defaults.timeouts(),
+                defaults.logLimits(),
+                defaults.engine(),
+                defaults.requestTimeoutNanos(),
+                defaults.walLatencyNanos(),
+                defaults.backgroundLatencyNanos(),
+                defaults.inputDelayNanos()));
     }
 
     /** Adds 100 s to the node's monotonic clock within 100 ms. */
