@@ -98,7 +98,7 @@ abstract sealed class PendingRequest permits PendingWrite, PendingRecall {
     final void recordServed(long nowNanos) {
         served = true;
         if (pipelineDelay != null) {
-            pipelineDelay.recordServedRequest(nowNanos);
+            pipelineDelay.recordServedRequest(nowNanos, connection.processor.admission.isContended());
         }
     }
 

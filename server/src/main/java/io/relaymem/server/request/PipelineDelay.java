@@ -13,8 +13,11 @@ final class PipelineDelay {
     /** A pipeline that never has this many unanswered requests keeps its timeouts, and thus the 2 s bound. */
     private static final int BULK_REQUEST_COUNT = 64;
 
+    /** Applies while other connections have open requests, because an overloaded node lets any stream grow to 64. */
+    private static final int CONTENDED_BULK_REQUEST_COUNT = 256;
+
     private int requestCount = 1;
-    private boolean isBulk;
+    private int maxRequestCount;
     private long totalNanos;
     private long stepStartNanos;
 
@@ -28,15 +31,15 @@ final class PipelineDelay {
 
     void addRequest() {
         requestCount++;
-        isBulk |= requestCount >= BULK_REQUEST_COUNT;
+        maxRequestCount = Math.max(maxRequestCount, requestCount);
     }
 
     void removeRequest() {
         requestCount--;
     }
 
-    void recordServedRequest(long nowNanos) {
-        if (isBulk) {
+    void recordServedRequest(long nowNanos, boolean isContended) {
+        if (maxRequestCount >= (isContended ? CONTENDED_BULK_REQUEST_COUNT : BULK_REQUEST_COUNT)) {
             totalNanos += Math.min(nowNanos - stepStartNanos, MAX_STEP_NANOS);
         }
         stepStartNanos = nowNanos;

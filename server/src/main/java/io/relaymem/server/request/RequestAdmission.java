@@ -45,6 +45,10 @@ final class RequestAdmission {
         return inFlightBytes >= maxInFlightBytes / 2;
     }
 
+    boolean isContended() {
+        return activeConnectionCount > 1;
+    }
+
     boolean hasOpenRequests() {
         return activeConnectionCount > 0;
     }
