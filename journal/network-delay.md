@@ -6,7 +6,8 @@ Every headline figure came from loopback, where a round trip costs 0.1 ms. On fi
 missed its limit at 3,500 requests/s; no local run could show that. The benchmark also favoured relaymem: only its nodes pinned
 their threads, every request went through its own client, and "recovered" meant one good second.
 
-All runs below are functional checks on 8 vCPUs with a load average of 17 to 26. They say nothing about speed or accuracy.
+Except for the baseline, the runs below are functional checks on 8 vCPUs with a load average of 17 to 26. They say nothing about
+speed or accuracy.
 
 ## The delay
 
@@ -28,6 +29,31 @@ All runs below are functional checks on 8 vCPUs with a load average of 17 to 26.
 
 Not yet known: the forwarder's accuracy at 35,000 requests/s. At a load average of 34, 2 ms became 6.8, and 1,000 plain clients fell
 seconds behind at 3,500 requests/s while the generator got 0.38 of a core. No answer was wrong.
+
+## Baseline at 10 ms
+
+The nodes of f513f7e and 0f38710 ran alternately on 32 AMD EPYC vCPUs, both under the generator and Java client of 0f38710:
+
+```sh
+./relaymem bench --build CHECKOUT --workload steady --rate 3500 --round-trip-ms 10 --duration 6 --set warmup_seconds=8
+```
+
+| Nodes | Steal time | Measured round trip, p50 and p99, ms | Recall in round trips, p50 and p99 | Write in round trips | Nodes' CPU per request, µs |
+|---|---|---|---|---|---|
+| f513f7e | 12.2% | 12.1, 19.2 | 2.70, 4.11 | 2.48, 3.81 | 855 |
+| 0f38710 | 11.0% | 11.4, 21.4 | 2.81, 4.97 | 2.47, 4.97 | 974 |
+| f513f7e | 5.8% | 11.3, 16.9 | 2.62, 3.40 | 2.23, 2.90 | 970 |
+| 0f38710 | 5.1% | 11.0, 14.3 | 2.62, 3.43 | 2.25, 3.17 | 1,007 |
+| f513f7e | 1.4% | 10.9, 13.6 | 2.55, 3.11 | 2.18, 2.59 | 1,084 |
+| 0f38710 | 0.4% | 10.8, 14.1 | 2.56, 3.09 | 2.17, 2.53 | 961 |
+
+No answer was wrong and no request failed. The tail follows the steal time, so the last pair is the baseline. The warm-up was short,
+so the CPU figures probably include compilation. Even in the last pair, the measured round trip was 0.8 to 0.9 ms above the option at
+p50, and about 4 ms at p99.
+
+**A wrong guess:** that such a run takes 35 s. It took 76 to 99 s for 14 s of traffic, presumably because loading 300,000 memories and
+reading back 600,000 ids also pass through the delay. The script's timeout of 112 s therefore ended each following run with
+`--set client=plain` before its report. Plain clients have no baseline yet.
 
 ## CPUs
 
