@@ -228,6 +228,22 @@ class RequestOrderTest {
     }
 
     @Test
+    void keepsTheDeadlinesOfAMediumChainWhileAnotherClientWaits() throws Exception {
+        try (SocketClient otherClient = new SocketClient(port)) {
+            otherClient.sendLines("MEM.GET c m");
+            takeRead();
+            client.sendText("MEM.FORGET a m REQID 1\r\nMEM.GET a m\r\n".repeat(100) + "MEM.GET b m\r\n");
+            WriteSubmission write = takeWrite();
+            takeRead();
+            long latestDeadlineNanos = System.nanoTime() + new RequestTimeout(0).getTimeoutNanos();
+            TimeUnit.MILLISECONDS.sleep(100);
+            applyWrite(write, 1);
+
+            assertThat(takeRead().getDeadlineNanos() - latestDeadlineNanos).isNegative();
+        }
+    }
+
+    @Test
     void listsNamespacesBetweenTheWritesThatSurroundIt() throws Exception {
         client.sendLines("MEM.FORGET a m REQID 1", "MEM.NAMESPACES", "MEM.FORGET b m REQID 2");
         applyWrite(takeWrite(), 1);
