@@ -28,9 +28,10 @@ therefore takes the replica's role, and asserts the index that the recall asks f
 | Stop reading at a small depth | Removed in b2e98c5: without a leader, each group of commands waits for its own timeout. |
 | Restart the timeout when the predecessor is served | Not built. Two slow steps would exceed 2 s. |
 | Add up to 100 ms for each served predecessor (7eebb2d) | **Wrong guess.** No errors in the 5,000 pairs, but on an overloaded node a steady stream built a backlog instead of being refused. Four chaos runs at load averages of 20 to 34 had 370 to 10,608 replies later than 2 s; where they were examined, mostly on ordered connections. f513f7e was not run under that load. |
-| The same, only once 64 commands on the namespace are unanswered (4ba3f63) | Chosen. Shorter pipelines keep their deadlines. |
+| The same, only once 64 commands on the namespace are unanswered (4ba3f63) | Not enough. On saturated cores, seed 83445 had 4,227 late replies of 681,043, and `ChaosCommandTest` 1,710 of 94,341. |
+| From 256 commands, or from 64 if no other connection of the loop has an open request (9c41d4b) | Chosen. Shorter pipelines keep their deadlines. |
 
-A shorter pipeline is still refused after 1.05 s, which needs steps of over 16 ms. Time in which the client does not read its
+A shorter pipeline is still refused after 1.05 s, which needs steps of over 4 ms, or 16 ms on an idle node. Time in which the client does not read its
 replies no longer counts either. Admission measures a write's delay from its start, so that a pipeline's own queue does not
 begin shedding, and a connection with blocked requests pauses when half of the loop's request memory is in use.
 
