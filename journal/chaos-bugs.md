@@ -177,3 +177,16 @@ Reading for the same kind found that a held reply left its queue before the allo
 taken its position. `RequestOrderTest.replyThatCannotBeBufferedDoesNotReachAnotherClient` and `ReplyQueueTest` failed before the fix. The
 engine's reused scans already reset when they begin.
 Seeds 3700 to 3704 had passed before this fix. After it, seeds 3800 to 3804 passed, and so did seed 3600 again.
+
+## Late replies on ordered connections
+
+[The entry on pipelines](pipelines.md) has both causes. The failed runs violated only the 2 s bound.
+
+| Commit | Seeds | Cores for each, of 32 | Concurrent runs | Violations |
+|---|---|---|---|---|
+| a510b2d | 83445 | 8 | 3 | 35 in 390,710 requests |
+| 9db65c8, the first fix | 83445 | 8, with 14% steal time | 4 | 4,227 in 681,043 |
+| 9c41d4b, both fixes | 27511, 46429, 56323 | 10, with 9% steal time | 3 | 0 in 2,150,661 |
+
+The rows differ in load, so they do not measure the fixes. Seed 83445 on 9c41d4b and seven runs of the earlier commits were stopped
+before their checks.
