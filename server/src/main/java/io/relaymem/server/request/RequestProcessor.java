@@ -1,5 +1,6 @@
 package io.relaymem.server.request;
 
+import com.google.common.base.Preconditions;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.netty.buffer.ByteBuf;
 import io.relaymem.api.RecallRequest;
@@ -97,6 +98,18 @@ public final class RequestProcessor {
         if (!format.isOrdered() || connection.order.addRequest(pending)) {
             startRequest(pending);
         }
+    }
+
+    /**
+     * Like {@link #acceptRequest}, but executes {@code recall} on this node's applied state, without a read barrier and
+     * without visiting the replica. The caller is responsible for its freshness and for {@code min_index}.
+     */
+    public void acceptLocalRecall(
+            ClientConnection connection, RequestKind kind, RecallRequest recall, ReplyFormat format, int wireBytes) {
+        Preconditions.checkArgument(!format.isOrdered(), "a local recall needs an unordered format");
+        PendingRecall pending = new PendingRecall(connection, kind, recall, format, wireBytes);
+        admission.addRequest(pending);
+        recalls.enqueueRecall(pending);
     }
 
     /** Accepts a request of {@code wireBytes}, or answers it with the result of {@link #findRefusal}. */
