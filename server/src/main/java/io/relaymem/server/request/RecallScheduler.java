@@ -23,11 +23,6 @@ final class RecallScheduler {
     /** Connections with few requests have their own queue, so that they do not wait behind deep pipelines. */
     private static final int MAX_QUIET_IN_FLIGHT_COUNT = 4;
 
-    /** A barrier takes this long only at an election or on a lagging node, and then releases thousands of recalls at once. */
-    static final long SLOW_BARRIER_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
-    private static final long MAX_BURST_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
     /** The time after a worker's recall in which the overflow thread is not used, because both need the spare CPUs. */
     private static final long OVERFLOW_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -39,9 +34,6 @@ final class RecallScheduler {
     private final ArrayDeque<PendingRecall> quietQueue = new ArrayDeque<>();
     private final ArrayDeque<PendingRecall> workerQueue = new ArrayDeque<>();
     private final ArrayDeque<PendingRecall> expiredQueue = new ArrayDeque<>();
-
-    /** Recalls from a slow barrier. They use spare capacity, so that they do not delay all the recalls that follow. */
-    private final ArrayDeque<PendingRecall> burstQueue = new ArrayDeque<>();
 
     private long lastExpiryScanNanos = MonotonicClock.getNanos();
     private long overflowResumeNanos = MonotonicClock.getNanos();
@@ -59,8 +51,6 @@ final class RecallScheduler {
         recall.queuedNanos = processor.getNowNanos();
         if (recall.connection.inFlightCount <= MAX_QUIET_IN_FLIGHT_COUNT) {
             quietQueue.add(recall);
-        } else if (recall.queuedNanos - recall.receivedNanos > SLOW_BARRIER_NANOS && !recall.format.isOrdered()) {
-            burstQueue.add(recall);
         } else {
             busyQueue.add(recall);
         }
@@ -75,7 +65,7 @@ final class RecallScheduler {
     }
 
     boolean hasQueuedRecalls() {
-        return hasRunnableRecalls() || !burstQueue.isEmpty() || !expiredQueue.isEmpty();
+        return hasRunnableRecalls() || !expiredQueue.isEmpty();
     }
 
     private boolean hasRunnableRecalls() {
@@ -84,7 +74,6 @@ final class RecallScheduler {
 
     void executeRecalls(long timeSliceNanos) {
         long endNanos = processor.refreshTime() + timeSliceNanos;
-        admitBurstRecalls();
         if (processor.getNowNanos() - overflowResumeNanos >= 0) {
             overflow.offerSearches(this::isRunnable);
         }
@@ -110,14 +99,6 @@ final class RecallScheduler {
         refuseExpiredRecalls();
     }
 
-    private void admitBurstRecalls() {
-        while (!burstQueue.isEmpty()
-                && (busyQueue.size() < RecallOverflow.FULL_BATCH_BACKLOG
-                        || processor.getNowNanos() - burstQueue.element().queuedNanos > MAX_BURST_DELAY_NANOS)) {
-            busyQueue.add(burstQueue.remove());
-        }
-    }
-
     private boolean isRunnable(PendingRecall recall) {
         return recall.predecessor == null && !isAbandoned(recall) && recall.connection.hasSpaceForReply(recall);
     }
@@ -128,7 +109,6 @@ final class RecallScheduler {
             lastExpiryScanNanos = processor.getNowNanos();
             collectExpiredRecalls(busyQueue);
             collectExpiredRecalls(quietQueue);
-            collectExpiredRecalls(burstQueue);
             collectExpiredRecalls(workerQueue);
         }
         for (PendingRecall recall = expiredQueue.poll(); recall != null; recall = expiredQueue.poll()) {

@@ -302,7 +302,6 @@ class RequestOrderTest {
         while (reads.size() < recallCount) {
             reads.add(takeRead());
         }
-        TimeUnit.NANOSECONDS.sleep(2 * RecallScheduler.SLOW_BARRIER_NANOS);
 
         loop.execute(() -> reads.forEach(ReadSubmission::allow));
 
