@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-/** Deep pipelines, which a loop shares with the overflow thread, get the results of executing one command at a time. */
+/** Deep pipelines get the results of executing one command at a time. */
 final class SearchBacklogTest extends SingleNodeTestBase {
     private static final int NAMESPACE_COUNT = 200;
     private static final int PIPELINE_LENGTH = 600;
@@ -31,9 +31,6 @@ final class SearchBacklogTest extends SingleNodeTestBase {
                 checkPipeline(client);
             }
         }
-
-        assertThat(Thread.getAllStackTraces().keySet())
-                .anyMatch(thread -> thread.getName().startsWith("overflow"));
     }
 
     private void checkPipeline(SocketClient client) throws IOException {

@@ -23,20 +23,15 @@ final class RecallScheduler {
     /** Connections with few requests have their own queue, so that they do not wait behind deep pipelines. */
     private static final int MAX_QUIET_IN_FLIGHT_COUNT = 4;
 
-    /** The time after a worker's recall in which the overflow thread is not used, because both need the spare CPUs. */
-    private static final long OVERFLOW_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
     private final RequestProcessor processor;
     private final RequestGateway replica;
     private final RecallWorkers workers;
-    private final RecallOverflow overflow;
     private final ArrayDeque<PendingRecall> busyQueue = new ArrayDeque<>();
     private final ArrayDeque<PendingRecall> quietQueue = new ArrayDeque<>();
     private final ArrayDeque<PendingRecall> workerQueue = new ArrayDeque<>();
     private final ArrayDeque<PendingRecall> expiredQueue = new ArrayDeque<>();
 
     private long lastExpiryScanNanos = MonotonicClock.getNanos();
-    private long overflowResumeNanos = MonotonicClock.getNanos();
     private int workerRecallCount;
     private boolean quietQueueSelected;
 
@@ -44,7 +39,6 @@ final class RecallScheduler {
         this.processor = processor;
         this.replica = replica;
         this.workers = workers;
-        overflow = new RecallOverflow(processor, replica, workers, busyQueue);
     }
 
     void enqueueRecall(PendingRecall recall) {
@@ -74,9 +68,6 @@ final class RecallScheduler {
 
     void executeRecalls(long timeSliceNanos) {
         long endNanos = processor.refreshTime() + timeSliceNanos;
-        if (processor.getNowNanos() - overflowResumeNanos >= 0) {
-            overflow.offerSearches(this::isRunnable);
-        }
         while (hasRunnableRecalls() && processor.getNowNanos() - endNanos < 0) {
             PendingRecall recall = removeNextRecall();
             if (recall.predecessor != null) {
@@ -87,20 +78,14 @@ final class RecallScheduler {
             }
             processor.refreshTime();
         }
-        overflow.reclaimSearches();
         while (!workerQueue.isEmpty() && (workerRecallCount < MAX_WORKER_RECALLS || isExpired(workerQueue.element()))) {
             PendingRecall recall = workerQueue.remove();
             if (prepareExecution(recall)) {
                 workerRecallCount++;
-                overflowResumeNanos = processor.getNowNanos() + OVERFLOW_PAUSE_NANOS;
                 workers.submitRecall(replica.getEngine(), recall, () -> workerRecallCount--);
             }
         }
         refuseExpiredRecalls();
-    }
-
-    private boolean isRunnable(PendingRecall recall) {
-        return recall.predecessor == null && !isAbandoned(recall) && recall.connection.hasSpaceForReply(recall);
     }
 
     /** Runs outside the time slice, which on a slow loop covers one recall. The queues are not in deadline order. */

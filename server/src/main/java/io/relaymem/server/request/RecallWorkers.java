@@ -6,26 +6,22 @@ import io.relaymem.engine.MemoryEngine;
 import io.relaymem.server.loop.WorkerPool;
 import io.relaymem.server.reply.ReplyBuffer;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/** The threads for recalls that would block an event loop: long scans, large replies and the overflow of a backlog. */
+/** The threads for recalls that would block an event loop: long scans and large replies. */
 public final class RecallWorkers {
     static final int THREAD_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8);
 
     private static final ThreadLocal<ReplyBuffer> BUFFERS = ThreadLocal.withInitial(ReplyBuffer::new);
 
     private final WorkerPool pool;
-    private final WorkerPool overflowPool;
 
     public RecallWorkers(Consumer<Throwable> onFatalError) {
         pool = new WorkerPool("recall-worker", THREAD_COUNT, onFatalError);
-        overflowPool = new WorkerPool("overflow", 1, onFatalError);
     }
 
     /** Returns whether all workers have stopped. */
     public boolean stop() {
-        boolean overflowStopped = overflowPool.stop();
-        return pool.stop() && overflowStopped;
+        return pool.stop();
     }
 
     /** Executes {@code recall}. Its loop then sends the reply and runs {@code onFinished}. */
@@ -42,14 +38,6 @@ public final class RecallWorkers {
         });
     }
 
-    /** Executes a part of {@code batch}, and then runs {@code onFinished} on the same thread. */
-    void submitOverflow(MemoryEngine engine, OverflowBatch<PendingRecall> batch, Runnable onFinished) {
-        overflowPool.execute(() -> {
-            batch.executeRecalls(recall -> tryEncodeShortReply(engine, recall));
-            onFinished.run();
-        });
-    }
-
     private static Runnable executeRecall(MemoryEngine engine, PendingRecall recall, ReplyReservation reservation) {
         RequestProcessor processor = recall.connection.processor;
         try {
@@ -60,17 +48,7 @@ public final class RecallWorkers {
         }
     }
 
-    /** Returns null for a long scan, a large reply or an error. A recall changes no state, so its loop repeats it. */
-    private static @Nullable ByteBuf tryEncodeShortReply(MemoryEngine engine, PendingRecall recall) {
-        try {
-            return engine.isExpensive(recall.request) ? null : encodeReply(engine, recall, /* reservation= */ null);
-        } catch (RequestException e) {
-            return null;
-        }
-    }
-
-    private static ByteBuf encodeReply(
-            MemoryEngine engine, PendingRecall recall, @Nullable ReplyReservation reservation) {
+    private static ByteBuf encodeReply(MemoryEngine engine, PendingRecall recall, ReplyReservation reservation) {
         ReplyBuffer buffer = BUFFERS.get();
         try {
             if (BoundedRecall.tryExecute(engine, recall, buffer, reservation)) {
