@@ -19,8 +19,6 @@ final class PendingRecall extends PendingRequest implements ReadSubmission {
     /** Whether the recall has passed its barrier and waits only for the execution of its predecessor. */
     boolean deferred;
 
-    boolean prefetched;
-
     private long minIndex;
 
     PendingRecall(

@@ -1,13 +1,9 @@
 package io.relaymem.server.request;
 
-import io.relaymem.api.RecallRequest;
 import io.relaymem.api.RequestException;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.server.clock.MonotonicClock;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Executes one loop's recalls that have passed their read barrier, in time slices, or passes them to the workers. */
@@ -116,21 +112,7 @@ final class RecallScheduler {
     private PendingRecall removeNextRecall() {
         quietQueueSelected = busyQueue.isEmpty() || (!quietQueueSelected && !quietQueue.isEmpty());
         ArrayDeque<PendingRecall> queue = quietQueueSelected ? quietQueue : busyQueue;
-        if (!queue.element().prefetched && queue.size() > 1) {
-            prefetchRecalls(queue);
-        }
         return queue.remove();
-    }
-
-    private void prefetchRecalls(ArrayDeque<PendingRecall> queue) {
-        List<RecallRequest> requests = new ArrayList<>(MemoryEngine.MAX_PREFETCHED_RECALLS);
-        Iterator<PendingRecall> recalls = queue.iterator();
-        while (recalls.hasNext() && requests.size() < MemoryEngine.MAX_PREFETCHED_RECALLS) {
-            PendingRecall recall = recalls.next();
-            recall.prefetched = true;
-            requests.add(recall.request);
-        }
-        replica.getEngine().prefetchRecalls(requests);
     }
 
     /** Returns true if {@code recall} can run now, and otherwise refuses or suspends it. */
