@@ -9,7 +9,9 @@ import java.nio.ByteBuffer;
 /** Adapts the engine to the replica's port; neither module depends on the other. */
 public record EngineStateMachine(MemoryEngine engine) implements StateMachine {
     @Override
-    public void prefetchWrite(ByteBuffer buffer, int offset, int length) {}
+    public void prefetchWrite(ByteBuffer buffer, int offset, int length) {
+        engine.prefetchWrite(buffer, offset, length);
+    }
 
     @Override
     public WriteOutcome.Applied applyWrite(
