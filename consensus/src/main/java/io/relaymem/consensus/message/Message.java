@@ -127,6 +127,7 @@ public sealed interface Message {
             long appliedIndex,
             long historyIndex,
             ClockReading clock,
+            TimestampEcho echo,
             boolean logFull,
             boolean mayLead)
             implements Message {

@@ -152,6 +152,9 @@ public final class MessageCodec {
                         .putLong(report.appliedIndex())
                         .putLong(report.historyIndex())
                         .putClockReading(report.clock())
+                        .putLong(report.echo().sentNanos())
+                        .putLong(report.echo().receiverIncarnation())
+                        .putLong(report.echo().receiverNanos())
                         .putBoolean(report.logFull())
                         .putBoolean(report.mayLead());
             case Message.PreVote request ->
@@ -305,6 +308,7 @@ public final class MessageCodec {
                         in.getLong(),
                         in.getLong(),
                         in.getClockReading(),
+                        new TimestampEcho(in.getLong(), in.getLong(), in.getLong()),
                         in.getBoolean(),
                         in.getBoolean());
             case PRE_VOTE -> new Message.PreVote(in.getLayer(), in.getLong(), in.getPosition());

@@ -4,6 +4,7 @@ import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.ClockReading;
 import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.message.TimestampEcho;
 import io.relaymem.consensus.time.ClusterClock;
 import io.relaymem.consensus.view.DiskStatus;
 import java.util.Arrays;
@@ -12,7 +13,15 @@ import java.util.function.IntPredicate;
 /** Exchanges periodic reports with the peers. Their content guides timing and diagnosis, never a safety decision. */
 public final class PeerTable {
     private static final Message.PeerReport NO_REPORT = new Message.PeerReport(
-            DiskStatus.STALE, DiskStatus.STALE, Position.ORIGIN, 0, 0, ClockReading.NONE, false, false);
+            DiskStatus.STALE,
+            DiskStatus.STALE,
+            Position.ORIGIN,
+            0,
+            0,
+            ClockReading.NONE,
+            TimestampEcho.NONE,
+            false,
+            false);
 
     private static final class Peer {
         Message.PeerReport report = NO_REPORT;
@@ -27,6 +36,7 @@ public final class PeerTable {
     private final ReplicaContext context;
     private final Peer[] peers;
     private final ClusterClock clock;
+    private final RoundTrips roundTrips;
     private long nextReportNanos;
 
     public PeerTable(ReplicaState state) {
@@ -35,6 +45,7 @@ public final class PeerTable {
         this.peers = new Peer[context.getNodeCount() + 1];
         Arrays.setAll(peers, _ -> new Peer());
         this.clock = new ClusterClock(state, this::isQuorum);
+        this.roundTrips = new RoundTrips(context.config(), context.incarnation());
         this.nextReportNanos = context.getNowNanos();
     }
 
@@ -67,6 +78,9 @@ public final class PeerTable {
         peer.reportNanos = nowNanos;
         peer.connected = true;
         clock.onReading(nodeId, incarnation, report.clock());
+        if (nodeId != context.getNodeId()) {
+            roundTrips.onEcho(nodeId, incarnation, report.echo(), nowNanos);
+        }
     }
 
     public void onDisconnected(int nodeId) {
@@ -119,6 +133,10 @@ public final class PeerTable {
         return clock;
     }
 
+    public RoundTrips getRoundTrips() {
+        return roundTrips;
+    }
+
     private Message.PeerReport createReport(int receiverId) {
         AppliedState applied = state.getApplied();
         return new Message.PeerReport(
@@ -128,6 +146,7 @@ public final class PeerTable {
                 applied.getClientIndex(),
                 applied.getHistoryIndex(),
                 clock.createReading(receiverId),
+                roundTrips.createEcho(receiverId, context.getNowNanos()),
                 state.getLogPressure().isFull(),
                 state.mayLead());
     }
