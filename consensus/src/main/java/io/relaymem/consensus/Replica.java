@@ -217,7 +217,6 @@ public final class Replica {
     }
 
     public void submitRead(ReadSubmission read) {
-        writes.countRecall();
         reads.submit(read);
     }
 

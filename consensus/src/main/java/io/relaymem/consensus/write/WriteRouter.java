@@ -34,18 +34,6 @@ public final class WriteRouter {
     /** Bounds the time for which applying one expiry entry holds the engine's locks. */
     private static final int MAX_SLOTS_PER_EXPIRY = 128;
 
-    /** How long new writes wait for the previous batch to commit. Larger batches share messages and fsyncs. */
-    private static final long PIPELINE_DELAY_NANOS = 2_000_000;
-
-    /** The time between batches under heavy mixed load. Each batch takes CPU time from the recalls on every node. */
-    private static final long BUSY_BATCH_INTERVAL_NANOS = 5_000_000;
-
-    /** Ends that time early. A larger batch saves little more, and read barriers wait while it is applied. */
-    private static final int BUSY_BATCH_COUNT = 160;
-
-    /** The mean time between writes below which the load is heavy: 10,000 writes per second. */
-    private static final long BUSY_WRITE_INTERVAL_NANOS = 100_000;
-
     private final ReplicaState state;
     private final ReplicaContext context;
     private final PeerTable peers;
@@ -59,8 +47,7 @@ public final class WriteRouter {
     private final LinkedHashMap<Long, Long> lastForwardIdByIncarnation = new LinkedHashMap<>();
     private Position batchEnd = Position.ORIGIN;
     private Position lastExpiry = Position.ORIGIN;
-    private long batchNanos;
-    private long recallCountSinceBatch;
+    private BatchPacer pacer = new BatchPacer();
     private long reconciledEpoch;
 
     public WriteRouter(ReplicaState state, PeerTable peers, Function<Layer, Leader> leaders) {
@@ -69,15 +56,10 @@ public final class WriteRouter {
         this.peers = peers;
         this.leaders = leaders;
         this.forwarder = new WriteForwarder(context);
-        this.batchNanos = context.getNowNanos();
     }
 
     public void submit(WriteSubmission submission) {
         hold(submission, PendingWrite.ANY_EPOCH);
-    }
-
-    public void countRecall() {
-        recallCountSinceBatch++;
     }
 
     /** Takes each forward at most once, so that a refusal cannot be followed by the append of a duplicate. */
@@ -118,6 +100,10 @@ public final class WriteRouter {
     /** Routes the held writes according to {@code view}. Returns the nanoseconds until the next batch is due. */
     public long routeWrites(ClusterView view, long nowNanos) {
         reclaimSupersededWrites();
+        pacer.observeCommit(
+                state.getLayer(batchEnd.layer()).getCommitIndex(),
+                peers.getRoundTrips().getMinMajorityNanos(),
+                nowNanos);
         if (held.isEmpty() || view.leader() == ClusterView.NO_NODE) {
             return Long.MAX_VALUE;
         }
@@ -126,13 +112,11 @@ public final class WriteRouter {
             passToLeader(view, layer);
             return Long.MAX_VALUE;
         }
-        long remainingNanos = batchNanos + chooseBatchInterval(nowNanos - batchNanos) - nowNanos;
+        long remainingNanos = pacer.getDelayNanos(nowNanos);
         if (remainingNanos > 0) {
             return remainingNanos;
         }
-        proposeBatch(view, layer);
-        batchNanos = nowNanos;
-        recallCountSinceBatch = 0;
+        proposeBatch(view, layer, nowNanos);
         return Long.MAX_VALUE;
     }
 
@@ -165,15 +149,6 @@ public final class WriteRouter {
         forwarder.expireWrites(nowNanos);
     }
 
-    private long chooseBatchInterval(long elapsedNanos) {
-        if (recallCountSinceBatch >= held.size()
-                && held.size() < BUSY_BATCH_COUNT
-                && held.size() > 1 + elapsedNanos / BUSY_WRITE_INTERVAL_NANOS) {
-            return BUSY_BATCH_INTERVAL_NANOS;
-        }
-        return appended.isEmpty() ? 0 : PIPELINE_DELAY_NANOS;
-    }
-
     private void hold(WriteSubmission submission, long requiredEpoch) {
         PendingWrite write = new PendingWrite(
                 submission, context.getNowNanos() + context.getTimeouts().holdNanos(), requiredEpoch);
@@ -189,6 +164,7 @@ public final class WriteRouter {
         long appliedEpoch = state.getApplied().getHistoryEpoch();
         if (appliedEpoch > reconciledEpoch) {
             reconciledEpoch = appliedEpoch;
+            pacer = new BatchPacer();
             while (!appended.isEmpty()) {
                 held.addFirst(appended.removeLast());
             }
@@ -220,7 +196,7 @@ public final class WriteRouter {
         }
     }
 
-    private void proposeBatch(ClusterView view, Layer layer) {
+    private void proposeBatch(ClusterView view, Layer layer, long nowNanos) {
         EntryLog log = state.getLog(layer);
         long unappliedBytes = log.getByteCount(state.getLayer(layer).getAppliedIndex(), log.getLastIndex());
         List<WriteSubmission> batch = new ArrayList<>(held.size());
@@ -241,6 +217,7 @@ public final class WriteRouter {
         if (!batch.isEmpty()) {
             leaders.apply(layer).appendWrites(batch);
             batchEnd = log.getEnd();
+            pacer.onBatchAppended(batchEnd.index(), nowNanos);
         }
     }
 }
