@@ -3,7 +3,6 @@ package io.relaymem.server;
 import io.netty.util.ResourceLeakDetector;
 import io.relaymem.consensus.recovery.DivergedException;
 import io.relaymem.consensus.recovery.SupersededException;
-import io.relaymem.server.affinity.SessionPriority;
 import io.relaymem.server.affinity.ThreadPinner;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.NodeConfig;
@@ -43,8 +42,6 @@ public final class NodeMain {
 
     /** Runs the node until the JVM shuts down, and returns the exit status. */
     public static int run(Path configFile) {
-
-        SessionPriority priority = SessionPriority.lowerForStart();
         AsyncLogging.wrapAppenders();
         // Netty otherwise captures a stack trace for every 128th buffer.
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
@@ -79,7 +76,6 @@ public final class NodeMain {
                             exitStatus.complete(0);
                         },
                         "shutdown"));
-        priority.restorePriority();
         return exitStatus.join();
     }
 

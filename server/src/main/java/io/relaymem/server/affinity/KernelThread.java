@@ -17,7 +17,6 @@ final class KernelThread {
     /** The index of the field {@code processor} among those of the stat file that follow the thread's name. */
     private static final int PROCESSOR_FIELD_INDEX = 36;
 
-    private static final int SESSION_FIELD_INDEX = 3;
     private static final Splitter FIELD_SPLITTER = Splitter.on(' ');
 
     /** The fractions of an interval in which a thread was runnable, and in which it waited for a CPU. */
@@ -61,10 +60,6 @@ final class KernelThread {
 
     int readCurrentCpu() throws IOException {
         return readStatField(PROCESSOR_FIELD_INDEX);
-    }
-
-    int readSessionId() throws IOException {
-        return readStatField(SESSION_FIELD_INDEX);
     }
 
     void setCpus(BitSet newCpus) {

@@ -41,11 +41,6 @@ public record StartupAffinity(List<String> commandPrefix, List<String> jvmOption
                         "-D" + ALLOWED_CPUS_PROPERTY + "=" + formatCpus(allowedCpus)));
     }
 
-    /** Returns whether this process was started while other processes had claimed CPUs. */
-    static boolean isRestricted() {
-        return System.getProperty(ALLOWED_CPUS_PROPERTY) != null;
-    }
-
     /** Gives a thread the CPUs of the parent process, if this process was started on fewer. */
     static void restoreCpus(int threadId) {
         String cpuList = System.getProperty(ALLOWED_CPUS_PROPERTY);
