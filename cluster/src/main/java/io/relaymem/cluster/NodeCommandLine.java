@@ -1,6 +1,5 @@
 package io.relaymem.cluster;
 
-import io.relaymem.server.affinity.StartupAffinity;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -52,9 +51,7 @@ final class NodeCommandLine {
                 cpus.isEmpty() ? Runtime.getRuntime().availableProcessors() : options.nodeCount() * cpus.getCpuCount();
         Path launcher = launch.launcher();
         if (launcher == null) {
-            StartupAffinity affinity =
-                    cpus.isEmpty() ? StartupAffinity.create() : new StartupAffinity(List.of(), List.of());
-            command.addAll(cpus.wrapCommand(buildJavaCommand(options, affinity, coreCount, configFile)));
+            command.addAll(cpus.wrapCommand(buildJavaCommand(options, coreCount, configFile)));
             return new ProcessBuilder(command);
         }
         command.addAll(cpus.wrapCommand(List.of(launcher.toString(), "node", "--config", configFile.toString())));
@@ -63,12 +60,9 @@ final class NodeCommandLine {
         return builder;
     }
 
-    private static List<String> buildJavaCommand(
-            ClusterOptions options, StartupAffinity affinity, int coreCount, Path configFile) {
+    private static List<String> buildJavaCommand(ClusterOptions options, int coreCount, Path configFile) {
         List<String> command = new ArrayList<>();
-        command.addAll(affinity.commandPrefix());
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(affinity.jvmOptions());
         List<String> defaultOptions = readDefaultJvmOptions();
         command.addAll(defaultOptions);
         command.add("-Dlogback.configurationFile=io/relaymem/cluster/node-logback.xml");

@@ -3,7 +3,6 @@ package io.relaymem.server;
 import io.netty.util.ResourceLeakDetector;
 import io.relaymem.consensus.recovery.DivergedException;
 import io.relaymem.consensus.recovery.SupersededException;
-import io.relaymem.server.affinity.ThreadPinner;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
@@ -56,10 +55,7 @@ public final class NodeMain {
                     Thread.ofPlatform().name("warm-up").daemon()::start);
             node = new Node(config, NodeMain::haltProcess);
             node.watchConfigFile(configFile);
-            ThreadPinner.setStarting(true);
-            ThreadPinner.start();
             node.startWithWarmup(warmup);
-            ThreadPinner.setStarting(false);
         } catch (ConfigException | StorageException | DivergedException e) {
             AsyncLogging.stopAppenders();
             System.err.println("relaymem: " + e.getMessage());
