@@ -96,10 +96,6 @@ public final class Node implements AutoCloseable {
             warmUpRequests();
             busyWarmup.runWhileBusy(listenDelay);
         });
-        loops.getFirst()
-                .scheduleRepeatedly(
-                        () -> busyWarmup.recordAppliedIndex(host.getEngine().getAppliedIndex()),
-                        BusyClusterWarmup.CHECK_INTERVAL_MS);
     }
 
     /**

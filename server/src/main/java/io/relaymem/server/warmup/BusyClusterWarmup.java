@@ -6,32 +6,23 @@ import io.relaymem.server.status.StatusSource;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Has the request path fully optimized, once, if the cluster is busy. A starting node does that before it accepts clients,
- * because most clients send it a full share at once. A follower does it because its write path is otherwise still
- * interpreted after an election. A quiet cluster does not need that speed, so its nodes do this only while their data loads.
+ * because most clients send it a full share at once.
+ * A quiet cluster does not need that speed, so its nodes do this only while their data loads.
  */
 public final class BusyClusterWarmup {
-    public static final long CHECK_INTERVAL_MS = 1_000;
-
     private static final Logger LOGGER = LoggerFactory.getLogger(BusyClusterWarmup.class);
-
-    /** A follower first compiles the code that its own traffic needs. */
-    private static final int FOLLOWER_BUSY_CHECK_COUNT = 12;
 
     /** Covers at least two of each peer's reports. */
     private static final Duration START_SAMPLE_INTERVAL = Duration.ofMillis(250);
 
     private final StatusSource statusSource;
     private final RequestWarmup requests;
-    private final WriteRateSampler followerSampler = new WriteRateSampler(Duration.ZERO);
-    private final AtomicBoolean completed = new AtomicBoolean();
-    private long busyCheckCount;
 
     public BusyClusterWarmup(StatusSource statusSource, RequestWarmup requests) {
         this.statusSource = statusSource;
@@ -45,17 +36,7 @@ public final class BusyClusterWarmup {
                 () -> !listenDelay.isDone() || sampler.isBusy(this::findHighestPeerIndex, System.nanoTime());
         requests.runUntilOptimized(isNeeded);
         if (isNeeded.getAsBoolean()) {
-            completed.set(true);
             LOGGER.info("Optimized the request path before accepting clients");
-        }
-    }
-
-    /** Must be called at each {@link #CHECK_INTERVAL_MS} while the node accepts clients. */
-    public void recordAppliedIndex(long appliedIndex) {
-        if (followerSampler.isBusy(() -> appliedIndex, System.nanoTime())
-                && ++busyCheckCount == FOLLOWER_BUSY_CHECK_COUNT
-                && !completed.getAndSet(true)) {
-            Thread.ofPlatform().name("warm-up").daemon().start(() -> requests.runUntilOptimized(() -> true));
         }
     }
 
