@@ -21,14 +21,12 @@ import io.relaymem.server.resp.RespConnection;
 import io.relaymem.server.security.ClientSecurity;
 import io.relaymem.server.status.EventCounters;
 import io.relaymem.server.status.NodeMetrics;
-import io.relaymem.server.warmup.BusyClusterWarmup;
 import io.relaymem.server.warmup.NodeWarmup;
 import io.relaymem.server.warmup.RequestWarmup;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -85,31 +83,29 @@ public final class Node implements AutoCloseable {
 
     /** Starts the node without a warm-up. */
     public void start() {
-        start(_ -> {});
+        start(() -> {});
     }
 
     /** Starts the node, whose code is compiled before it accepts clients. {@code jvmWarmup} runs a {@link NodeWarmup}. */
     void startWithWarmup(CompletableFuture<?> jvmWarmup) {
-        BusyClusterWarmup busyWarmup = new BusyClusterWarmup(host, requestWarmup);
-        start(listenDelay -> {
+        start(() -> {
             jvmWarmup.join();
             warmUpRequests();
-            busyWarmup.runWhileBusy(listenDelay);
         });
     }
 
     /**
      * Returns when the node's data is loaded. Clients are accepted once it is, or after a short delay, so that a node with
-     * much data can report its progress. {@code warmup} runs during that delay, and receives it.
+     * much data can report its progress. {@code warmup} runs during that delay.
      */
-    private void start(Consumer<Future<?>> warmup) {
+    private void start(Runnable warmup) {
         connectPeers();
         CompletableFuture<?> loading = CompletableFuture.runAsync(
                 this::loadData, Thread.ofPlatform().name("load").daemon()::start);
 
         CompletableFuture<?> listenDelay =
                 loading.copy().completeOnTimeout(null, MAX_LISTEN_DELAY_MS, TimeUnit.MILLISECONDS);
-        warmup.accept(listenDelay);
+        warmup.run();
         Futures.waitForResult(listenDelay);
         listenForClients();
         Futures.waitForResult(loading);

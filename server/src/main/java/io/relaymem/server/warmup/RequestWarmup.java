@@ -16,9 +16,6 @@ import io.relaymem.server.resp.RespConnection;
 import io.relaymem.server.security.ClientSecurity;
 import io.relaymem.server.status.StatusSource;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,22 +31,10 @@ public final class RequestWarmup {
     /** The JVM first compiles a method at its 256th call. Longer vectors get fewer rounds, to bound the time. */
     private static final int FIRST_COMPILATION_ROUND_COUNT = 280;
 
-    /** C2 takes a method after 5,000 calls, or later if its queue is long. */
-    private static final int OPTIMIZATION_ROUND_COUNT = 10_000;
-
-    /** Leaves the CPU to the compiler, which drops the queued methods that are no longer called. */
-    private static final Duration PIPELINE_INTERVAL = Duration.ofMillis(4);
-
-    private static final Duration OPTIMIZATION_TIMEOUT = Duration.ofSeconds(12);
-
     private final NodeConfig config;
     private final StatusSource statusSource;
     private final OperatorEndpoints operatorEndpoints;
     private final Consumer<Throwable> onFatalError;
-
-    private interface RequestSender {
-        void sendRequests(RequestProcessor processor) throws IOException;
-    }
 
     public RequestWarmup(
             StatusSource statusSource, OperatorEndpoints operatorEndpoints, Consumer<Throwable> onFatalError) {
@@ -61,27 +46,6 @@ public final class RequestWarmup {
 
     /** Returns the counters of the warm-up's requests, which the node's metrics do not include. */
     public RequestCounters runRequests() {
-        return runOnTemporaryEngine(this::sendFirstPipelines);
-    }
-
-    /** Sends RESP requests until their code is optimized, or until {@code isNeeded} returns false. */
-    RequestCounters runUntilOptimized(BooleanSupplier isNeeded) {
-        return runOnTemporaryEngine(processor -> {
-            PrivateListener resp = createRespListener(processor);
-            WarmupPipelines pipelines = new WarmupPipelines(config.settings().dimension());
-            long deadlineNanos = System.nanoTime() + OPTIMIZATION_TIMEOUT.toNanos();
-            for (int round = 0;
-                    round < OPTIMIZATION_ROUND_COUNT
-                            && System.nanoTime() - deadlineNanos < 0
-                            && isNeeded.getAsBoolean();
-                    round += WarmupPipelines.ROUNDS_PER_PIPELINE) {
-                resp.sendRequests(pipelines.formatRespPipeline());
-                LockSupport.parkNanos(PIPELINE_INTERVAL.toNanos());
-            }
-        });
-    }
-
-    private RequestCounters runOnTemporaryEngine(RequestSender sender) {
         IoLoop loop = new IoLoop("warm-up-io", onFatalError);
         RecallWorkers workers = new RecallWorkers(onFatalError);
         MemoryEngine engine =
@@ -94,7 +58,7 @@ public final class RequestWarmup {
             return processor.runClientIteration();
         });
         try {
-            sender.sendRequests(processor);
+            sendPipelines(processor);
         } catch (IOException | ConfigException e) {
             LOGGER.warn("The warm-up over loopback failed, so the first requests will be slow: {}", e.toString());
         } finally {
@@ -106,16 +70,11 @@ public final class RequestWarmup {
         return processor.getCounters();
     }
 
-    private PrivateListener createRespListener(RequestProcessor processor) {
-        return new PrivateListener(
+    private void sendPipelines(RequestProcessor processor) throws IOException {
+        PrivateListener resp = new PrivateListener(
                 processor.getLoop(),
                 channel -> RespConnection.initializeChannel(
                         channel, processor, statusSource, null, ClientSecurity.UNRESTRICTED));
-    }
-
-    private void sendFirstPipelines(RequestProcessor processor) throws IOException {
-
-        PrivateListener resp = createRespListener(processor);
         PrivateListener http = new PrivateListener(
                 processor.getLoop(),
                 channel -> HttpConnection.initializeChannel(
