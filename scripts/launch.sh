@@ -2,8 +2,18 @@
 # Starts the JVM of a command, from a checkout or from the archive. The script that sources this file provides
 # JAVA_HOME, NODE_JVM_OPTIONS_FILE, and a function `find_jar MODULE` that prints the path of that module's jar.
 
+# Prints the heap options for this machine on one line. The arguments are the jar and the user's JVM options.
+choose_heap_options() {
+  local line
+  "$JAVA_HOME/bin/java" -XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:-UsePerfData -cp "$1" \
+    io.relaymem.cluster.NodeFootprint "${@:2}" | while read -r line; do
+    # The JVM also writes its warnings to standard output.
+    [[ $line != -Xm* ]] || printf '%s ' "$line"
+  done
+}
+
 launch_command() {
-  local command=${1:-} module=cli jar_file jvm_options
+  local command=${1:-} module=cli jar_file jvm_options heap_options
   # The peers' libraries and the embedding model have their own jars.
   if [[ $command == peers || $command == mcp ]]; then
     module=$command
@@ -15,7 +25,8 @@ launch_command() {
   case $command in
     node)
       read -ra jvm_options <<<"${RELAYMEM_NODE_JVM_OPTIONS:-}"
-      jvm_options=("@$NODE_JVM_OPTIONS_FILE" "${jvm_options[@]}")
+      read -ra heap_options <<<"$(choose_heap_options "$jar_file" "${jvm_options[@]}")"
+      jvm_options=("@$NODE_JVM_OPTIONS_FILE" "${heap_options[@]}" "${jvm_options[@]}")
       ;;
     # A collection pause or a recompilation in the load generator would count as latency of the cluster.
     bench | peers | soak)

@@ -9,7 +9,6 @@ import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param hosts one IP address for all nodes, or one for each
  * @param phase the phase that the first start establishes
  * @param snapshotTriggerBytes the log growth that starts a snapshot at once, or 0 for the node's default policy
- * @param ioThreadCount the event loops of each node
+ * @param ioThreadCount the event loops of each node, or null if each start chooses them by the CPUs
  * @param tokens whether clients need tokens; always true if a host is not a loopback address
  * @param tls whether all ports use TLS
  * @param proxyPeers whether peer connections pass through a {@link PeerNetwork} in the starting process
@@ -35,7 +34,7 @@ public record ClusterOptions(
         long leaseMs,
         int dimension,
         long snapshotTriggerBytes,
-        int ioThreadCount,
+        @Nullable Integer ioThreadCount,
         boolean tokens,
         boolean tls,
         boolean proxyPeers,
@@ -76,6 +75,11 @@ public record ClusterOptions(
         return fleet == null ? "c1" : fleet.clusterName();
     }
 
+    /** Returns the number of nodes on this machine, including those of the fleet's other clusters. */
+    int countLocalNodes() {
+        return nodeCount * (fleet == null ? 1 : fleet.clusterCount());
+    }
+
     List<Integer> listNodeIds() {
         return IntStream.rangeClosed(1, nodeCount).boxed().toList();
     }
@@ -111,9 +115,6 @@ public record ClusterOptions(
 
     /** Holds the default of every option. */
     public static final class Builder {
-        /** The nodes and their clients share one machine, and a surplus event loop only adds thread wake-ups. */
-        private static final int CORES_PER_IO_THREAD = 8;
-
         private int nodeCount = 5;
         private int basePort = 7400;
         private List<String> hosts = List.of("127.0.0.1");
@@ -202,7 +203,6 @@ public record ClusterOptions(
         }
 
         public ClusterOptions build() {
-            int coreCount = Runtime.getRuntime().availableProcessors() / (fleet == null ? 1 : fleet.clusterCount());
             return new ClusterOptions(
                     nodeCount,
                     basePort,
@@ -212,7 +212,7 @@ public record ClusterOptions(
                     leaseMs,
                     dimension,
                     snapshotTriggerBytes,
-                    Objects.requireNonNullElse(ioThreadCount, Math.max(1, coreCount / CORES_PER_IO_THREAD)),
+                    ioThreadCount,
                     tokens,
                     tls,
                     proxyPeers,

@@ -1,7 +1,9 @@
 package io.relaymem.cluster;
 
+import io.relaymem.server.config.LoopSizing;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,19 @@ import org.jspecify.annotations.Nullable;
  */
 public record LaunchOptions(@Nullable Path launcher, List<CpuSet> nodeCpus) {
     public static final LaunchOptions DEFAULTS = new LaunchOptions(null, List.of());
+
+    /** Returns the number of event loops of a node. */
+    public int countLoops(ClusterOptions options, int nodeId) {
+        return Objects.requireNonNullElse(
+                options.ioThreadCount(), LoopSizing.chooseLoopCount(computeCpuShare(options, nodeId)));
+    }
+
+    /** Returns the number of CPUs for which a node is sized. On shared CPUs, the clients count as one more node. */
+    int computeCpuShare(ClusterOptions options, int nodeId) {
+        return nodeCpus.isEmpty()
+                ? Math.max(1, Runtime.getRuntime().availableProcessors() / (options.countLocalNodes() + 1))
+                : getCpus(nodeId).getCpuCount();
+    }
 
     CpuSet getCpus(int nodeId) {
         return nodeCpus.isEmpty() ? CpuSet.UNRESTRICTED : nodeCpus.get(nodeId - 1);

@@ -1,5 +1,6 @@
 package io.relaymem.cluster;
 
+import io.relaymem.server.config.LoopSizing;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -49,18 +50,20 @@ final class NodeCommandLine {
         CpuSet cpus = launch.getCpus(nodeId);
         int coreCount =
                 cpus.isEmpty() ? Runtime.getRuntime().availableProcessors() : options.nodeCount() * cpus.getCpuCount();
+        List<String> overrides = listOverrides(options, launch, nodeId, coreCount);
         Path launcher = launch.launcher();
         if (launcher == null) {
-            command.addAll(cpus.wrapCommand(buildJavaCommand(options, coreCount, configFile)));
+            command.addAll(cpus.wrapCommand(buildJavaCommand(options, overrides, coreCount, configFile)));
             return new ProcessBuilder(command);
         }
         command.addAll(cpus.wrapCommand(List.of(launcher.toString(), "node", "--config", configFile.toString())));
         ProcessBuilder builder = new ProcessBuilder(command);
-        builder.environment().put(JVM_OPTIONS_VARIABLE, String.join(" ", listOverrides(options, coreCount)));
+        builder.environment().put(JVM_OPTIONS_VARIABLE, String.join(" ", overrides));
         return builder;
     }
 
-    private static List<String> buildJavaCommand(ClusterOptions options, int coreCount, Path configFile) {
+    private static List<String> buildJavaCommand(
+            ClusterOptions options, List<String> overrides, int coreCount, Path configFile) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         List<String> defaultOptions = readDefaultJvmOptions();
@@ -70,16 +73,25 @@ final class NodeCommandLine {
             command.addAll(DELAYED_OPTIMIZATION_OPTIONS);
             command.addAll(rescaleThresholds(defaultOptions));
         }
-        command.addAll(listOverrides(options, coreCount));
+        command.addAll(overrides);
         command.addAll(List.of("-cp", buildClassPath(), MAIN_CLASS, "--config", configFile.toString()));
         return command;
     }
 
     /** Returns the JVM options that follow those of node-jvm.options. */
-    private static List<String> listOverrides(ClusterOptions options, int coreCount) {
-        List<String> overrides = new ArrayList<>(NodeFootprint.listJvmOptions(options, coreCount));
-        overrides.addAll(options.jvmOptions());
-        splitValues(readVariable(JVM_OPTIONS_VARIABLE), "\\s+").forEach(overrides::add);
+    private static List<String> listOverrides(ClusterOptions options, LaunchOptions launch, int nodeId, int coreCount) {
+        List<String> userOptions = new ArrayList<>(options.jvmOptions());
+        splitValues(readVariable(JVM_OPTIONS_VARIABLE), "\\s+").forEach(userOptions::add);
+        List<String> overrides = new ArrayList<>();
+        overrides.add("-D" + LoopSizing.CPU_SHARE_PROPERTY + "=" + launch.computeCpuShare(options, nodeId));
+        overrides.addAll(
+                options.fleet() != null && options.countLocalNodes() > coreCount
+                        ? NodeFootprint.listSharedCoreOptions(options.maxMemoryBytes())
+                        : NodeFootprint.listHeapOptions(
+                                launch.countLoops(options, nodeId),
+                                NodeFootprint.readMemoryMib() / options.countLocalNodes(),
+                                userOptions));
+        overrides.addAll(userOptions);
         return overrides;
     }
 

@@ -1,10 +1,14 @@
 package io.relaymem.cluster;
 
+import com.sun.management.OperatingSystemMXBean;
+import io.relaymem.server.config.LoopSizing;
+import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Sizes the JVM of a local node by its share of the machine. See journal/fleet-scale.md and journal/threads.md. */
-final class NodeFootprint {
+/** Sizes the JVM of a node by its CPUs and memory. See journal/fleet-scale.md and journal/threads.md. */
+public final class NodeFootprint {
     private static final int MIN_YOUNG_GENERATION_MIB = 4;
     private static final int DEFAULT_YOUNG_GENERATION_MIB = 64;
     private static final int DEFAULT_OLD_GENERATION_MIB = 96;
@@ -17,25 +21,44 @@ final class NodeFootprint {
     /** Twice the objects that a node keeps for ever, so that it starts without a full collection. */
     private static final int MIN_OLD_GENERATION_MIB = 32;
 
+    private static final int MACHINE_MEMORY_PER_YOUNG_BYTE = 16;
+    private static final int MIN_HEAP_LIMIT_MIB = 256;
+    private static final int MAX_HEAP_LIMIT_MIB = 1_024;
+    private static final Pattern HEAP_OPTION = Pattern.compile("-Xm[nsx].*|-XX:(Initial|Min|Max)?(Heap|New)Size=.*");
+
     private NodeFootprint() {}
 
-    /** Returns the options that replace the defaults, which suit a node with one event loop on a core of its own. */
-    static List<String> listJvmOptions(ClusterOptions options, int coreCount) {
-        FleetShare fleet = options.fleet();
-        if (fleet == null || fleet.clusterCount() * options.nodeCount() <= coreCount) {
-            return options.ioThreadCount() == 1
-                    ? List.of()
-                    : listHeapOptions(
-                            DEFAULT_YOUNG_GENERATION_MIB
-                                    * Math.min(options.ioThreadCount(), MAX_YOUNG_GENERATION_FACTOR),
-                            DEFAULT_OLD_GENERATION_MIB);
+    /** Prints the heap options of a node that has this process's CPUs and memory, for {@code relaymem node}. */
+    public static void main(String[] userOptions) {
+        listHeapOptions(LoopSizing.PROCESS_LOOP_COUNT, readMemoryMib(), List.of(userOptions))
+                .forEach(System.out::println);
+    }
+
+    /** Returns the memory of the machine, or the limit of this process's cgroup. */
+    static long readMemoryMib() {
+        return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize() >> 20;
+    }
+
+    /** Returns no option if {@code userOptions} size the heap, because the JVM refuses sizes that contradict. */
+    static List<String> listHeapOptions(int loopCount, long memoryMib, List<String> userOptions) {
+        if (userOptions.stream().anyMatch(HEAP_OPTION.asMatchPredicate())) {
+            return List.of();
         }
         int youngMib = Math.clamp(
-                (options.maxMemoryBytes() >> 20) / MAX_MEMORY_PER_YOUNG_BYTE,
+                memoryMib / MACHINE_MEMORY_PER_YOUNG_BYTE,
+                DEFAULT_YOUNG_GENERATION_MIB,
+                DEFAULT_YOUNG_GENERATION_MIB * Math.min(loopCount, MAX_YOUNG_GENERATION_FACTOR));
+        int limitMib = Math.clamp(memoryMib / 2, MIN_HEAP_LIMIT_MIB, MAX_HEAP_LIMIT_MIB);
+        return formatHeapOptions(youngMib, DEFAULT_OLD_GENERATION_MIB, limitMib);
+    }
+
+    /** Returns the options for a node of a local fleet that has more nodes than the machine has cores. */
+    static List<String> listSharedCoreOptions(long maxMemoryBytes) {
+        int youngMib = Math.clamp(
+                (maxMemoryBytes >> 20) / MAX_MEMORY_PER_YOUNG_BYTE,
                 MIN_YOUNG_GENERATION_MIB,
                 DEFAULT_YOUNG_GENERATION_MIB);
         List<String> sharedCoreOptions = List.of(
-
                 // Thread pools and Netty's buffer arenas are sized by this count.
                 "-XX:ActiveProcessorCount=1",
                 "-XX:-UseTransparentHugePages",
@@ -47,11 +70,13 @@ final class NodeFootprint {
                 "-XX:PerBytecodeTrapLimit=4",
                 "-XX:FreqInlineSize=35",
                 "-XX:InlineSmallCode=500");
-        return Stream.concat(listHeapOptions(youngMib, MIN_OLD_GENERATION_MIB).stream(), sharedCoreOptions.stream())
+        return Stream.concat(
+                        formatHeapOptions(youngMib, MIN_OLD_GENERATION_MIB, MAX_HEAP_LIMIT_MIB).stream(),
+                        sharedCoreOptions.stream())
                 .toList();
     }
 
-    private static List<String> listHeapOptions(int youngMib, int initialOldMib) {
-        return List.of("-Xmn" + youngMib + "m", "-Xms" + (youngMib + initialOldMib) + "m");
+    private static List<String> formatHeapOptions(int youngMib, int initialOldMib, int limitMib) {
+        return List.of("-Xmn" + youngMib + "m", "-Xms" + (youngMib + initialOldMib) + "m", "-Xmx" + limitMib + "m");
     }
 }

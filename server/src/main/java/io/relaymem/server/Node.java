@@ -62,7 +62,7 @@ public final class Node implements AutoCloseable {
         this.config = config;
         this.onFatalError = onFatalError;
         security = new ClientSecurity(config);
-        loops = IntStream.range(0, config.settings().ioThreads())
+        loops = IntStream.range(0, config.settings().countLoops())
                 .mapToObj(index -> new IoLoop(index == 0 ? "replica" : "io-" + index, onFatalError))
                 .toList();
         EventCounters events = new EventCounters(ReplicaListener.Event.values());

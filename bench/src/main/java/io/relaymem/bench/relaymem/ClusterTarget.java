@@ -83,7 +83,7 @@ public final class ClusterTarget implements Target {
             Path directory, ClusterOptions options, LaunchOptions launch, ClientProtocol protocol) {
         try {
             if (launch.launcher() != null) {
-                ExternalBuild.createCluster(launch.launcher(), directory, options);
+                ExternalBuild.createCluster(launch.launcher(), directory, options, launch.countLoops(options, 1));
             }
             return new ClusterTarget(LocalCluster.start(directory, options, launch), protocol, true, launch.launcher());
         } catch (RuntimeException e) {

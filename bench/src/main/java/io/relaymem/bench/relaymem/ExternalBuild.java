@@ -25,7 +25,7 @@ public final class ExternalBuild {
     }
 
     /** Leaves a stopped cluster in {@code directory}, in the file formats of {@code launcher}'s build. */
-    static void createCluster(Path launcher, Path directory, ClusterOptions options) {
+    static void createCluster(Path launcher, Path directory, ClusterOptions options, int ioThreadCount) {
         Programs.runProgram(List.of(
                 launcher.toString(),
                 "cluster",
@@ -36,7 +36,7 @@ public final class ExternalBuild {
                 "--phase=" + options.phase().name().toLowerCase(Locale.ROOT),
                 "--max-memory=" + options.maxMemoryBytes(),
                 "--dimension=" + options.dimension(),
-                "--io-threads=" + options.ioThreadCount()));
+                "--io-threads=" + ioThreadCount));
         LocalCluster.open(directory).stop();
     }
 }

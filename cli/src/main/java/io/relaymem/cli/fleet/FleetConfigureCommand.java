@@ -55,7 +55,10 @@ final class FleetConfigureCommand implements Runnable {
     @Mixin
     private DataOptions data = new DataOptions();
 
-    @Option(names = "--io-threads", paramLabel = "COUNT", description = "Event loops of each node (default: 1).")
+    @Option(
+            names = "--io-threads",
+            paramLabel = "COUNT",
+            description = "Event loops of each node (default: by its CPUs).")
     private @Nullable Integer ioThreadCount;
 
     @Option(

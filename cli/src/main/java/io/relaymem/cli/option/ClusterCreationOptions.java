@@ -53,7 +53,7 @@ public final class ClusterCreationOptions {
     @Option(
             names = "--io-threads",
             paramLabel = "COUNT",
-            description = "Event loops of each node (default: one for every 8 cores).")
+            description = "Event loops of each node (default: by its share of the CPUs).")
     private @Nullable Integer ioThreadCount;
 
     @Option(

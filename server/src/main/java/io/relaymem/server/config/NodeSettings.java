@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The settings that have defaults.
  *
- * @param ioThreads the number of event loops; the first one also runs the replica
+ * @param ioThreads the number of event loops, or null for the choice of {@link LoopSizing}
  * @param snapshotMinBytes the log growth that starts a snapshot at the node's turn in each {@code snapshotIntervalMs}
  * @param compactionIntervalMs the period in which the node erases forgotten data from its files; 0 for never
  */
@@ -19,7 +19,7 @@ public record NodeSettings(
         int dimension,
         long maxMemoryBytes,
         long leaseMs,
-        int ioThreads,
+        @Nullable Integer ioThreads,
         long snapshotMinBytes,
         long snapshotIntervalMs,
         long compactionIntervalMs,
@@ -28,7 +28,7 @@ public record NodeSettings(
             Limits.DEFAULT_DIMENSION,
             200L << 20,
             1_000,
-            1,
+            /* ioThreads= */ null,
             SnapshotLimits.DEFAULT.minBytes(),
             SnapshotLimits.DEFAULT.intervalMs(),
             SnapshotLimits.DEFAULT.compactionIntervalMs(),
@@ -44,20 +44,27 @@ public record NodeSettings(
         ConfigChecks.requireRange("dimension", dimension, 1, Limits.MAX_DIMENSION);
         checkMaxMemory(maxMemoryBytes);
         ConfigChecks.requireRange("lease_ms", leaseMs, 100, 86_400_000);
-        ConfigChecks.requireRange("io_threads", ioThreads, 1, 64);
+        if (ioThreads != null) {
+            ConfigChecks.requireRange("io_threads", ioThreads, 1, 64);
+        }
         ConfigChecks.requireRange("snapshot_min_bytes", snapshotMinBytes, 1, SnapshotLimits.DEFAULT.maxBytes());
         ConfigChecks.requireRange("snapshot_interval_ms", snapshotIntervalMs, 0, 86_400_000);
         ConfigChecks.requireRange("compaction_interval_ms", compactionIntervalMs, 0, TimeUnit.DAYS.toMillis(365));
         ConfigChecks.requireRange("max_connections", maxConnections, 1, 1_000_000);
     }
 
-    /** Returns how many of the {@code ioThreads} loops serve client connections. */
+    /** Returns the number of event loops. The first one also runs the replica. */
+    public int countLoops() {
+        return Objects.requireNonNullElse(ioThreads, LoopSizing.PROCESS_LOOP_COUNT);
+    }
+
+    /** Returns how many of the loops serve client connections. */
     public int countClientLoops() {
-        return hasDedicatedReplicaLoop() ? ioThreads - 1 : ioThreads;
+        return hasDedicatedReplicaLoop() ? countLoops() - 1 : countLoops();
     }
 
     public boolean hasDedicatedReplicaLoop() {
-        return ioThreads >= MIN_THREADS_FOR_DEDICATED_REPLICA;
+        return countLoops() >= MIN_THREADS_FOR_DEDICATED_REPLICA;
     }
 
     static void checkMaxMemory(long maxMemoryBytes) {
@@ -89,7 +96,7 @@ public record NodeSettings(
                 Objects.requireNonNullElse(dimension, DEFAULT.dimension),
                 memoryBytes,
                 Objects.requireNonNullElse(leaseMs, DEFAULT.leaseMs),
-                Objects.requireNonNullElse(ioThreads, DEFAULT.ioThreads),
+                ioThreads,
                 Objects.requireNonNullElse(snapshotMinBytes, computeDefaultSnapshotMinBytes(memoryBytes)),
                 Objects.requireNonNullElse(snapshotIntervalMs, DEFAULT.snapshotIntervalMs),
                 Objects.requireNonNullElse(compactionIntervalMs, DEFAULT.compactionIntervalMs),

@@ -3,6 +3,7 @@ package io.relaymem.verification.chaos;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.CpuSet;
 import io.relaymem.cluster.FreePorts;
+import io.relaymem.cluster.LaunchOptions;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.delay.DelayedNetwork;
 import io.relaymem.cluster.delay.RoundTripOption;
@@ -135,7 +136,7 @@ public final class ChaosCommand implements Callable<Integer> {
                         options.snapshotTriggerBytes() == 0
                                 ? "default"
                                 : (options.snapshotTriggerBytes() >> 10) + " KiB",
-                        options.ioThreadCount()));
+                        LaunchOptions.DEFAULTS.countLoops(options, 1)));
         Backups backups = new Backups(runner.getHistoryFile().resolveSibling("backups"));
         return runner.runScenario(
                 options,
