@@ -2,13 +2,12 @@ package io.relaymem.server.reply;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.util.ReferenceCountUtil;
-import io.relaymem.server.loop.ChannelOutput;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one connection's replies, and holds those that are ready before an earlier ordered reply. */
 public final class ReplyQueue {
-    private final ChannelOutput output;
+    private final ReplyOutput output;
     private final ArrayDeque<Slot> orderedSlots = new ArrayDeque<>(2);
     private int openSlotCount;
     private long heldBytes;
@@ -22,9 +21,14 @@ public final class ReplyQueue {
         private Slot(boolean ordered) {
             this.ordered = ordered;
         }
+
+        /** Returns whether the reply is ready, but waits for an earlier one. */
+        public boolean isHeld() {
+            return heldReply != null;
+        }
     }
 
-    public ReplyQueue(ChannelOutput output) {
+    public ReplyQueue(ReplyOutput output) {
         this.output = output;
     }
 
@@ -58,7 +62,7 @@ public final class ReplyQueue {
             fillSlot(slot, buffer.detachContent());
             return;
         }
-        buffer.transferTo(output);
+        output.appendReply(buffer);
         openSlotCount--;
         orderedSlots.poll();
         sendHeldReplies();
@@ -91,7 +95,8 @@ public final class ReplyQueue {
         for (Slot slot = orderedSlots.peek(); slot != null && slot.heldReply != null; slot = orderedSlots.peek()) {
             int byteCount = slot.heldReply.readableBytes();
             // If this fails to allocate, the slot stays, so that the next reply cannot take its position.
-            output.appendBuffer(slot.heldReply);
+            output.appendReply(slot.heldReply);
+            slot.heldReply = null;
             orderedSlots.poll();
             openSlotCount--;
             heldBytes -= byteCount;

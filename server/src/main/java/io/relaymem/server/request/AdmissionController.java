@@ -16,7 +16,7 @@ final class AdmissionController {
     private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** Two full connections, so that a bulk load gets backpressure instead of refusals. */
-    static final int MIN_IN_FLIGHT_LIMIT = 2 * ClientConnection.MAX_OPEN_REPLIES;
+    static final int MIN_IN_FLIGHT_LIMIT = 2 * ClientSession.MAX_OPEN_REPLIES;
 
     private static final int NAMESPACE_BUCKET_COUNT = 4_096;
 
@@ -55,6 +55,10 @@ final class AdmissionController {
 
     boolean isOverLimit(long nowNanos) {
         return inFlightCount >= inFlightLimit && nowNanos - sheddingEndNanos < 0;
+    }
+
+    boolean isEmpty() {
+        return inFlightCount == 0 && activeBucketCount == 0;
     }
 
     void addRequest(long namespaceHash) {

@@ -2,12 +2,14 @@ package io.relaymem.server.request;
 
 import io.relaymem.api.Request;
 import io.relaymem.api.RequestException;
+import io.relaymem.api.WriteRequest;
+import io.relaymem.engine.WriteCodec;
 import io.relaymem.server.clock.MonotonicClock;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The parsing of one large request on another thread. On an event loop, 4 MiB of JSON would take about 40 ms. */
+/** The parsing and encoding of one large request on another thread. On an event loop, 4 MiB of JSON would take about 40 ms. */
 final class BackgroundParse {
     /** After this wait, too little of the request's timeout would remain. */
     private static final long MAX_QUEUE_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -19,6 +21,7 @@ final class BackgroundParse {
     private volatile @Nullable Supplier<Request> parser;
 
     private @Nullable Request request;
+    private byte @Nullable [] command;
     private RequestException error = Refusals.OVERLOADED;
 
     BackgroundParse(Supplier<Request> parser, int wireBytes, long receivedNanos) {
@@ -35,6 +38,7 @@ final class BackgroundParse {
         }
         try {
             request = currentParser.get();
+            command = request instanceof WriteRequest write ? WriteCodec.encode(write) : null;
         } catch (RequestException e) {
             error = e;
         }
@@ -43,6 +47,11 @@ final class BackgroundParse {
     /** Frees the bytes of a queued request, which no budget counts once its connection has closed. */
     void cancel() {
         parser = null;
+    }
+
+    /** Returns the encoding of a write, or null for a recall. */
+    byte @Nullable [] getCommand() {
+        return command;
     }
 
     /** Returns the result of {@link #runParser}, or throws its {@link RequestException}. */

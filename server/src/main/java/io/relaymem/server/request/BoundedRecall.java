@@ -3,7 +3,6 @@ package io.relaymem.server.request;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.engine.MemoryView;
 import io.relaymem.engine.RecallSink;
-import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.reply.ReplyBuffer;
 import io.relaymem.server.reply.ReplyFormat;
 import java.util.List;
@@ -14,33 +13,56 @@ final class BoundedRecall implements RecallSink {
     /** The size above which a reply is encoded by a worker, and only while the node has buffer space. */
     private static final int LARGE_REPLY_BYTES = 1 << 20;
 
+    /** Above this size, a reply also moves to a worker once it has taken {@link #MAX_LOOP_NANOS}, as JSON vectors do. */
+    private static final int TIMED_REPLY_BYTES = 64 << 10;
+
+    private static final long MAX_LOOP_NANOS = 250_000;
+
+    private final PendingRecall recall;
     private final ReplyFormat.RecallEncoder encoder;
     private final ReplyBuffer buffer;
     private final @Nullable ReplyReservation reservation;
-    private final long deadlineNanos;
+    private final long encodingEndNanos;
     private boolean truncated;
 
-    private BoundedRecall(PendingRecall recall, ReplyBuffer buffer, @Nullable ReplyReservation reservation) {
+    private BoundedRecall(
+            PendingRecall recall, ReplyBuffer buffer, @Nullable ReplyReservation reservation, long encodingEndNanos) {
+        this.recall = recall;
         this.buffer = buffer;
         this.reservation = reservation;
-        deadlineNanos = recall.deadlineNanos;
+        this.encodingEndNanos = encodingEndNanos;
         encoder = recall.format.createRecallEncoder(buffer, recall.request.withVector());
     }
 
-    /**
-     * Encodes the reply into {@code buffer}. Returns false if the reply is large, and {@code reservation} is null or refuses it.
-     */
-    static boolean tryExecute(
-            MemoryEngine engine, PendingRecall recall, ReplyBuffer buffer, @Nullable ReplyReservation reservation) {
-        BoundedRecall sink = new BoundedRecall(recall, buffer, reservation);
-        engine.recall(recall.request, sink);
-        if (sink.truncated) {
+    /** Encodes the reply into {@code buffer}. Returns false if it is too large or too slow for an event loop. */
+    static boolean tryExecuteOnLoop(MemoryEngine engine, PendingRecall recall, ReplyBuffer buffer, long nowNanos) {
+        return new BoundedRecall(recall, buffer, /* reservation= */ null, nowNanos + MAX_LOOP_NANOS).tryExecute(engine);
+    }
+
+    /** Encodes the reply into {@code buffer}. Returns false if {@code reservation} or the deadline stops it. */
+    static boolean tryExecuteOnWorker(
+            MemoryEngine engine, PendingRecall recall, ReplyBuffer buffer, ReplyReservation reservation) {
+        return new BoundedRecall(recall, buffer, reservation, recall.getDeadlineNanos()).tryExecute(engine);
+    }
+
+    private boolean tryExecute(MemoryEngine engine) {
+        engine.recall(recall.request, this);
+        if (truncated) {
             // Frees the direct memory now, because the thread's next reply may be much later.
             buffer.clear();
             return false;
         }
-        sink.encoder.finishReply();
+        encoder.finishReply();
         return true;
+    }
+
+    private boolean tryContinueReply(int byteCount) {
+        return !hasPassed(encodingEndNanos)
+                && (byteCount <= LARGE_REPLY_BYTES || (reservation != null && reservation.tryReserveBytes(byteCount)));
+    }
+
+    private boolean hasPassed(long timeNanos) {
+        return recall.session.scheduler.ports.clock().getAsLong() - timeNanos > 0;
     }
 
     @Override
@@ -50,8 +72,8 @@ final class BoundedRecall implements RecallSink {
 
     @Override
     public void onMemory(MemoryView memory) {
-        if (!truncated && buffer.getByteCount() > LARGE_REPLY_BYTES) {
-            truncated = reservation == null || !reservation.tryReserveBytes(buffer.getByteCount());
+        if (!truncated && buffer.getByteCount() > TIMED_REPLY_BYTES) {
+            truncated = !tryContinueReply(buffer.getByteCount());
         }
         if (!truncated) {
             encoder.onMemory(memory);
@@ -70,7 +92,7 @@ final class BoundedRecall implements RecallSink {
 
     @Override
     public void checkDeadline() {
-        if (MonotonicClock.getNanos() - deadlineNanos > 0) {
+        if (hasPassed(recall.getDeadlineNanos())) {
             throw Refusals.SCAN_TIMEOUT;
         }
     }

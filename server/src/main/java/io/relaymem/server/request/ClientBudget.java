@@ -15,16 +15,23 @@ public final class ClientBudget {
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final AtomicLong bufferedBytes = new AtomicLong();
     private final AtomicLong reservedReplyBytes = new AtomicLong();
-    private final NodeSettings settings;
     private final long maxConnections;
-
-    // A node's default limit on direct memory is above that of the heap, so one figure serves both.
-    private final long budgetBytes =
-            Math.min(MAX_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 4);
+    private final int loopCount;
+    private final long budgetBytes;
 
     public ClientBudget(NodeSettings settings) {
-        this.settings = settings;
-        maxConnections = Math.min(settings.maxConnections(), getAvailableDescriptors());
+        // A node's default limit on direct memory is above that of the heap, so one figure serves both.
+        this(
+                Math.min(settings.maxConnections(), getAvailableDescriptors()),
+                settings.countClientLoops(),
+                Math.min(MAX_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 4));
+    }
+
+    /** {@code budgetBytes} limits the unfinished requests of all loops, and separately their buffers. */
+    public ClientBudget(long maxConnections, int loopCount, long budgetBytes) {
+        this.maxConnections = maxConnections;
+        this.loopCount = loopCount;
+        this.budgetBytes = budgetBytes;
     }
 
     public int getMaxConnections() {
@@ -79,7 +86,7 @@ public final class ClientBudget {
 
     /** Returns the heap that the unfinished requests of one loop may occupy. */
     long getRequestBytesPerLoop() {
-        return budgetBytes / settings.countClientLoops();
+        return budgetBytes / loopCount;
     }
 
     /** Clients must not take the last file descriptors: failing to open a WAL segment would halt the node. */

@@ -15,13 +15,11 @@ import io.relaymem.api.ErrorCode;
 import io.relaymem.api.Request;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.parse.RequestErrors;
-import io.relaymem.server.loop.ChannelOutput;
+import io.relaymem.server.reply.PacedOutput;
 import io.relaymem.server.reply.ReplyBuffer;
 import io.relaymem.server.reply.ReplyFormat;
 import io.relaymem.server.reply.ReplyQueue;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -35,42 +33,30 @@ import org.slf4j.LoggerFactory;
  * All methods run on the connection's loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a failed close.
-public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
+public abstract class ClientConnection extends ChannelInboundHandlerAdapter implements ClientSession.Transport {
     /** A larger request goes through {@link #parseInBackground}. */
     protected static final int MAX_LOOP_PARSE_BYTES = 128 << 10;
 
-    static final int MAX_OPEN_REPLIES = 2_048;
     static final int INITIAL_READ_BYTES = 8 << 10;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
-    private static final long MAX_REQUEST_HEAP_BYTES = 16 << 20;
-
-    /** High, because many Redis clients send a whole pipeline before they read its first reply. */
-    private static final long MAX_REPLY_BYTES = 32 << 20;
-
     private static final long LINGER_MS = 1_000;
     private static final int REQUESTS_PER_CLOCK_CHECK = 32;
     private static final int MAX_IMMEDIATE_REPLIES_PER_FLUSH = 16;
 
     final RequestProcessor processor;
-    final ReplyQueue replies;
-    final NamespaceOrder order = new NamespaceOrder();
+    final ClientSession requests;
 
-    // The state of RequestAdmission.
-    int inFlightCount;
-    long inFlightBytes;
-    long refuseUntilNanos;
-
-    /** The part of its timeout that the request now being admitted has spent in a {@link BackgroundParse}. */
-    long parseDelayNanos;
+    /** The source of the request that is now being admitted, unless the loop parsed it. */
+    @Nullable
+    BackgroundParse finishedParse;
 
     private final SocketChannel channel;
-    private final ChannelOutput output;
+    private final PacedOutput output;
     private final StallDetector stalls;
-    private final List<PendingRecall> suspendedRecalls = new ArrayList<>();
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
     private State state = State.OPEN;
-    private int openReplyLimit = MAX_OPEN_REPLIES;
+    private boolean awaitsReplies;
     private boolean flushScheduled;
     private boolean inputPaused;
     private boolean inputEnded;
@@ -91,10 +77,9 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     protected ClientConnection(SocketChannel channel, RequestProcessor processor) {
         this.channel = channel;
         this.processor = processor;
-        output = new ChannelOutput(channel);
-        replies = new ReplyQueue(output);
-        refuseUntilNanos = processor.refreshTime();
-        stalls = new StallDetector(refuseUntilNanos);
+        output = new PacedOutput(channel);
+        requests = new ClientSession(processor.scheduler, this, output);
+        stalls = new StallDetector(processor.scheduler.getNowNanos());
         // Few reads per iteration, so that a flooding client cannot delay the replica.
         channel.config()
                 .setAllowHalfClosure(true)
@@ -134,8 +119,8 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
 
     /** Accepts no further request until all open replies are complete. */
     protected final void pauseUntilAnswered() {
-        if (replies.getOpenSlotCount() > 0) {
-            openReplyLimit = 1;
+        if (requests.hasOpenReplies()) {
+            awaitsReplies = true;
             setInputPaused(true);
         }
     }
@@ -154,7 +139,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
      */
     protected final void parseInBackground(
             ReplyFormat format, int wireBytes, Supplier<Request> parser, Consumer<Request> submitter) {
-        BackgroundParse parse = new BackgroundParse(parser, wireBytes, processor.getNowNanos());
+        BackgroundParse parse = new BackgroundParse(parser, wireBytes, processor.scheduler.getNowNanos());
         backgroundParse = parse;
         setInputPaused(true);
         CompletableFuture.runAsync(parse::runParser, processor.parseExecutor).whenComplete((_, failure) -> {
@@ -168,19 +153,16 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
 
     /** Restarts the timeout of the incomplete request. */
     protected final void recordInputProgress() {
-        stalls.recordInputProgress(processor.getNowNanos());
+        stalls.recordInputProgress(processor.scheduler.getNowNanos());
     }
 
     /** Reserves the position of a reply that {@link #completeReply} provides later. */
     public final ReplyQueue.Slot reserveReply(ReplyFormat format) {
-        return replies.reserveSlot(format.isOrdered());
+        return requests.reserveReply(format);
     }
 
     public final void completeReply(ReplyQueue.Slot slot, Consumer<ReplyBuffer> encoder) {
-        ReplyBuffer buffer = processor.beginReply();
-        encoder.accept(buffer);
-        replies.fillSlot(slot, buffer);
-        scheduleFlush();
+        requests.completeReply(slot, encoder);
     }
 
     /** Answers a request that was not admitted. */
@@ -192,8 +174,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     public final void completeWithError(ReplyQueue.Slot slot, ReplyFormat format, RequestException error) {
-        processor.getCounters().countError(error.getCode());
-        completeReply(slot, buffer -> format.encodeError(buffer, error.getCode(), error.getMessage()));
+        requests.completeWithError(slot, format, error);
     }
 
     /** Sends {@code error} after the open replies, and then closes the connection. */
@@ -233,7 +214,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
             ReferenceCountUtil.release(message);
             return;
         }
-        processor.refreshTime();
+        processor.scheduler.refreshTime();
         input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(ByteBufAllocator.DEFAULT, input, (ByteBuf) message);
         decodeInput();
         updateBufferedBytes();
@@ -260,8 +241,8 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
         state = State.CLOSED;
         processor.connections.removeConnection(this);
         discardInput();
-        replies.close();
-        scheduleFlush();
+        output.discardBacklog();
+        requests.close();
     }
 
     @Override
@@ -276,11 +257,13 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    final boolean isClosed() {
+    @Override
+    public final boolean isClosed() {
         return state == State.CLOSED;
     }
 
-    final boolean isInputPaused() {
+    @Override
+    public final boolean isInputPaused() {
         return inputPaused;
     }
 
@@ -290,7 +273,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
 
     /** Frees the connection's buffers and closes it. The client learns why, unless it has not read earlier replies. */
     final void evictConnection() {
-        if (state != State.OPEN || output.getQueuedBytes() + replies.getHeldBytes() > 0) {
+        if (state != State.OPEN || requests.getUnsentBytes() > 0) {
             closeNow();
             return;
         }
@@ -301,19 +284,8 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
         updateBufferedBytes();
     }
 
-    /** Held replies do not count against the recall that they wait for; that would be a deadlock. */
-    final boolean hasSpaceForReply(PendingRecall recall) {
-        long heldBytes = replies.isNext(recall.slot) ? 0 : replies.getHeldBytes();
-        return output.getQueuedBytes() + heldBytes < MAX_REPLY_BYTES;
-    }
-
-    /** Keeps {@code recall} until the client has read enough of the earlier replies. */
-    final void suspendRecall(PendingRecall recall) {
-        recall.queuedNanos = processor.getNowNanos();
-        suspendedRecalls.add(recall);
-    }
-
-    final void scheduleFlush() {
+    @Override
+    public final void scheduleFlush() {
         if (!flushScheduled) {
             flushScheduled = true;
             processor.connections.scheduleFlush(this);
@@ -324,7 +296,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     final void flushOrDefer() {
         if ((inputEnded || immediateReplyCount >= MAX_IMMEDIATE_REPLIES_PER_FLUSH) && !isClosed()) {
             processor.getLoop().deferTask(() -> {
-                processor.refreshTime();
+                processor.scheduler.refreshTime();
                 flushAndResume();
             });
         } else {
@@ -338,12 +310,13 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
         flushScheduled = false;
         parsedSinceFlush = 0;
         immediateReplyCount = 0;
-        if (!suspendedRecalls.isEmpty()) {
-            suspendedRecalls.removeIf(this::tryResumeRecall);
+        if (output.hasBacklog() && channel.isWritable()) {
+            scheduleFlush();
         }
+        requests.resumeRecalls();
         if (inputPaused && state == State.OPEN && !isSaturated()) {
             inputPaused = false;
-            openReplyLimit = MAX_OPEN_REPLIES;
+            awaitsReplies = false;
             decodeInput();
             setInputPaused(inputPaused);
         }
@@ -353,7 +326,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
             }
             closeAfterReplies();
         }
-        if (state == State.DRAINING && replies.getOpenSlotCount() == 0 && backgroundParse == null) {
+        if (state == State.DRAINING && !requests.hasOpenReplies() && !output.hasBacklog() && backgroundParse == null) {
             state = State.LINGERING;
             // Resuming the input may have added replies since the flush above.
             output.flush();
@@ -396,13 +369,14 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
         if (parse == null || isClosed()) {
             return;
         }
-        parseDelayNanos = processor.refreshTime() - parse.receivedNanos;
+        processor.scheduler.refreshTime();
+        finishedParse = parse;
         try {
             submitter.accept(parse.getRequest());
         } catch (RequestException e) {
             sendError(format, e);
         }
-        parseDelayNanos = 0;
+        finishedParse = null;
         scheduleFlush();
     }
 
@@ -424,16 +398,6 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
         return input.isReadable() || hasPartialRequest();
     }
 
-    private boolean tryResumeRecall(PendingRecall recall) {
-        boolean hasSpace = hasSpaceForReply(recall);
-        if (hasSpace) {
-            long nowNanos = processor.getNowNanos();
-            recall.recordSuspension(nowNanos - recall.queuedNanos, nowNanos);
-            processor.recalls.enqueueRecall(recall);
-        }
-        return hasSpace;
-    }
-
     /** Closing a socket with unread input resets it, and the client could lose the last reply. */
     private void shutDownOutput() {
         if (inputEnded || !channel.isActive()) {
@@ -450,11 +414,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     private boolean isSaturated() {
-        return replies.getOpenSlotCount() >= openReplyLimit
-                || backgroundParse != null
-                || (order.hasBlockedRequests() && processor.admission.isMemoryHalfFull())
-                || inFlightBytes >= MAX_REQUEST_HEAP_BYTES
-                || output.getQueuedBytes() + replies.getHeldBytes() >= MAX_REPLY_BYTES;
+        return requests.checkBackpressure() || backgroundParse != null || (awaitsReplies && requests.hasOpenReplies());
     }
 
     private void setInputPaused(boolean paused) {
@@ -472,8 +432,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
                 : input.capacity()
                         + getPartialRequestBytes()
                         + (backgroundParse == null ? 0 : backgroundParse.wireBytes)
-                        + output.getQueuedBytes()
-                        + replies.getHeldBytes();
+                        + requests.getUnsentBytes();
         if (byteCount != bufferedBytes) {
             processor.budget.addBufferedBytes(byteCount - bufferedBytes);
             bufferedBytes = byteCount;

@@ -12,16 +12,12 @@ import java.util.Collection;
  * all of them, so it waits for every earlier request, and every later one waits for it.
  */
 final class NamespaceOrder {
-    /** Once this many requests are held, the wait for a listing that is served does not count towards their timeouts. */
-    private static final int BULK_HELD_COUNT = ClientConnection.MAX_OPEN_REPLIES / 2;
-
     private final LongObjectHashMap<PendingRequest> lastRequests = new LongObjectHashMap<>();
 
     /** The requests from a waiting listing on, or behind a started one. In the socket, their timeouts would not run. */
     private final ArrayDeque<PendingRequest> heldRequests = new ArrayDeque<>(0);
 
     private boolean isListingStarted;
-    private boolean isBulk;
     private int blockedCount;
     private long lastWriteIndex;
 
@@ -44,7 +40,6 @@ final class NamespaceOrder {
             return linkRequest(request);
         }
         heldRequests.add(request);
-        isBulk |= heldRequests.size() >= BULK_HELD_COUNT;
         return false;
     }
 
@@ -56,7 +51,8 @@ final class NamespaceOrder {
         isListingStarted = request.kind == RequestKind.NAMESPACES;
         PendingRequest last = lastRequests.put(request.namespaceHash, request);
         if (last != null) {
-            request.followRequest(last);
+            last.successor = request;
+            request.predecessor = last;
         }
         request.started = last == null || (last.started && canOverlap(last, request));
         blockedCount += request.started ? 0 : 1;
@@ -64,10 +60,11 @@ final class NamespaceOrder {
     }
 
     /** Removes the finished {@code request}, and adds the requests that may now start to {@code unblocked}. */
-    void removeRequest(PendingRequest request, long nowNanos, Collection<PendingRequest> unblocked) {
+    void removeRequest(PendingRequest request, Collection<PendingRequest> unblocked) {
         PendingRequest predecessor = request.predecessor;
         PendingRequest successor = request.successor;
-        request.leavePipeline();
+        request.predecessor = null;
+        request.successor = null;
         if (predecessor != null) {
             predecessor.successor = successor;
         }
@@ -81,25 +78,18 @@ final class NamespaceOrder {
         } else {
             lastRequests.remove(request.namespaceHash);
             if (!heldRequests.isEmpty()) {
-                releaseHeldRequests(request, nowNanos, unblocked);
+                releaseHeldRequests(unblocked);
             }
         }
     }
 
-    private void releaseHeldRequests(PendingRequest finished, long nowNanos, Collection<PendingRequest> unblocked) {
-        // Held requests have waited through the pipeline delay that postponed the deadline of the finished request.
-        heldRequests.element().postponeDeadline(finished.deadlineNanos);
+    private void releaseHeldRequests(Collection<PendingRequest> unblocked) {
         while (!heldRequests.isEmpty() && canLink(heldRequests.element())) {
             PendingRequest request = heldRequests.remove();
-            request.postponeDeadline(finished.deadlineNanos);
-            if (isBulk && finished.served) {
-                request.postponeDeadline(nowNanos + request.connection.processor.timeout.getTimeoutNanos());
-            }
             if (linkRequest(request)) {
                 unblocked.add(request);
             }
         }
-        isBulk &= !heldRequests.isEmpty();
     }
 
     /** Marks the requests behind {@code write}, which may still commit, so that they do not overtake it. */
@@ -117,7 +107,6 @@ final class NamespaceOrder {
         PendingRequest request = first;
         do {
             request.started = true;
-            request.excludePipelineDelay();
             blockedCount--;
             unblocked.add(request);
             request = request.successor;

@@ -1,16 +1,14 @@
 package io.relaymem.server.request;
 
 import io.relaymem.api.RecallRequest;
-import io.relaymem.api.parse.RequestKind;
 import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.engine.query.ListCursor;
-import io.relaymem.server.reply.ReplyFormat;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** A recall that waits for its read barrier and then for its execution. */
-final class PendingRecall extends PendingRequest implements ReadSubmission {
+/** A recall that waits for its read barrier or its gate, and then for its execution. */
+final class PendingRecall extends PendingRequest implements ReadSubmission, RecallQueue.Entry {
     final RecallRequest request;
 
     @Nullable
@@ -19,13 +17,24 @@ final class PendingRecall extends PendingRequest implements ReadSubmission {
     /** Whether the recall has passed its barrier and waits only for the execution of its predecessor. */
     boolean deferred;
 
+    /** Null if the replica decides when the recall runs. */
+    final @Nullable RecallGate gate;
+
+    /** Whether the request stays open after the reply of the next execution. */
+    boolean provisional;
+
     private long minIndex;
 
-    PendingRecall(
-            ClientConnection connection, RequestKind kind, RecallRequest request, ReplyFormat format, int wireBytes) {
-        super(connection, kind, request, format, wireBytes);
+    PendingRecall(RequestContext context, RecallRequest request, @Nullable RecallGate gate) {
+        super(context, request);
+        this.gate = gate;
         this.request = request;
         this.minIndex = ListCursor.computeMinIndex(request);
+    }
+
+    @Override
+    public RecallRequest getRequest() {
+        return request;
     }
 
     /** Raises {@code min_index} to {@code index}. A linearizable recall includes every answered write without that. */
@@ -47,12 +56,12 @@ final class PendingRecall extends PendingRequest implements ReadSubmission {
 
     @Override
     public void allow() {
-        connection.processor.addCompletion(this);
+        session.scheduler.addCompletion(this);
     }
 
     @Override
     public void refuse(Refusal reason) {
         refusal = reason;
-        connection.processor.addCompletion(this);
+        session.scheduler.addCompletion(this);
     }
 }

@@ -11,16 +11,14 @@ import org.jspecify.annotations.Nullable;
  * An admitted data request that has no reply yet. It belongs to its connection's loop, except between its submission
  * and its completion, when the replica's thread sets the outcome.
  */
-abstract sealed class PendingRequest permits PendingWrite, PendingRecall {
-    final ClientConnection connection;
+abstract sealed class PendingRequest implements ClientSubmission permits PendingWrite, PendingRecall {
+    final ClientSession session;
     final RequestKind kind;
     final ReplyFormat format;
+    final boolean ordered;
     final ReplyQueue.Slot slot;
     final long namespaceHash;
     final long receivedNanos;
-    long deadlineNanos;
-    private final boolean isBacklog;
-    private long replicaDeadlineNanos;
 
     /** An estimate of the heap that the request occupies. */
     final int heapBytes;
@@ -36,25 +34,27 @@ abstract sealed class PendingRequest permits PendingWrite, PendingRecall {
     PendingRequest successor;
 
     boolean started;
-    boolean served;
     boolean followsUnknownOutcome;
 
-    /** Shared with the predecessors and successors; null if the request never had any. */
-    private @Nullable PipelineDelay pipelineDelay;
+    private final long timeoutNanos;
+    private final long initialCreditNanos;
+    private long deadlineNanos;
 
-    /** The part of the pipeline's delay that preceded this request or is already in its deadline. */
-    private long countedDelayNanos;
-
-    PendingRequest(ClientConnection connection, RequestKind kind, Request request, ReplyFormat format, int wireBytes) {
-        this.connection = connection;
-        this.kind = kind;
-        this.format = format;
-        slot = connection.replies.reserveSlot(format.isOrdered());
+    PendingRequest(RequestContext context, Request request) {
+        session = context.session();
+        kind = context.kind();
+        format = context.format();
+        ordered = format.isOrdered();
+        slot = session.replies.reserveSlot(ordered);
         namespaceHash = BarrierKeys.computeNamespaceHash(request);
-        receivedNanos = connection.processor.getNowNanos();
-        deadlineNanos = receivedNanos + connection.processor.timeout.getTimeoutNanos() - connection.parseDelayNanos;
-        isBacklog = connection.processor.timeout.hasBacklog();
-        heapBytes = 384 + 2 * wireBytes;
+        receivedNanos = context.receivedNanos();
+        heapBytes = 384 + 2 * context.wireBytes();
+        if (ordered) {
+            session.credit.addOrderedRequest(receivedNanos);
+        }
+        initialCreditNanos = session.credit.getTotalNanos();
+        timeoutNanos = session.scheduler.timeout.getTimeoutNanos();
+        deadlineNanos = receivedNanos + timeoutNanos;
     }
 
     /** Completes the request with {@code reason}, on the replica's thread. */
@@ -64,64 +64,24 @@ abstract sealed class PendingRequest permits PendingWrite, PendingRecall {
         return namespaceHash;
     }
 
-    /** Returns the time until which the replica may hold the request. Requires {@link #recordSubmission}. */
+    /** Returns the request's only deadline, which does not change while the replica or a worker has the request. */
     public final long getDeadlineNanos() {
-        return replicaDeadlineNanos;
+        return deadlineNanos;
     }
 
-    /** Links this request behind {@code last}. */
-    final void followRequest(PendingRequest last) {
-        last.successor = this;
-        predecessor = last;
-        if (last.pipelineDelay == null) {
-            last.pipelineDelay = new PipelineDelay(receivedNanos);
-        }
-        pipelineDelay = last.pipelineDelay;
-        pipelineDelay.addRequest();
-        countedDelayNanos = pipelineDelay.getTotalNanos();
+    /** Applies the connection's {@link PipelineCredit} to the deadline. */
+    final void updateDeadline() {
+        deadlineNanos = receivedNanos + timeoutNanos + Math.max(0, session.credit.getTotalNanos() - initialCreditNanos);
     }
 
-    final void leavePipeline() {
-        predecessor = null;
-        successor = null;
-        if (pipelineDelay != null) {
-            pipelineDelay.removeRequest();
-        }
+    /** Updates the deadline, and returns whether it has passed. */
+    final boolean isExpired(long nowNanos) {
+        updateDeadline();
+        return nowNanos - deadlineNanos > 0;
     }
 
-    final void postponeDeadline(long minDeadlineNanos) {
-        if (minDeadlineNanos - deadlineNanos > 0) {
-            deadlineNanos = minDeadlineNanos;
-        }
-    }
-
-    final void recordServed(long nowNanos) {
-        served = true;
-        if (pipelineDelay != null) {
-            pipelineDelay.recordServedRequest(nowNanos, connection.processor.admission.isContended());
-        }
-    }
-
-    /** Postpones the deadline by the time for which the client did not read its replies. */
-    final void recordSuspension(long durationNanos, long nowNanos) {
-        deadlineNanos += durationNanos;
-        countedDelayNanos += durationNanos;
-        if (pipelineDelay != null) {
-            pipelineDelay.recordSuspension(durationNanos, nowNanos);
-        }
-    }
-
-    /** Postpones the deadline by the {@link PipelineDelay}, once the predecessors have finished. */
-    final void excludePipelineDelay() {
-        if (pipelineDelay != null) {
-            deadlineNanos += pipelineDelay.getTotalNanos() - countedDelayNanos;
-            countedDelayNanos = pipelineDelay.getTotalNanos();
-        }
-    }
-
-    /** Runs on the replica's thread. */
-    final void recordSubmission(long nowNanos) {
-        long maxWaitNanos = isBacklog ? RequestTimeout.BACKLOG_TIMEOUT_NANOS : Long.MAX_VALUE;
-        replicaDeadlineNanos = nowNanos + Math.min(deadlineNanos - nowNanos, maxWaitNanos);
+    /** With under a quarter of the timeout left, the replica would report a wait in a local queue as a lost quorum. */
+    final boolean isTooLateForReplica(long nowNanos) {
+        return deadlineNanos - nowNanos < timeoutNanos / 4;
     }
 }

@@ -1,12 +1,9 @@
 package io.relaymem.server.request;
 
 import io.relaymem.api.WriteRequest;
-import io.relaymem.api.parse.RequestKind;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.consensus.request.WriteSubmission;
-import io.relaymem.engine.WriteCodec;
-import io.relaymem.server.reply.ReplyFormat;
 import org.jspecify.annotations.Nullable;
 
 /** A write on its way through the replica. */
@@ -18,11 +15,15 @@ final class PendingWrite extends PendingRequest implements WriteSubmission {
 
     private final byte[] command;
 
-    PendingWrite(
-            ClientConnection connection, RequestKind kind, WriteRequest request, ReplyFormat format, int wireBytes) {
-        super(connection, kind, request, format, wireBytes);
+    PendingWrite(RequestContext context, WriteRequest request, byte[] command) {
+        super(context, request);
         this.request = request;
-        command = WriteCodec.encode(request);
+        this.command = command;
+    }
+
+    @Override
+    public WriteRequest getRequest() {
+        return request;
     }
 
     @Override
@@ -43,6 +44,6 @@ final class PendingWrite extends PendingRequest implements WriteSubmission {
     @Override
     public void complete(WriteOutcome result) {
         outcome = result;
-        connection.processor.addCompletion(this);
+        session.scheduler.addCompletion(this);
     }
 }

@@ -2,154 +2,114 @@ package io.relaymem.server.request;
 
 import io.relaymem.api.RequestException;
 import io.relaymem.engine.MemoryEngine;
-import io.relaymem.server.clock.MonotonicClock;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
-/** Executes one loop's recalls that have passed their read barrier, in time slices, or passes them to the workers. */
+/** Executes one loop's recalls that have passed their barrier or gate, in time slices, or passes them to the workers. */
 final class RecallScheduler {
-    /** Refuses the recalls of an overloaded loop well before their deadline. */
-    private static final long MAX_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(650);
-
     private static final long EXPIRY_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    /** More than the threads, so that a worker finds its next recall without waiting for the loop. */
-    private static final int MAX_WORKER_RECALLS = RecallWorkers.THREAD_COUNT + 1;
+    final WorkerDispatcher workers;
 
-    /** Connections with few requests have their own queue, so that they do not wait behind deep pipelines. */
-    private static final int MAX_QUIET_IN_FLIGHT_COUNT = 4;
+    private final RequestScheduler scheduler;
+    private final RecallQueue queue = new RecallQueue();
 
-    private final RequestProcessor processor;
-    private final RequestGateway replica;
-    private final RecallWorkers workers;
-    private final ArrayDeque<PendingRecall> busyQueue = new ArrayDeque<>();
-    private final ArrayDeque<PendingRecall> quietQueue = new ArrayDeque<>();
-    private final ArrayDeque<PendingRecall> workerQueue = new ArrayDeque<>();
-    private final ArrayDeque<PendingRecall> expiredQueue = new ArrayDeque<>();
+    /** Refusing a recall can add its successor, so this list replaces a recursion. */
+    private final ArrayDeque<PendingRecall> expiredRecalls = new ArrayDeque<>();
 
-    private long lastExpiryScanNanos = MonotonicClock.getNanos();
-    private int workerRecallCount;
-    private boolean quietQueueSelected;
+    private long lastExpiryScanNanos;
 
-    RecallScheduler(RequestProcessor processor, RequestGateway replica, RecallWorkers workers) {
-        this.processor = processor;
-        this.replica = replica;
-        this.workers = workers;
+    RecallScheduler(RequestScheduler scheduler) {
+        this.scheduler = scheduler;
+        workers = new WorkerDispatcher(scheduler);
+        lastExpiryScanNanos = scheduler.getNowNanos();
     }
 
     void enqueueRecall(PendingRecall recall) {
-        recall.queuedNanos = processor.getNowNanos();
-        if (recall.connection.inFlightCount <= MAX_QUIET_IN_FLIGHT_COUNT) {
-            quietQueue.add(recall);
-        } else {
-            busyQueue.add(recall);
-        }
+        recall.queuedNanos = scheduler.getNowNanos();
+        queue.addLast(recall);
     }
 
     /** A deferred recall has been through the queue already, so it runs next. */
     void resumeDeferredRecall(PendingRecall recall) {
         recall.deferred = false;
-        recall.excludePipelineDelay();
-        recall.queuedNanos = processor.getNowNanos();
-        (isExpired(recall) ? expiredQueue : busyQueue).addFirst(recall);
+        recall.queuedNanos = scheduler.getNowNanos();
+        if (!collectIfExpired(recall)) {
+            queue.addFirst(recall);
+        }
     }
 
     boolean hasQueuedRecalls() {
-        return hasRunnableRecalls() || !expiredQueue.isEmpty();
-    }
-
-    private boolean hasRunnableRecalls() {
-        return !busyQueue.isEmpty() || !quietQueue.isEmpty();
+        return !queue.isEmpty() || !expiredRecalls.isEmpty();
     }
 
     void executeRecalls(long timeSliceNanos) {
-        long endNanos = processor.refreshTime() + timeSliceNanos;
-        while (hasRunnableRecalls() && processor.getNowNanos() - endNanos < 0) {
-            PendingRecall recall = removeNextRecall();
-            if (recall.predecessor != null) {
-                // Otherwise it could return an older state than the recall before it.
-                recall.deferred = true;
-            } else if (prepareExecution(recall)) {
-                executeOnLoop(recall);
+        long nowNanos = scheduler.getNowNanos();
+        long endNanos = nowNanos + timeSliceNanos;
+        while (!queue.isEmpty() && nowNanos - endNanos < 0) {
+            PendingRecall recall = queue.removeNext();
+            if (!tryDefer(recall) && prepareExecution(recall)) {
+                executeOnLoop(recall, nowNanos);
             }
-            processor.refreshTime();
+            long startNanos = nowNanos;
+            nowNanos = scheduler.refreshTime();
+            queue.chargeTime(recall, nowNanos - startNanos);
         }
-        while (!workerQueue.isEmpty() && (workerRecallCount < MAX_WORKER_RECALLS || isExpired(workerQueue.element()))) {
-            PendingRecall recall = workerQueue.remove();
-            if (prepareExecution(recall)) {
-                workerRecallCount++;
-                workers.submitRecall(replica.getEngine(), recall, () -> workerRecallCount--);
-            }
-        }
-        refuseExpiredRecalls();
+        workers.startRecalls();
+        refuseExpiredRecalls(nowNanos);
     }
 
-    /** Runs outside the time slice, which on a slow loop covers one recall. The queues are not in deadline order. */
-    private void refuseExpiredRecalls() {
-        if (processor.getNowNanos() - lastExpiryScanNanos > EXPIRY_SCAN_INTERVAL_NANOS) {
-            lastExpiryScanNanos = processor.getNowNanos();
-            collectExpiredRecalls(busyQueue);
-            collectExpiredRecalls(quietQueue);
-            collectExpiredRecalls(workerQueue);
+    /** A recall waits for its predecessor's execution; otherwise it could return an older state. */
+    private static boolean tryDefer(PendingRecall recall) {
+        recall.deferred = recall.predecessor != null;
+        return recall.deferred;
+    }
+
+    /** Runs outside the time slice, which on a slow loop covers one recall. The queue is not in deadline order. */
+    private void refuseExpiredRecalls(long nowNanos) {
+        if (nowNanos - lastExpiryScanNanos > EXPIRY_SCAN_INTERVAL_NANOS) {
+            lastExpiryScanNanos = nowNanos;
+            queue.removeIf(this::collectIfExpired);
+            workers.removeIf(this::collectIfExpired);
         }
-        for (PendingRecall recall = expiredQueue.poll(); recall != null; recall = expiredQueue.poll()) {
-            if (recall.predecessor != null) {
-                recall.deferred = true;
-            } else {
-                processor.failRequest(recall, Refusals.OVERLOADED);
+        for (PendingRecall recall = expiredRecalls.poll(); recall != null; recall = expiredRecalls.poll()) {
+            if (!tryDefer(recall)) {
+                scheduler.failRequest(recall, Refusals.OVERLOADED);
             }
         }
     }
 
-    private void collectExpiredRecalls(ArrayDeque<PendingRecall> queue) {
-        for (int remaining = queue.size(); remaining > 0; remaining--) {
-            PendingRecall recall = queue.remove();
-            (isExpired(recall) ? expiredQueue : queue).add(recall);
-        }
-    }
-
-    /** Alternates between the queues, so that neither starves the other. */
-    private PendingRecall removeNextRecall() {
-        quietQueueSelected = busyQueue.isEmpty() || (!quietQueueSelected && !quietQueue.isEmpty());
-        ArrayDeque<PendingRecall> queue = quietQueueSelected ? quietQueue : busyQueue;
-        return queue.remove();
+    private boolean collectIfExpired(PendingRecall recall) {
+        return recall.isExpired(scheduler.getNowNanos()) && expiredRecalls.add(recall);
     }
 
     /** Returns true if {@code recall} can run now, and otherwise refuses or suspends it. */
-    private boolean prepareExecution(PendingRecall recall) {
-        if (isAbandoned(recall)) {
-            processor.failRequest(recall, Refusals.OVERLOADED);
+    boolean prepareExecution(PendingRecall recall) {
+        if (recall.session.transport.isClosed() || recall.isExpired(scheduler.getNowNanos())) {
+            scheduler.failRequest(recall, Refusals.OVERLOADED);
             return false;
         }
-        if (!recall.connection.hasSpaceForReply(recall)) {
-            recall.connection.suspendRecall(recall);
+        if (!recall.session.hasSpaceForReply(recall)) {
+            recall.session.suspendRecall(recall);
             return false;
         }
         return true;
     }
 
-    private boolean isAbandoned(PendingRecall recall) {
-        return recall.connection.isClosed() || isExpired(recall);
-    }
-
-    private boolean isExpired(PendingRecall recall) {
-        long nowNanos = processor.getNowNanos();
-        return nowNanos - recall.queuedNanos > MAX_QUEUE_NANOS || nowNanos - recall.deadlineNanos > 0;
-    }
-
-    private void executeOnLoop(PendingRecall recall) {
-        long nowNanos = processor.getNowNanos();
-        processor.admission.recordDelay(recall.kind, nowNanos - recall.queuedNanos, nowNanos);
-        MemoryEngine engine = replica.getEngine();
+    private void executeOnLoop(PendingRecall recall, long nowNanos) {
+        long delayNanos = Math.max(nowNanos - recall.queuedNanos, queue.getBacklogDelayNanos(nowNanos));
+        scheduler.admission.recordDelay(recall.kind, delayNanos, nowNanos);
+        MemoryEngine engine = scheduler.replica.getEngine();
         try {
-            if (!engine.isExpensive(recall.request)
-                    && BoundedRecall.tryExecute(engine, recall, processor.beginReply(), /* reservation= */ null)) {
-                processor.sendEncodedReply(recall);
-            } else {
-                workerQueue.add(recall);
+            if (engine.isExpensive(recall.request)
+                    || !BoundedRecall.tryExecuteOnLoop(engine, recall, scheduler.beginReply(), nowNanos)) {
+                workers.addRecall(recall);
+                return;
             }
         } catch (RequestException e) {
-            processor.failRequest(recall, e);
+            scheduler.failRequest(recall, e);
+            return;
         }
+        scheduler.sendEncodedReply(recall);
     }
 }

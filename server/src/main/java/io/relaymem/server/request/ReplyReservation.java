@@ -1,26 +1,22 @@
 package io.relaymem.server.request;
 
-import io.relaymem.server.clock.MonotonicClock;
-
 /**
  * Counts a large reply against the {@link ClientBudget} while a worker encodes it. One reply can have 400 MB, so the
  * workers together could otherwise take the direct memory that the log and the peer connections need.
  */
 final class ReplyReservation {
     private final ClientBudget budget;
-    private final long deadlineNanos;
     private int reservedBytes;
 
-    ReplyReservation(ClientBudget budget, long deadlineNanos) {
+    ReplyReservation(ClientBudget budget) {
         this.budget = budget;
-        this.deadlineNanos = deadlineNanos;
     }
 
-    /** Returns whether there is space and time to continue a reply that has reached {@code byteCount}. */
+    /** Returns whether there is space to continue a reply that has reached {@code byteCount}. */
     boolean tryReserveBytes(int byteCount) {
         boolean hasSpace = budget.tryReserveReplyBytes(reservedBytes, byteCount);
         reservedBytes = hasSpace ? byteCount : 0;
-        return hasSpace && MonotonicClock.getNanos() - deadlineNanos < 0;
+        return hasSpace;
     }
 
     void releaseBytes() {

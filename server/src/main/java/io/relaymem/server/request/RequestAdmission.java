@@ -23,21 +23,18 @@ final class RequestAdmission {
     }
 
     @Nullable
-    RequestException findRefusal(ClientConnection connection, RequestKind kind, byte[] namespace, long nowNanos) {
-        if (nowNanos - connection.refuseUntilNanos < 0) {
+    RequestException findRefusal(ClientSession session, RequestKind kind, byte[] namespace, long nowNanos) {
+        if (nowNanos - session.refuseUntilNanos < 0) {
             return Refusals.OVERLOADED;
         }
         // The last quarter of the memory is reserved for connections that have nothing in flight.
-        if (inFlightBytes >= (connection.inFlightCount == 0 ? maxInFlightBytes : maxInFlightBytes / 4 * 3)) {
+        if (inFlightBytes >= (session.inFlightCount == 0 ? maxInFlightBytes : maxInFlightBytes / 4 * 3)) {
             return Refusals.OVERLOADED;
         }
         AdmissionController controller = getController(kind);
         boolean admitted = !controller.isOverLimit(nowNanos)
                 || controller.admitRequest(
-                        NamespaceHash.computeHash(namespace),
-                        connection.inFlightCount,
-                        activeConnectionCount,
-                        nowNanos);
+                        NamespaceHash.computeHash(namespace), session.inFlightCount, activeConnectionCount, nowNanos);
         return admitted ? null : Refusals.OVERLOADED;
     }
 
@@ -45,8 +42,8 @@ final class RequestAdmission {
         return inFlightBytes >= maxInFlightBytes / 2;
     }
 
-    boolean isContended() {
-        return activeConnectionCount > 1;
+    boolean isEmpty() {
+        return inFlightBytes == 0 && !hasOpenRequests() && writeController.isEmpty() && recallController.isEmpty();
     }
 
     boolean hasOpenRequests() {
@@ -56,8 +53,8 @@ final class RequestAdmission {
     void addRequest(PendingRequest request) {
         getController(request.kind).addRequest(request.namespaceHash);
         inFlightBytes += request.heapBytes;
-        request.connection.inFlightBytes += request.heapBytes;
-        if (request.connection.inFlightCount++ == 0) {
+        request.session.inFlightBytes += request.heapBytes;
+        if (request.session.inFlightCount++ == 0) {
             activeConnectionCount++;
         }
     }
@@ -65,8 +62,8 @@ final class RequestAdmission {
     void removeRequest(PendingRequest request) {
         getController(request.kind).removeRequest(request.namespaceHash);
         inFlightBytes -= request.heapBytes;
-        request.connection.inFlightBytes -= request.heapBytes;
-        if (--request.connection.inFlightCount == 0) {
+        request.session.inFlightBytes -= request.heapBytes;
+        if (--request.session.inFlightCount == 0) {
             activeConnectionCount--;
         }
     }
@@ -81,9 +78,9 @@ final class RequestAdmission {
      * this request's error, which the node's view may contradict by then.
      */
     void recordReplicaRefusal(PendingRequest request, long nowNanos) {
-        if (request.connection.isInputPaused()
+        if (request.session.transport.isInputPaused()
                 && nowNanos - request.receivedNanos >= RequestTimeout.BACKLOG_TIMEOUT_NANOS) {
-            request.connection.refuseUntilNanos = nowNanos + BACKLOG_REFUSAL_NANOS;
+            request.session.refuseUntilNanos = nowNanos + BACKLOG_REFUSAL_NANOS;
         }
     }
 

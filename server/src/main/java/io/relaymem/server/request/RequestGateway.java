@@ -1,27 +1,19 @@
 package io.relaymem.server.request;
 
-import io.relaymem.consensus.request.ReadSubmission;
-import io.relaymem.consensus.request.WriteSubmission;
-import io.relaymem.engine.MemoryEngine;
+import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.loop.IoLoop;
 
-/** The part of the replica that writes and recalls use. */
-public interface RequestGateway {
+/** A {@link ReplicaPort} that runs on an event loop. */
+public interface RequestGateway extends ReplicaPort {
     /** Returns the loop that runs the replica. */
     IoLoop getLoop();
 
     /** Returns the configuration with the latest address of each node. Any thread may call it. */
     NodeConfig getConfig();
 
-    /** Returns whether the node has loaded its data. The following methods require that. */
-    boolean isLoaded();
-
-    /** Any thread may call it. */
-    MemoryEngine getEngine();
-
-    /** Like {@link #submitRead}, it must be called on {@link #getLoop}. */
-    void submitWrite(WriteSubmission write);
-
-    void submitRead(ReadSubmission read);
+    @Override
+    default NodeAddress getNodeAddress(int nodeId) {
+        return getConfig().getNode(nodeId);
+    }
 }

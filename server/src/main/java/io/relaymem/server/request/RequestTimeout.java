@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class RequestTimeout {
     /** Covers the replica's 1 s wait for a leader and a commit, and leaves 600 ms for the network and for scheduling. */
-    private static final long MAX_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_400);
+    static final long MAX_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_400);
 
     private static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
     private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -18,7 +18,7 @@ final class RequestTimeout {
     /** A few longer iterations and {@link #MIN_TIMEOUT_NANOS} together exceed 2 s. */
     private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** How long a request may wait in the replica if {@link #hasBacklog} was true when it was read. */
+    /** The timeout of a request that may have waited in its socket through a stall. */
     static final long BACKLOG_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
     /** One each to accept the connection, read the request, parse it, and send the reply. */
@@ -57,11 +57,9 @@ final class RequestTimeout {
     }
 
     long getTimeoutNanos() {
+        if (remainingBacklogIterations > 0) {
+            return BACKLOG_TIMEOUT_NANOS;
+        }
         return Math.max(MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS - UNTIMED_ITERATION_COUNT * slowestIterationNanos);
-    }
-
-    /** Returns whether the requests that are read now may have waited through a stall. */
-    boolean hasBacklog() {
-        return remainingBacklogIterations > 0;
     }
 }

@@ -8,13 +8,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.relaymem.server.loop.ChannelOutput;
 import io.relaymem.server.testing.LimitedAllocator;
 import org.junit.jupiter.api.Test;
 
 class ReplyQueueTest {
     private final EmbeddedChannel channel = new EmbeddedChannel();
-    private final ChannelOutput output = new ChannelOutput(channel);
+    private final PacedOutput output = new PacedOutput(channel);
     private final ReplyQueue replies = new ReplyQueue(output);
 
     @Test

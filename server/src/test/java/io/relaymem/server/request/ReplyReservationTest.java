@@ -2,7 +2,6 @@ package io.relaymem.server.request;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.relaymem.server.testing.Conditions;
 import io.relaymem.server.testing.TestConfigs;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -42,13 +41,7 @@ class ReplyReservationTest {
         assertThat(createReservation().tryReserveBytes(1)).isFalse();
     }
 
-    @Test
-    void encodingStopsAtTheDeadline() {
-        assertThat(new ReplyReservation(budget, System.nanoTime()).tryReserveBytes(1))
-                .isFalse();
-    }
-
     private ReplyReservation createReservation() {
-        return new ReplyReservation(budget, System.nanoTime() + Conditions.TIMEOUT.toNanos());
+        return new ReplyReservation(budget);
     }
 }

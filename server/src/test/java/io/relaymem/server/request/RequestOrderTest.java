@@ -228,19 +228,20 @@ class RequestOrderTest {
     }
 
     @Test
-    void keepsTheDeadlinesOfAMediumChainWhileAnotherClientWaits() throws Exception {
-        try (SocketClient otherClient = new SocketClient(port)) {
-            otherClient.sendLines("MEM.GET c m");
-            takeRead();
-            client.sendText("MEM.FORGET a m REQID 1\r\nMEM.GET a m\r\n".repeat(100) + "MEM.GET b m\r\n");
-            WriteSubmission write = takeWrite();
-            takeRead();
-            long latestDeadlineNanos = System.nanoTime() + new RequestTimeout(0).getTimeoutNanos();
-            TimeUnit.MILLISECONDS.sleep(100);
-            applyWrite(write, 1);
+    void keepsTheDeadlinesOfALongChainWhileItsClientKeepsSending() throws Exception {
+        client.sendText("MEM.FORGET a m REQID 1\r\nMEM.GET a m\r\n".repeat(500) + "MEM.GET b m\r\n");
+        WriteSubmission write = takeWrite();
+        takeRead();
+        long latestDeadlineNanos = System.nanoTime() + new RequestTimeout(0).getTimeoutNanos();
+        TimeUnit.MILLISECONDS.sleep(100);
+        applyWrite(write, 1);
+        ReadSubmission read = takeRead();
+        client.sendLines("MEM.GET c m", "MEM.GET d m");
+        takeRead();
+        takeRead();
+        loop.execute(() -> read.refuse(Refusal.REPLICA_BEHIND));
 
-            assertThat(takeRead().getDeadlineNanos() - latestDeadlineNanos).isNegative();
-        }
+        assertThat(takeWrite().getDeadlineNanos() - latestDeadlineNanos).isNegative();
     }
 
     @Test

@@ -29,7 +29,7 @@ class RequestTimeoutTest {
     @Test
     void shrinksToTheMinimumWithinASlowIteration() {
         timeout.recordActivity(0);
-        timeout.recordActivity(MILLISECONDS.toNanos(800));
+        timeout.recordActivity(MILLISECONDS.toNanos(200));
         assertThat(getTimeoutMs()).isEqualTo(900);
     }
 
@@ -42,14 +42,14 @@ class RequestTimeoutTest {
     }
 
     @Test
-    void reportsABacklogForThreeIterationsAfterAStall() {
+    void shrinksFurtherForThreeIterationsAfterAStall() {
         recordIteration(0, 300);
         for (int timeMs = 301; timeMs <= 303; timeMs++) {
-            assertThat(timeout.hasBacklog()).isTrue();
+            assertThat(getTimeoutMs()).isEqualTo(600);
             recordIteration(timeMs, timeMs);
         }
 
-        assertThat(timeout.hasBacklog()).isFalse();
+        assertThat(getTimeoutMs()).isEqualTo(900);
     }
 
     private void recordIteration(long startMs, long endMs) {

@@ -1,0 +1,99 @@
+package io.relaymem.server.reply;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.CompositeByteBuf;
+import io.netty.channel.Channel;
+import io.relaymem.server.loop.ChannelOutput;
+import java.util.ArrayDeque;
+
+/**
+ * Passes replies to a channel, a bounded number of bytes for each flush. Netty would otherwise encrypt a whole reply, and
+ * copy up to 16 socket buffers of it, before the loop serves another client.
+ */
+public final class PacedOutput implements ReplyOutput {
+    /** A flush ends with the buffer that reaches this size. */
+    static final int FLUSH_BYTES = 256 << 10;
+
+    private final Channel channel;
+    private final ChannelOutput output;
+    private final ArrayDeque<ByteBuf> backlog = new ArrayDeque<>(0);
+    private long backlogBytes;
+    private long unflushedBytes;
+
+    public PacedOutput(Channel channel) {
+        this.channel = channel;
+        output = new ChannelOutput(channel);
+    }
+
+    @Override
+    public void appendReply(ReplyBuffer buffer) {
+        if (tryAddToFlush(buffer.getByteCount())) {
+            buffer.transferTo(output);
+        } else {
+            appendToBacklog(buffer.detachContent());
+        }
+    }
+
+    @Override
+    public void appendReply(ByteBuf reply) {
+        if (tryAddToFlush(reply.readableBytes())) {
+            output.appendBuffer(reply);
+        } else {
+            appendToBacklog(reply);
+        }
+    }
+
+    @Override
+    public long getQueuedBytes() {
+        return backlogBytes + output.getQueuedBytes();
+    }
+
+    /** Returns a counter that increases whenever the socket takes bytes. */
+    public long getSentBytes() {
+        return output.getSentBytes();
+    }
+
+    /** Returns whether some replies need another {@link #flush}, which passes them on only if the channel is writable. */
+    public boolean hasBacklog() {
+        return !backlog.isEmpty();
+    }
+
+    public void flush() {
+        while (hasBacklog() && unflushedBytes < FLUSH_BYTES && (unflushedBytes > 0 || channel.isWritable())) {
+            int byteCount = backlog.element().readableBytes();
+            // If this fails to allocate, the buffer keeps its position.
+            output.appendBuffer(backlog.element());
+            backlog.remove();
+            backlogBytes -= byteCount;
+            unflushedBytes += byteCount;
+        }
+        unflushedBytes = 0;
+        output.flush();
+    }
+
+    public void discardBacklog() {
+        backlog.forEach(ByteBuf::release);
+        backlog.clear();
+        backlogBytes = 0;
+    }
+
+    private boolean tryAddToFlush(int byteCount) {
+        boolean fits = backlog.isEmpty() && unflushedBytes + byteCount <= FLUSH_BYTES;
+        if (fits) {
+            unflushedBytes += byteCount;
+        }
+        return fits;
+    }
+
+    /** Splits a large reply into its chunks, so that each is freed once it is sent. */
+    private void appendToBacklog(ByteBuf reply) {
+        backlogBytes += reply.readableBytes();
+        if (reply instanceof CompositeByteBuf chunks) {
+            chunks.decompose(chunks.readerIndex(), chunks.readableBytes())
+                    .forEach(chunk -> backlog.add(chunk.retain()));
+            chunks.release();
+        } else {
+            backlog.add(reply);
+        }
+    }
+}

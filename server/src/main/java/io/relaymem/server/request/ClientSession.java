@@ -1,0 +1,131 @@
+package io.relaymem.server.request;
+
+import io.relaymem.api.RequestException;
+import io.relaymem.server.reply.ReplyBuffer;
+import io.relaymem.server.reply.ReplyFormat;
+import io.relaymem.server.reply.ReplyOutput;
+import io.relaymem.server.reply.ReplyQueue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One connection without its socket: its unanswered requests, their order and their limits. */
+public final class ClientSession {
+    public static final int MAX_OPEN_REPLIES = 2_048;
+
+    private static final long MAX_REQUEST_HEAP_BYTES = 16 << 20;
+
+    /** High, because many Redis clients send a whole pipeline before they read its first reply. */
+    private static final long MAX_REPLY_BYTES = 32 << 20;
+
+    /** What a session needs of its connection. */
+    public interface Transport {
+        /** Requests that the replies are sent, and {@link #resumeRecalls} is called, at the end of the iteration. */
+        void scheduleFlush();
+
+        /** Returns whether requests may be waiting in the socket, because the node does not read it. */
+        boolean isInputPaused();
+
+        boolean isClosed();
+    }
+
+    final RequestScheduler scheduler;
+    final Transport transport;
+    final ReplyQueue replies;
+    final NamespaceOrder order = new NamespaceOrder();
+    final PipelineCredit credit;
+    final RecallQueue.Share share = new RecallQueue.Share();
+
+    // The state of RequestAdmission.
+    int inFlightCount;
+    long inFlightBytes;
+    long refuseUntilNanos;
+
+    private final ReplyOutput output;
+    private final List<PendingRecall> suspendedRecalls = new ArrayList<>();
+    private long suspensionStartNanos;
+
+    public ClientSession(RequestScheduler scheduler, Transport transport, ReplyOutput output) {
+        this.scheduler = scheduler;
+        this.transport = transport;
+        this.output = output;
+        replies = new ReplyQueue(output);
+        refuseUntilNanos = scheduler.refreshTime();
+        credit = new PipelineCredit(scheduler.getNowNanos());
+    }
+
+    /** Returns whether the connection must stop reading requests, and if so records that backpressure. */
+    public boolean checkBackpressure() {
+        boolean isFull = replies.getOpenSlotCount() >= MAX_OPEN_REPLIES
+                || (order.hasBlockedRequests() && scheduler.admission.isMemoryHalfFull())
+                || inFlightBytes >= MAX_REQUEST_HEAP_BYTES
+                || getUnsentBytes() >= MAX_REPLY_BYTES;
+        if (isFull) {
+            credit.recordBackpressure(scheduler.getNowNanos());
+        }
+        return isFull;
+    }
+
+    /** Returns whether a reply was reserved and has not been passed to the output. */
+    public boolean hasOpenReplies() {
+        return replies.getOpenSlotCount() > 0;
+    }
+
+    public long getUnsentBytes() {
+        return output.getQueuedBytes() + replies.getHeldBytes();
+    }
+
+    /** Reserves the position of a reply that {@link #completeReply} provides later. */
+    public ReplyQueue.Slot reserveReply(ReplyFormat format) {
+        return replies.reserveSlot(format.isOrdered());
+    }
+
+    public void completeReply(ReplyQueue.Slot slot, Consumer<ReplyBuffer> encoder) {
+        ReplyBuffer buffer = scheduler.beginReply();
+        encoder.accept(buffer);
+        replies.fillSlot(slot, buffer);
+        transport.scheduleFlush();
+    }
+
+    public void completeWithError(ReplyQueue.Slot slot, ReplyFormat format, RequestException error) {
+        scheduler.getCounters().countError(error.getCode());
+        completeReply(slot, buffer -> format.encodeError(buffer, error.getCode(), error.getMessage()));
+    }
+
+    /** Queues the suspended recalls whose replies now have space. */
+    public void resumeRecalls() {
+        if (!suspendedRecalls.isEmpty() && suspendedRecalls.removeIf(this::tryResumeRecall)) {
+            long nowNanos = scheduler.getNowNanos();
+            credit.recordSuspension(nowNanos - suspensionStartNanos, nowNanos);
+            suspensionStartNanos = nowNanos;
+        }
+    }
+
+    /** Discards the held replies and all later ones. The unanswered requests still release what they occupy. */
+    public void close() {
+        replies.close();
+        transport.scheduleFlush();
+    }
+
+    /** Held replies do not count against the recall that they wait for; that would be a deadlock. */
+    boolean hasSpaceForReply(PendingRecall recall) {
+        long heldBytes = replies.isNext(recall.slot) ? 0 : replies.getHeldBytes();
+        return output.getQueuedBytes() + heldBytes < MAX_REPLY_BYTES;
+    }
+
+    /** Keeps {@code recall} until the client has read enough of the earlier replies. */
+    void suspendRecall(PendingRecall recall) {
+        if (suspendedRecalls.isEmpty()) {
+            suspensionStartNanos = scheduler.getNowNanos();
+        }
+        suspendedRecalls.add(recall);
+    }
+
+    private boolean tryResumeRecall(PendingRecall recall) {
+        boolean hasSpace = hasSpaceForReply(recall);
+        if (hasSpace) {
+            scheduler.recalls.enqueueRecall(recall);
+        }
+        return hasSpace;
+    }
+}

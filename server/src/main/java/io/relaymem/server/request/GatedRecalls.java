@@ -1,0 +1,68 @@
+package io.relaymem.server.request;
+
+import io.relaymem.api.RequestException;
+import java.util.ArrayDeque;
+import java.util.Objects;
+
+/** One loop's recalls that wait for their {@link RecallGate}. */
+final class GatedRecalls {
+    private static final long NO_INDEX = Long.MAX_VALUE;
+
+    private final RequestScheduler scheduler;
+    private final ArrayDeque<PendingRecall> waitingRecalls = new ArrayDeque<>();
+
+    // Each side writes its own field before it reads the other, so no wake-up is lost.
+    private volatile long awaitedIndex = NO_INDEX;
+    private volatile long appliedIndex;
+
+    GatedRecalls(RequestScheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** Queues, keeps or fails {@code recall}, as its gate decides. */
+    void pollGate(PendingRecall recall) {
+        RecallGate.Action action;
+        try {
+            action = Objects.requireNonNull(recall.gate).poll(scheduler.getNowNanos());
+        } catch (RequestException e) {
+            scheduler.failRequest(recall, e);
+            return;
+        }
+        if (action == RecallGate.Action.WAIT) {
+            waitingRecalls.add(recall);
+        } else {
+            recall.provisional = action == RecallGate.Action.ANSWER_PROVISIONALLY;
+            scheduler.recalls.enqueueRecall(recall);
+        }
+    }
+
+    void pollGates() {
+        for (int remaining = waitingRecalls.size(); remaining > 0; remaining--) {
+            pollGate(waitingRecalls.remove());
+        }
+    }
+
+    /** Publishes the lowest awaited index, and returns the nanoseconds until the gates must be polled again. */
+    long prepareWait(long nowNanos) {
+        long minIndex = NO_INDEX;
+        long waitNanos = Long.MAX_VALUE;
+        for (PendingRecall recall : waitingRecalls) {
+            RecallGate gate = Objects.requireNonNull(recall.gate);
+            minIndex = Math.min(minIndex, gate.getAwaitedIndex());
+            waitNanos = Math.min(waitNanos, gate.getDeadlineNanos() - nowNanos);
+        }
+        if (awaitedIndex != minIndex) {
+            awaitedIndex = minIndex;
+        }
+        return minIndex != NO_INDEX && appliedIndex >= minIndex ? 0 : Math.max(0, waitNanos);
+    }
+
+    /** Returns whether the loop must wake up. Any thread may call it. */
+    boolean recordAppliedIndex(long index) {
+        if (index == appliedIndex) {
+            return false;
+        }
+        appliedIndex = index;
+        return index >= awaitedIndex;
+    }
+}

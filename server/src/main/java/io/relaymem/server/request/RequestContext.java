@@ -1,0 +1,12 @@
+package io.relaymem.server.request;
+
+import io.relaymem.api.parse.RequestKind;
+import io.relaymem.server.reply.ReplyFormat;
+
+/**
+ * Where and when a request arrived, and how it is answered.
+ *
+ * @param receivedNanos when the node read the request's last byte, which starts its timeout
+ */
+public record RequestContext(
+        ClientSession session, RequestKind kind, ReplyFormat format, int wireBytes, long receivedNanos) {}

@@ -1,0 +1,302 @@
+package io.relaymem.server.request;
+
+import com.google.common.base.Preconditions;
+import io.netty.buffer.ByteBuf;
+import io.relaymem.api.RecallRequest;
+import io.relaymem.api.Request;
+import io.relaymem.api.RequestException;
+import io.relaymem.api.WriteRequest;
+import io.relaymem.api.parse.RequestKind;
+import io.relaymem.consensus.request.Refusal;
+import io.relaymem.consensus.request.WriteOutcome;
+import io.relaymem.engine.WriteCodec;
+import io.relaymem.engine.WriteStatus;
+import io.relaymem.server.reply.ReplyBuffer;
+import io.relaymem.server.reply.ReplyQueue;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the data requests of one loop from admission to reply, without sockets, threads or a clock of its own. Requests
+ * go to the replica and come back in batches. An iteration accepts requests, and then calls {@link #flushSubmissions},
+ * {@link #executeRequests} and {@link #endIteration}. Methods run on the loop unless they say otherwise.
+ */
+public final class RequestScheduler {
+    /** The longest wait with open requests, so that {@link RequestTimeout} observes when the loop wakes up late. */
+    private static final long OPEN_REQUEST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    final ReplicaPort replica;
+    final ClientBudget budget;
+    final RequestPorts ports;
+    final RequestTimeout timeout;
+    final RequestAdmission admission;
+    final RecallScheduler recalls;
+
+    private final GatedRecalls gatedRecalls;
+    private final ReplyBuffer replyBuffer = new ReplyBuffer();
+    private final RequestCounters counters = new RequestCounters();
+    private final ArrayDeque<PendingRequest> unblockedRequests = new ArrayDeque<>();
+    private final BatchQueue<PendingRequest> submissions;
+    private final BatchQueue<PendingRequest> completions;
+    private long nowNanos;
+
+    public RequestScheduler(ReplicaPort replica, ClientBudget budget, RequestPorts ports) {
+        this.replica = replica;
+        this.budget = budget;
+        this.ports = ports;
+        nowNanos = ports.clock().getAsLong();
+        timeout = new RequestTimeout(nowNanos);
+        admission = new RequestAdmission(budget.getRequestBytesPerLoop(), nowNanos);
+        submissions = new BatchQueue<>(ports.replicaLoop(), this::submitToReplica);
+        completions = new BatchQueue<>(ports.loop(), this::handleCompletions);
+        recalls = new RecallScheduler(this);
+        gatedRecalls = new GatedRecalls(this);
+    }
+
+    public RequestCounters getCounters() {
+        return counters;
+    }
+
+    /** Returns whether any request still counts against the limits of admission. */
+    public boolean hasAdmittedRequests() {
+        return !admission.isEmpty();
+    }
+
+    /** Returns why a request must be refused, or null. It needs only the namespace, so the rest need not be parsed. */
+    public @Nullable RequestException findRefusal(ClientSession session, RequestKind kind, byte[] namespace) {
+        return replica.isLoaded() ? admission.findRefusal(session, kind, namespace, nowNanos) : Refusals.LOADING;
+    }
+
+    /**
+     * Accepts a request for which {@link #findRefusal} returned null.
+     *
+     * @param command the encoding of a write, if another thread has computed it
+     */
+    public void acceptRequest(RequestContext context, Request request, byte @Nullable [] command) {
+        PendingRequest pending = switch (request) {
+            case WriteRequest write ->
+                new PendingWrite(context, write, command == null ? WriteCodec.encode(write) : command);
+            case RecallRequest recall -> new PendingRecall(context, recall, /* gate= */ null);
+        };
+        admission.addRequest(pending);
+        if (!pending.ordered || pending.session.order.addRequest(pending)) {
+            startRequest(pending);
+        }
+    }
+
+    /**
+     * Like {@link #acceptRequest}, but executes {@code recall} on this node's applied state when {@code gate} allows it,
+     * without visiting the replica. The gate is responsible for freshness and for {@code min_index}.
+     */
+    public void acceptLocalRecall(RequestContext context, RecallRequest recall, RecallGate gate) {
+        Preconditions.checkArgument(!context.format().isOrdered(), "a local recall needs an unordered format");
+        PendingRecall pending = new PendingRecall(context, recall, gate);
+        admission.addRequest(pending);
+        gatedRecalls.pollGate(pending);
+    }
+
+    /** Wakes the loop if a {@link RecallGate} waits for {@code index}, the node's applied index. Any thread may call it. */
+    public void onApplied(long index) {
+        if (gatedRecalls.recordAppliedIndex(index)) {
+            ports.loop().execute(() -> {});
+        }
+    }
+
+    /** Passes this iteration's new requests to the replica. */
+    public void flushSubmissions() {
+        refreshTime();
+        submissions.flush();
+    }
+
+    /** Returns the requests that the replica has decided to this loop. Runs on the replica's loop. */
+    public void flushCompletions() {
+        completions.flush();
+    }
+
+    /** Executes recalls for about {@code timeSliceNanos}, and starts the requests that waited for finished ones. */
+    public void executeRequests(long timeSliceNanos) {
+        refreshTime();
+        gatedRecalls.pollGates();
+        recalls.executeRecalls(timeSliceNanos);
+        startUnblockedRequests();
+    }
+
+    /** Returns the nanoseconds for which the loop may block, at most {@code maxWaitNanos}. */
+    public long endIteration(long maxWaitNanos) {
+        refreshTime();
+        long waitNanos = Math.min(maxWaitNanos, computeWaitNanos());
+        timeout.endIteration(nowNanos, waitNanos);
+        return waitNanos;
+    }
+
+    /** Returns the time of the last {@link #refreshTime}. */
+    public long getNowNanos() {
+        return nowNanos;
+    }
+
+    public long refreshTime() {
+        nowNanos = ports.clock().getAsLong();
+        timeout.recordActivity(nowNanos);
+        return nowNanos;
+    }
+
+    /** Runs on the replica's loop. */
+    void addCompletion(PendingRequest request) {
+        completions.add(request);
+    }
+
+    void failRequest(PendingRequest request, RequestException error) {
+        request.session.completeWithError(request.slot, request.format, error);
+        finishRequest(request, /* served= */ !error.getCode().isRetryable());
+    }
+
+    /** Returns the buffer for one reply. All connections of the loop share it, so it discards what a failed reply has left. */
+    ReplyBuffer beginReply() {
+        replyBuffer.clear();
+        return replyBuffer;
+    }
+
+    /** Answers {@code request} with what was encoded since {@link #beginReply}. */
+    void sendEncodedReply(PendingRequest request) {
+        request.session.replies.fillSlot(selectSlot(request), replyBuffer);
+        handleSentReply(request);
+    }
+
+    /** Answers {@code request} with {@code reply}, and takes ownership of it. */
+    void sendReply(PendingRequest request, ByteBuf reply) {
+        request.session.replies.fillSlot(selectSlot(request), reply);
+        handleSentReply(request);
+    }
+
+    private static ReplyQueue.Slot selectSlot(PendingRequest request) {
+        return request instanceof PendingRecall recall && recall.provisional
+                ? request.session.reserveReply(request.format)
+                : request.slot;
+    }
+
+    private void handleSentReply(PendingRequest request) {
+        request.session.transport.scheduleFlush();
+        if (request instanceof PendingRecall recall && recall.provisional) {
+            gatedRecalls.pollGate(recall);
+        } else {
+            finishRequest(request, /* served= */ true);
+        }
+    }
+
+    /** Releases what an answered request occupied, and unblocks its successors. */
+    private void finishRequest(PendingRequest request, boolean served) {
+        admission.removeRequest(request);
+        counters.countRequest(request.kind, nowNanos - request.receivedNanos);
+        if (request.ordered) {
+            if (!request.slot.isHeld()) {
+                request.session.credit.recordStep(served, nowNanos);
+            }
+            request.session.credit.removeOrderedRequest();
+            if (request.predecessor == null && request.successor instanceof PendingRecall next && next.deferred) {
+                recalls.resumeDeferredRecall(next);
+            }
+            request.session.order.removeRequest(request, unblockedRequests);
+        }
+    }
+
+    private long computeWaitNanos() {
+        if (recalls.hasQueuedRecalls() || !submissions.isEmpty()) {
+            return 0;
+        }
+        long gateWaitNanos = gatedRecalls.prepareWait(nowNanos);
+        return admission.hasOpenRequests() ? Math.min(gateWaitNanos, OPEN_REQUEST_WAIT_NANOS) : Long.MAX_VALUE;
+    }
+
+    private void startUnblockedRequests() {
+        for (PendingRequest request = unblockedRequests.poll(); request != null; request = unblockedRequests.poll()) {
+            request.updateDeadline();
+            if (request.followsUnknownOutcome) {
+                failRequest(request, Refusals.PREDECESSOR_UNDECIDED);
+            } else if (request.isTooLateForReplica(nowNanos)) {
+                // Through the replica, each request of a dependent chain would take another iteration.
+                failRequest(request, Refusals.OVERLOADED);
+            } else {
+                startRequest(request);
+            }
+        }
+    }
+
+    private void startRequest(PendingRequest request) {
+        request.queuedNanos = nowNanos;
+        if (request instanceof PendingRecall recall && request.ordered) {
+            recall.requireIndex(request.session.order.getLastWriteIndex());
+        }
+        submissions.add(request);
+    }
+
+    private void submitToReplica(List<PendingRequest> requests) {
+        long submissionNanos = ports.clock().getAsLong();
+        for (PendingRequest request : requests) {
+            if (request.isTooLateForReplica(submissionNanos)) {
+                request.refuse(Refusal.OVERLOADED);
+                continue;
+            }
+            switch (request) {
+                case PendingRecall recall -> replica.submitRead(recall);
+                case PendingWrite write -> replica.submitWrite(write);
+            }
+        }
+    }
+
+    private void handleCompletions(List<PendingRequest> requests) {
+        refreshTime();
+        for (PendingRequest request : requests) {
+            switch (request) {
+                case PendingRecall recall -> handleRecallDecision(recall);
+                case PendingWrite write -> handleWriteOutcome(write);
+            }
+        }
+    }
+
+    private void handleRecallDecision(PendingRecall recall) {
+        if (recall.refusal == null) {
+            recalls.enqueueRecall(recall);
+        } else {
+            handleRefusal(recall, recall.refusal);
+        }
+    }
+
+    private void handleWriteOutcome(PendingWrite write) {
+        switch (Objects.requireNonNull(write.outcome)) {
+            case WriteOutcome.Applied applied -> handleAppliedWrite(write, applied);
+            case WriteOutcome.Redirected(int leader) -> {
+                counters.countRedirect();
+                write.format.encodeRedirect(beginReply(), write.request.namespace(), replica.getNodeAddress(leader));
+                sendEncodedReply(write);
+            }
+            case WriteOutcome.Refused(Refusal refusal) -> {
+                if (refusal == Refusal.OUTCOME_UNKNOWN) {
+                    write.session.order.markUnknownOutcome(write);
+                }
+                handleRefusal(write, refusal);
+            }
+        }
+    }
+
+    private void handleAppliedWrite(PendingWrite write, WriteOutcome.Applied applied) {
+        admission.recordDelay(write.kind, nowNanos - write.queuedNanos, nowNanos);
+        if (write.isForwardable()) {
+            write.session.order.recordWriteIndex(applied.index());
+        }
+        WriteStatus status = WriteStatus.fromCode(applied.status());
+        if (status == WriteStatus.OK) {
+            write.format.encodeWriteResult(beginReply(), applied.epoch(), applied.index(), applied.count());
+            sendEncodedReply(write);
+        } else {
+            failRequest(write, status.toException(write.request, applied.count()));
+        }
+    }
+
+    private void handleRefusal(PendingRequest request, Refusal refusal) {
+        admission.recordReplicaRefusal(request, nowNanos);
+        failRequest(request, Refusals.getError(refusal));
+    }
+}
