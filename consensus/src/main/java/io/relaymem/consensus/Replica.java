@@ -46,15 +46,17 @@ import io.relaymem.consensus.status.ViewPublisher;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.Phase;
 import io.relaymem.consensus.view.ReplicaProgress;
+import io.relaymem.consensus.view.ReportView;
 import io.relaymem.consensus.write.WallOffsetProposer;
 import io.relaymem.consensus.write.WriteRouter;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's part of the protocol: both layers, the handoff, the read barrier and recovery. It has no threads and does
  * no I/O. The host passes it a batch of inputs and then calls {@link #poll}, all on one thread; only {@link #getView}
- * may be called from others.
+ * and {@link #getReportView} may be called from others.
  */
 public final class Replica {
     /** The time that a host allows for {@link #prepareHandoff}. The handoff is correct under any leader. */
@@ -319,6 +321,8 @@ public final class Replica {
         legacyLeader.flush(nowNanos);
         raftLeader.flush(nowNanos);
         state.requestSync();
+        state.getReports().setRoundTripNanos(peers.getRoundTrips().getMajorityNanos());
+        state.getReports().publishView();
         delayNanos = Math.min(delayNanos, reads.poll(nowNanos));
         if (!hasApplyBacklog && !snapshots.isLoading()) {
             delayNanos = Math.min(delayNanos, freeing.runSliceIfDue());
@@ -329,6 +333,11 @@ public final class Replica {
     /** Returns the published view. Callers must apply {@link ClusterView#resolveAt} to it. */
     public ClusterView getView() {
         return views.getView();
+    }
+
+    /** Returns the view from which probes are answered, or null while this node must not report. */
+    public @Nullable ReportView getReportView() {
+        return state.getReports().getView();
     }
 
     public Generations getGenerations() {

@@ -187,9 +187,11 @@ public final class Node implements AutoCloseable {
         RequestProcessor local = processors.getFirst();
         local.flushSubmissions();
         long waitNanos = host.poll();
+        long appliedIndex = host.isLoaded() ? host.getEngine().getAppliedIndex() : 0;
         // In reverse, so that the other loops get their work before this one starts on its own.
         for (int index = processors.size() - 1; index >= 0; index--) {
             processors.get(index).flushCompletions();
+            processors.get(index).onApplied(appliedIndex);
         }
         return local.processRequests(
                 waitNanos == 0 ? REDUCED_TIME_SLICE_NANOS : RequestProcessor.RECALL_TIME_SLICE_NANOS, waitNanos);

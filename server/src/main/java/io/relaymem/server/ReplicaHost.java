@@ -28,6 +28,7 @@ import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.loop.WakeupGrid;
 import io.relaymem.server.peer.PeerListener;
 import io.relaymem.server.peer.PeerTransport;
+import io.relaymem.server.probe.NodeReports;
 import io.relaymem.server.request.ReplicaGateway;
 import io.relaymem.server.security.Revocations;
 import io.relaymem.server.security.TokenStatus;
@@ -71,6 +72,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     private final CoreEnvironment environment;
     private final @Nullable TokenStore tokens;
     private final IdleDetector idleDetector = new IdleDetector();
+    private final NodeReports probeReports;
     private volatile @Nullable NodeCore core;
     private volatile long fileMaxMemoryBytes;
 
@@ -92,6 +94,12 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
         this.loop = loop;
         transport = new PeerTransport(config, loop, this);
         environment = new CoreEnvironment(events, onFatalError);
+        probeReports = new NodeReports(
+                config.clusterId(),
+                config.nodeId(),
+                config.nodes().size(),
+                () -> isLoaded() ? getReplica().getReportView() : null,
+                this::getEngine);
     }
 
     void setFileMaxMemoryBytes(long value) {
@@ -192,6 +200,11 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     @Override
     public ClusterView getView() {
         return isLoaded() ? getReplica().getView().resolveAt(MonotonicClock.getNanos()) : LOADING_VIEW;
+    }
+
+    @Override
+    public NodeReports getProbeReports() {
+        return probeReports;
     }
 
     @Override

@@ -227,8 +227,9 @@ public final class Leader {
         if (quorumIndex >= startIndex) {
             if (quorumIndex > layerState.getCommitIndex()) {
                 commitProgressNanos = context.getNowNanos();
+                layerState.advanceCommitIndex(quorumIndex);
+                state.getReports().publishView();
             }
-            layerState.advanceCommitIndex(quorumIndex);
         }
     }
 }

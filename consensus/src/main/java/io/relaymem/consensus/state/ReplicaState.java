@@ -24,6 +24,7 @@ public final class ReplicaState {
     private final SyncQueue syncQueue;
     private final PeerOrigins origins;
     private final SnapshotReads snapshotReads;
+    private final ReportPublisher reports;
     private final LayerState legacy;
     private final LayerState raft;
     private final AppliedState applied = new AppliedState();
@@ -53,6 +54,7 @@ public final class ReplicaState {
         this.wal = context.ports().wal();
         this.syncQueue = new SyncQueue(context);
         this.snapshotReads = new SnapshotReads(context);
+        this.reports = new ReportPublisher(this);
         this.storeFailureEndNanos = context.getNowNanos();
         this.hardState = hardState;
         this.legacy = legacy;
@@ -65,6 +67,7 @@ public final class ReplicaState {
         }
         this.durableEnd = getEnd();
         this.durableLegacyStatus = hardState.legacyStatus();
+        reports.coverRecoveredState();
     }
 
     public ReplicaContext getContext() {
@@ -73,6 +76,10 @@ public final class ReplicaState {
 
     public PeerOrigins getOrigins() {
         return origins;
+    }
+
+    public ReportPublisher getReports() {
+        return reports;
     }
 
     public SyncQueue getSyncQueue() {
@@ -263,6 +270,7 @@ public final class ReplicaState {
     /** Writes to the WAL that the log of {@code layer} changed after {@code previousIndex}. */
     public void recordLogChange(Layer layer, long previousIndex) {
         EntryLog log = getLog(layer);
+        reports.onLogChanged(layer, previousIndex);
         long index = previousIndex;
         do {
             EntryBatch batch = log.getBatch(index, log.getLastIndex(), Integer.MAX_VALUE);
@@ -318,10 +326,12 @@ public final class ReplicaState {
             boolean acknowledged = getEpoch(end.layer()) == end.epoch()
                     && !isRefusing(end.layer())
                     && getStatus(end.layer()) == DiskStatus.CURRENT;
+            Runnable reportUpdate = reports.prepareSync();
             syncQueue.requestSync(() -> {
                 durableEnd = end;
                 durableEndAcknowledged = acknowledged;
                 durableLegacyStatus = legacyStatus;
+                reportUpdate.run();
             });
         }
     }

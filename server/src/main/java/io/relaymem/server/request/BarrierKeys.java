@@ -14,7 +14,10 @@ public final class BarrierKeys {
     public static long computeNamespaceHash(Request request) {
         return request instanceof RecallRequest.ListNamespaces
                 ? ReadSubmission.ALL_NAMESPACES
-                : NamespaceHashes.createHash(
-                        NamespaceHash.computeHash(request.namespace()), HashSlots.computeSlot(request.namespace()));
+                : computeNamespaceHash(request.namespace());
+    }
+
+    public static long computeNamespaceHash(byte[] namespace) {
+        return NamespaceHashes.createHash(NamespaceHash.computeHash(namespace), HashSlots.computeSlot(namespace));
     }
 }

@@ -33,7 +33,7 @@ public final class Refusals {
 
     private Refusals() {}
 
-    static RequestException getError(Refusal refusal) {
+    public static RequestException getError(Refusal refusal) {
         return Objects.requireNonNull(BY_REFUSAL.get(refusal));
     }
 

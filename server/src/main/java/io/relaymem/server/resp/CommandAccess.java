@@ -18,6 +18,8 @@ final class CommandAccess {
             "CONFIG",
             "ECHO",
             "INFO",
+            ProbeCommands.PROBE,
+            ProbeCommands.PROBED_RECALL,
             "MEM.STATUS",
             "PING",
             "READONLY",

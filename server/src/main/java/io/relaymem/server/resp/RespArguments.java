@@ -54,6 +54,13 @@ final class RespArguments {
         return copy;
     }
 
+    /** Removes the first {@code removedCount} arguments, which must exist. */
+    void removeFirst(int removedCount) {
+        count -= removedCount;
+        System.arraycopy(offsets, removedCount, offsets, 0, count);
+        System.arraycopy(lengths, removedCount, lengths, 0, count);
+    }
+
     int getCount() {
         return count;
     }
@@ -63,7 +70,11 @@ final class RespArguments {
     }
 
     byte[] copyBytes(int index) {
-        byte[] bytes = new byte[lengths[index]];
+        return copyBytes(index, new byte[lengths[index]]);
+    }
+
+    /** Fills and returns {@code bytes}, which must have the argument's length. */
+    byte[] copyBytes(int index, byte[] bytes) {
         buffer.getBytes(offsets[index], bytes);
         return bytes;
     }

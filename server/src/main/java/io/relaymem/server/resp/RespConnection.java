@@ -3,15 +3,19 @@ package io.relaymem.server.resp;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.socket.SocketChannel;
 import io.relaymem.api.Limits;
+import io.relaymem.api.RecallRequest;
 import io.relaymem.api.Request;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.parse.RequestErrors;
 import io.relaymem.api.parse.RequestKind;
+import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.fleet.FleetRouter;
+import io.relaymem.server.probe.ProbedRecall;
 import io.relaymem.server.reply.ReplyFormat;
 import io.relaymem.server.reply.ReplyQueue;
 import io.relaymem.server.request.ClientConnection;
 import io.relaymem.server.request.RequestProcessor;
+import io.relaymem.server.resp.ProbeCommands.Mode;
 import io.relaymem.server.security.ClientIdentity;
 import io.relaymem.server.security.ClientSecurity;
 import io.relaymem.server.status.StatusJson;
@@ -105,7 +109,14 @@ public final class RespConnection extends ClientConnection {
         try {
             RequestKind kind = RespRequestParser.findKind(arguments);
             if (kind != null) {
-                executeDataCommand(kind, arguments, format, wireBytes);
+                executeDataCommand(kind, Mode.NOT_PROBED, arguments, format, wireBytes);
+            } else if (arguments.matchesKeyword(0, ProbeCommands.PROBED_RECALL)) {
+                Mode mode = ProbeCommands.removePrefix(arguments, format);
+                executeDataCommand(ProbeCommands.getRecallKind(arguments), mode, arguments, format, wireBytes);
+            } else if (arguments.matchesKeyword(0, ProbeCommands.PROBE)) {
+                var encoder = ProbeCommands.prepareReport(
+                        arguments, session.identity, statusSource.getProbeReports(), format);
+                completeReply(reserveReply(format), encoder);
             } else if (isHttpRequest(arguments)) {
                 // A web page can post to this port, and the lines of its body would be inline commands.
                 failConnection(
@@ -128,7 +139,8 @@ public final class RespConnection extends ClientConnection {
         }
     }
 
-    private void executeDataCommand(RequestKind kind, RespArguments arguments, RespFormat format, int wireBytes) {
+    private void executeDataCommand(
+            RequestKind kind, Mode mode, RespArguments arguments, RespFormat format, int wireBytes) {
         byte[] namespace = RespRequestParser.copyNamespace(arguments);
         session.identity.checkAccess(namespace, kind.isWrite());
         if (fleet != null && fleet.isForOtherCluster(kind, namespace)) {
@@ -141,20 +153,36 @@ public final class RespConnection extends ClientConnection {
             return;
         }
         if (wireBytes > MAX_LOOP_PARSE_BYTES) {
-            parseLargeCommand(kind, namespace, arguments.copyArguments(), format, wireBytes);
+            parseLargeCommand(kind, mode, namespace, arguments.copyArguments(), format, wireBytes);
             return;
         }
         Request request = RespRequestParser.parseRequest(kind, namespace, arguments, dimension);
-        processor.acceptRequest(this, kind, request, format, wireBytes);
+        acceptRequest(kind, mode, request, format, wireBytes);
+    }
+
+    private void acceptRequest(RequestKind kind, Mode mode, Request request, RespFormat format, int wireBytes) {
+        if (mode != Mode.NOT_PROBED && request instanceof RecallRequest recall) {
+            ProbedRecall probed = new ProbedRecall(
+                    statusSource.getProbeReports(), recall, mode == Mode.REPEAT, MonotonicClock.getNanos());
+            processor.acceptLocalRecall(this, kind, recall, new ProbedFormat(format, probed), wireBytes, probed);
+        } else {
+            processor.acceptRequest(this, kind, request, format, wireBytes);
+        }
     }
 
     private void parseLargeCommand(
-            RequestKind kind, byte[] namespace, RespArguments arguments, RespFormat format, int wireBytes) {
+            RequestKind kind, Mode mode, byte[] namespace, RespArguments arguments, RespFormat format, int wireBytes) {
         parseInBackground(
                 format,
                 wireBytes,
                 () -> RespRequestParser.parseRequest(kind, namespace, arguments, dimension),
-                request -> processor.admitRequest(this, kind, request, format, wireBytes));
+                request -> {
+                    RequestException refusal = processor.findRefusal(this, kind, namespace);
+                    if (refusal != null) {
+                        throw refusal;
+                    }
+                    acceptRequest(kind, mode, request, format, wireBytes);
+                });
     }
 
     private void redirectToOwner(FleetRouter router, byte[] namespace, RespFormat format) {

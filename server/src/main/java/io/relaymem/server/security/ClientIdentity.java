@@ -69,6 +69,11 @@ public final class ClientIdentity {
         }
     }
 
+    /** Returns whether the token, which must be valid, may recall from {@code namespace}. */
+    public boolean mayRead(byte[] namespace) {
+        return tokens == null || requirePermissions(tokens).allowsAccess(namespace, /* write= */ false);
+    }
+
     private Permissions requirePermissions(TokenStore store) {
         if (tokenHash == null) {
             throw new RequestException(

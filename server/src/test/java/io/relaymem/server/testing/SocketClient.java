@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +23,7 @@ public final class SocketClient implements AutoCloseable {
 
     private final Socket socket;
     private final InputStream input;
+    private Charset bulkCharset = UTF_8;
 
     /** An HTTP response. */
     public record Response(int status, String headers, String body) {
@@ -56,6 +58,10 @@ public final class SocketClient implements AutoCloseable {
         return "POST " + path + " HTTP/1.1\r\nContent-Length: " + json.getBytes(UTF_8).length + "\r\n"
                 + Arrays.stream(headers).map(header -> header + "\r\n").collect(Collectors.joining())
                 + "\r\n" + json.replace('\'', '"');
+    }
+
+    public void setBulkCharset(Charset charset) {
+        bulkCharset = charset;
     }
 
     public void sendText(String text) throws IOException {
@@ -101,7 +107,7 @@ public final class SocketClient implements AutoCloseable {
             case '$' ->
                 line.equals("$-1")
                         ? line
-                        : new String(input.readNBytes(Integer.parseInt(line.substring(1))), UTF_8) + readLine();
+                        : new String(input.readNBytes(Integer.parseInt(line.substring(1))), bulkCharset) + readLine();
             default -> line;
         };
     }

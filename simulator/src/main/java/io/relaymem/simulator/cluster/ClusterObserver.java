@@ -34,4 +34,9 @@ public interface ClusterObserver {
     default void onSubmitted(Attempt<?> attempt) {}
 
     default void onAnswered(Attempt<?> attempt) {}
+
+    default void onProbedRecallInvoked(ProbingClient client) {}
+
+    /** The client passes {@code result} to its application. */
+    default void onProbedRecallConfirmed(ProbingClient client, RecallAttempt.Served result) {}
 }

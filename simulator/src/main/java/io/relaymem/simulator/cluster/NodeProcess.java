@@ -9,6 +9,7 @@ import io.relaymem.server.core.NodeCore;
 import io.relaymem.server.core.NodeCoreConfig;
 import io.relaymem.server.core.NodePorts;
 import io.relaymem.server.core.StateMachineHook;
+import io.relaymem.server.probe.NodeReports;
 import io.relaymem.simulator.event.EventQueue;
 import io.relaymem.storage.StorageException;
 import io.relaymem.storage.StorageExecutors;
@@ -18,6 +19,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,7 @@ final class NodeProcess implements StateMachineHook {
     private final EventQueue events;
     private final Deque<Runnable> inputs = new ArrayDeque<>();
     private final List<SimulatedExecutor> storageThreads;
+    private final NodeReports probeReports;
     private @Nullable NodeCore core;
     private long wakeUpNanos = NO_WAKE_UP;
     private boolean ended;
@@ -42,6 +45,12 @@ final class NodeProcess implements StateMachineHook {
         this.cluster = node.getCluster();
         this.events = cluster.getEvents();
         ClusterSettings settings = cluster.getSettings();
+        this.probeReports = new NodeReports(
+                new UUID(0, 0),
+                node.getNodeId(),
+                settings.nodeCount(),
+                () -> getCore().getReplica().getReportView(),
+                () -> getCore().getEngine());
         BooleanSupplier canUseDisk = () -> canRun() && !node.isDiskStalled();
         this.storageThreads = List.of(
                 new SimulatedExecutor(node, settings.walLatencyNanos(), canUseDisk),
@@ -83,6 +92,10 @@ final class NodeProcess implements StateMachineHook {
                 this);
         core = NodeCore.open(config, ports);
         scheduleWakeUp(0);
+    }
+
+    NodeReports getProbeReports() {
+        return probeReports;
     }
 
     NodeCore getCore() {

@@ -31,6 +31,11 @@ public final class RecallAttempt extends Attempt<RecallAttempt.Outcome> implemen
         long stateIndex;
         byte @Nullable [] nextCursor;
 
+        Served executeRecall(SimulatedNode node, RecallRequest request) {
+            node.getEngine().recall(request, this);
+            return new Served(stateIndex, memories, namespaces);
+        }
+
         @Override
         public void onHeader(long index, byte @Nullable [] cursor, int memoryCount) {
             stateIndex = index;
@@ -55,6 +60,11 @@ public final class RecallAttempt extends Attempt<RecallAttempt.Outcome> implemen
     RecallAttempt(int id, SimulatedNode node, RecallRequest request) {
         super(id, node);
         this.request = request;
+    }
+
+    /** Reads the present state of {@code node}. */
+    static Served executeRecall(SimulatedNode node, RecallRequest request) {
+        return new Collector().executeRecall(node, request);
     }
 
     public RecallRequest getRequest() {
@@ -88,9 +98,9 @@ public final class RecallAttempt extends Attempt<RecallAttempt.Outcome> implemen
     @Override
     public void allow() {
         Collector collector = new Collector();
-        getNode().getEngine().recall(request, collector);
+        Served served = collector.executeRecall(getNode(), request);
         nextCursor = collector.nextCursor;
-        recordOutcome(new Served(collector.stateIndex, collector.memories, collector.namespaces));
+        recordOutcome(served);
     }
 
     @Override

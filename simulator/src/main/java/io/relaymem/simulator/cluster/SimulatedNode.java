@@ -11,6 +11,7 @@ import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.server.core.NodeCore;
+import io.relaymem.server.probe.NodeReports;
 import io.relaymem.simulator.disk.SimulatedCrash;
 import io.relaymem.simulator.disk.SimulatedDisk;
 import io.relaymem.simulator.event.EventQueue;
@@ -20,6 +21,7 @@ import io.relaymem.storage.StorageConfig;
 import io.relaymem.storage.StorageException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -127,6 +129,10 @@ public final class SimulatedNode {
     /** Returns the view as an endpoint would read it now. */
     public ClusterView getView() {
         return getReplica().getView().resolveAt(clock.getMonotonicNanos());
+    }
+
+    NodeReports getProbeReports() {
+        return Objects.requireNonNull(process).getProbeReports();
     }
 
     public MemoryEngine getEngine() {

@@ -3,6 +3,7 @@ package io.relaymem.simulator.invariant;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.Attempt;
+import io.relaymem.simulator.cluster.ProbingClient;
 import io.relaymem.simulator.cluster.RecallAttempt;
 import io.relaymem.simulator.model.Memory;
 import io.relaymem.simulator.model.MemoryModel;
@@ -19,6 +20,7 @@ import java.util.Objects;
 final class FreshExactRecalls extends Invariant {
     private final MemoryModel model;
     private final Map<Integer, Long> requiredIndexByAttemptId = new HashMap<>();
+    private final Map<ProbingClient, Long> requiredIndexByClient = new HashMap<>();
 
     FreshExactRecalls(MemoryModel model) {
         this.model = model;
@@ -40,17 +42,34 @@ final class FreshExactRecalls extends Invariant {
         if (!(attempt instanceof RecallAttempt recall && recall.getOutcome() instanceof RecallAttempt.Served served)) {
             return;
         }
-        long requiredIndex = Objects.requireNonNull(requiredIndexByAttemptId.remove(recall.getId()));
+        checkAnswer(
+                recall,
+                recall.getRequest(),
+                served,
+                Objects.requireNonNull(requiredIndexByAttemptId.remove(recall.getId())));
+        if (recall.getNode().getState().getHardState().legacyStatus() != DiskStatus.CURRENT) {
+            throw createViolation(recall + " was served by a node that is not current");
+        }
+    }
+
+    @Override
+    public void onProbedRecallInvoked(ProbingClient client) {
+        requiredIndexByClient.put(client, getLastChangeIndex(client.getRequest()));
+    }
+
+    @Override
+    public void onProbedRecallConfirmed(ProbingClient client, RecallAttempt.Served result) {
+        checkAnswer(client, client.getRequest(), result, Objects.requireNonNull(requiredIndexByClient.remove(client)));
+    }
+
+    private void checkAnswer(Object recall, RecallRequest request, RecallAttempt.Served served, long requiredIndex) {
         if (served.index() < requiredIndex) {
             throw createViolation(
                     recall + " returned index " + served.index() + ", expected at least " + requiredIndex);
         }
-        RecallAttempt.Served expected = computeAnswer(recall.getRequest(), served);
+        RecallAttempt.Served expected = computeAnswer(request, served);
         if (!served.equals(expected)) {
             throw createViolation(recall + " returned " + served + ", expected " + expected);
-        }
-        if (recall.getNode().getState().getHardState().legacyStatus() != DiskStatus.CURRENT) {
-            throw createViolation(recall + " was served by a node that is not current");
         }
     }
 

@@ -23,6 +23,7 @@ public abstract class Invariant implements ClusterObserver {
                         new WritesMatchModel(model),
                         new SizesMatchModel(model),
                         new FreshExactRecalls(model),
+                        new ReportsConfirmNoStaleState(cluster, model),
                         new ConsistentViews(cluster),
                         new ReplacedLeaderYields(cluster),
                         new ReplacedMachineNeverCounts(),

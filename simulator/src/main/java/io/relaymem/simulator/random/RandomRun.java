@@ -85,6 +85,7 @@ public final class RandomRun {
         SeededRandom random = script.getCluster().getRandom();
         long electionNanos = script.getCluster().getSettings().timeouts().electionNanos();
         RandomActivity activity = new RandomActivity(script);
+        script.getCluster().addObserver(new RandomProbes(script.getCluster(), seed));
         if (hasMaintenanceFaults(seed)) {
             activity.enableMaintenanceFaults();
         }

@@ -1,0 +1,48 @@
+package io.relaymem.consensus.view;
+
+import io.relaymem.consensus.numbering.ClientNumbering;
+
+/**
+ * What any thread needs to answer probes (docs/probes.md). Get it after the request has arrived, and use it only for that
+ * request. The methods return client indexes, at or above the last write of their kind to the namespace.
+ *
+ * @param contextHash covers the origin and the leaders of the history, the generations, and the epoch of the durable end
+ * @param leader whether this node leads in that epoch, and has applied an entry of it
+ * @param durableEndIndex the history index of the last durable entry
+ * @param roundTripNanos the measured round trip to the peers, which affects only how long a recall waits
+ */
+public record ReportView(
+        long contextHash,
+        boolean leader,
+        long durableEndIndex,
+        long roundTripNanos,
+        ClientNumbering numbering,
+        LastWriteTable durableWrites,
+        LastWriteTable committedWrites) {
+
+    public long getReportedIndex(long namespaceHash) {
+        return leader ? getCommittedIndex(namespaceHash) : getDurableIndex(namespaceHash);
+    }
+
+    /** The bound can be that of a truncated entry, at an index that an idle history never reaches. */
+    public long getDurableIndex(long namespaceHash) {
+        return toClientIndex(Math.min(durableWrites.getBound(namespaceHash), durableEndIndex));
+    }
+
+    public long getCommittedIndex(long namespaceHash) {
+        return toClientIndex(committedWrites.getBound(namespaceHash));
+    }
+
+    public boolean hasLostIndexes() {
+        return !numbering.lostRanges().isEmpty();
+    }
+
+    /** Returns whether only a history that a restore discarded can have assigned {@code clientIndex}. */
+    public boolean isLost(long clientIndex) {
+        return numbering.isLost(clientIndex);
+    }
+
+    private long toClientIndex(long historyIndex) {
+        return historyIndex + numbering.offsets().index();
+    }
+}

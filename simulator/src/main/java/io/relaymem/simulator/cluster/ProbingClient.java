@@ -1,0 +1,126 @@
+package io.relaymem.simulator.cluster;
+
+import io.relaymem.api.RecallRequest;
+import io.relaymem.api.RequestException;
+import io.relaymem.api.probe.ProbeQuorum;
+import io.relaymem.api.probe.ReportHeader;
+import io.relaymem.consensus.view.ReportView;
+import io.relaymem.server.probe.NodeReports;
+import io.relaymem.server.probe.ProbedRecall;
+import io.relaymem.server.request.BarrierKeys;
+import io.relaymem.server.request.RecallGate;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One recall of a client that confirms it with probes. The caller is the network: it decides when each command reaches
+ * a node, and when each reply returns. Like a node's client loops, these steps do not involve the replica's thread.
+ */
+public final class ProbingClient {
+    /** A node's report, with the result if it answers the recall. */
+    public record Reply(ReportHeader header, long reportedIndex, RecallAttempt.@Nullable Served result) {}
+
+    /** The recall at one node. */
+    public final class Execution {
+        private final SimulatedNode node;
+        private final NodeReports reports;
+        private final ProbedRecall gate;
+        private boolean finished;
+
+        private Execution(SimulatedNode node, boolean repeats) {
+            this.node = node;
+            this.reports = node.getProbeReports();
+            this.gate =
+                    new ProbedRecall(reports, request, repeats, node.getClock().getMonotonicNanos());
+        }
+
+        /** Returns whether the last reply was sent, or the process has ended. */
+        @SuppressWarnings("ReferenceEquality")
+        public boolean isFinished() {
+            return finished || !node.isRunning() || node.getProbeReports() != reports;
+        }
+
+        /** Returns the node's time until it answers even if it applies nothing. */
+        public long getRemainingNanos() {
+            return gate.getDeadlineNanos() - node.getClock().getMonotonicNanos();
+        }
+
+        /** Returns the reply that the node sends now, if any. */
+        public @Nullable Reply pollReply() {
+            RecallGate.Action action = isFinished()
+                    ? RecallGate.Action.WAIT
+                    : gate.poll(node.getClock().getMonotonicNanos());
+            if (action == RecallGate.Action.WAIT) {
+                return null;
+            }
+            finished = action == RecallGate.Action.ANSWER;
+            return new Reply(gate.getHeader(), gate.getReportedIndex(), RecallAttempt.executeRecall(node, request));
+        }
+    }
+
+    private final SimulatedCluster cluster;
+    private final RecallRequest request;
+    private final ProbeQuorum quorum = new ProbeQuorum();
+    private final List<Reply> replies = new ArrayList<>();
+    private boolean confirmed;
+
+    /** Invokes {@code request}. */
+    public ProbingClient(SimulatedCluster cluster, RecallRequest request) {
+        this.cluster = cluster;
+        this.request = request;
+        cluster.notifyObservers(observer -> observer.onProbedRecallInvoked(this));
+    }
+
+    /** Returns the present report of {@code node}, or null if it does not run or does not report. */
+    public static @Nullable Reply readReport(SimulatedNode node, byte[] namespace) {
+        if (!node.isRunning()) {
+            return null;
+        }
+        try {
+            ReportView view = node.getProbeReports().getView();
+            long index = view.getReportedIndex(BarrierKeys.computeNamespaceHash(namespace));
+            return new Reply(node.getProbeReports().createHeader(view), index, null);
+        } catch (RequestException _) {
+            return null;
+        }
+    }
+
+    public RecallRequest getRequest() {
+        return request;
+    }
+
+    public boolean isConfirmed() {
+        return confirmed;
+    }
+
+    /** Lets the recall arrive at {@code node}. Returns null if the node does not run or refuses it. */
+    public @Nullable Execution startExecution(SimulatedNode node, boolean repeats) {
+        try {
+            return node.isRunning() ? new Execution(node, repeats) : null;
+        } catch (RequestException _) {
+            return null;
+        }
+    }
+
+    /** Lets {@code reply}, if any, arrive at the client, which accepts the oldest result that is then confirmed. */
+    public void receiveReply(@Nullable Reply reply) {
+        if (reply == null || confirmed) {
+            return;
+        }
+        quorum.addReport(reply.header, reply.reportedIndex);
+        replies.add(reply);
+        for (Reply candidate : replies) {
+            RecallAttempt.Served result = candidate.result;
+            if (!confirmed && result != null && quorum.confirmsResult(candidate.header, result.index())) {
+                confirmed = true;
+                cluster.notifyObservers(observer -> observer.onProbedRecallConfirmed(this, result));
+            }
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "a probed recall with the replies " + replies;
+    }
+}
