@@ -9,6 +9,7 @@ public abstract sealed class Attempt<O> permits WriteAttempt, RecallAttempt, Mig
     private final SimulatedNode node;
     private long deadlineNanos;
     private @Nullable O outcome;
+    private boolean hasDeadline;
     private boolean finished;
     private Runnable finishListener = () -> {};
 
@@ -29,6 +30,12 @@ public abstract sealed class Attempt<O> permits WriteAttempt, RecallAttempt, Mig
     /** Returns the deadline on the node's clock. It is set when the replica receives the attempt. */
     public long getDeadlineNanos() {
         return deadlineNanos;
+    }
+
+    /** Replaces the default timeout. It must be called before the replica receives the attempt. */
+    public void setDeadline(long timeNanos) {
+        deadlineNanos = timeNanos;
+        hasDeadline = true;
     }
 
     /** Returns the answer, or null if the attempt is pending or was abandoned. */
@@ -62,8 +69,10 @@ public abstract sealed class Attempt<O> permits WriteAttempt, RecallAttempt, Mig
     }
 
     void submitRequest(Replica replica) {
-        deadlineNanos = node.getClock().getMonotonicNanos()
-                + getTimeoutNanos(node.getCluster().getSettings());
+        if (!hasDeadline) {
+            deadlineNanos = node.getClock().getMonotonicNanos()
+                    + getTimeoutNanos(node.getCluster().getSettings());
+        }
         node.getCluster().notifyObservers(observer -> observer.onSubmitted(this));
         passToReplica(replica);
     }
