@@ -89,6 +89,7 @@ public final class Replica {
     private final LeadershipTransfers transfers;
     private long nextTimersNanos;
     private long appliedIndexAtTimers;
+    private boolean hasSentMessages;
 
     /** Creates the replica of one process start. {@code incarnation} must be random and not 0. */
     public Replica(ReplicaConfig config, RecoveredState recovered, long incarnation, ReplicaPorts ports) {
@@ -110,7 +111,7 @@ public final class Replica {
         settingsRequests = new SettingsRequests(context, controlRequests);
         migrationRequests = new MigrationRequests(state, peers, controlRequests, digests);
         freeing = new BackgroundFreeing(context);
-        reads = new ReadBarrier(state, snapshots::isLoading);
+        reads = new ReadBarrier(state, peers.getRoundTrips(), snapshots::isLoading);
         diskGenerations = new DiskGenerationTracker(state, this::discardReplies, reads::refuseWaitingReads);
         forks = new ForkDetector(state);
         rejoin = new Rejoin(state, controlRequests, diskGenerations);
@@ -323,7 +324,8 @@ public final class Replica {
         state.requestSync();
         state.getReports().setRoundTripNanos(peers.getRoundTrips().getMajorityNanos());
         state.getReports().publishView();
-        delayNanos = Math.min(delayNanos, reads.poll(nowNanos));
+        delayNanos = Math.min(delayNanos, reads.poll(nowNanos, hasSentMessages));
+        hasSentMessages = false;
         if (!hasApplyBacklog && !snapshots.isLoading()) {
             delayNanos = Math.min(delayNanos, freeing.runSliceIfDue());
         }
@@ -354,6 +356,7 @@ public final class Replica {
     }
 
     private Envelope createEnvelope(Message message) {
+        hasSentMessages = true;
         return new Envelope(
                 context.getNodeId(),
                 context.incarnation(),

@@ -9,6 +9,7 @@ import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.consensus.view.DiskStatus;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The peer protocol. A reply carries the sender's disk status at the time of its creation. */
 public sealed interface Message {
@@ -98,9 +99,13 @@ public sealed interface Message {
     /** Asks for the durable end position, and for the last write to each of {@code namespaceHashes}. */
     record Barrier(long roundId, long[] namespaceHashes) implements Message {}
 
-    /** Answers a {@link Barrier}. {@code acknowledged} tells that {@code durableEnd} counts for a commit. */
+    /** Answers a {@link Barrier}. Only a leader that has committed an entry of its epoch sets {@code leaderCommit}. */
     record BarrierReply(
-            long roundId, DiskStatus status, Position durableEnd, boolean acknowledged, List<Position> lastWrites)
+            long roundId,
+            DiskStatus status,
+            Position durableEnd,
+            @Nullable Position leaderCommit,
+            List<Position> lastWrites)
             implements Message {}
 
     /** Asks the leader of {@code layer} for a control entry, unless its log has it above {@code appliedIndex}. */

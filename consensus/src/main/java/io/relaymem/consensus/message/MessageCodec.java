@@ -116,7 +116,7 @@ public final class MessageCodec {
                         .putLong(reply.roundId())
                         .putEnum(reply.status())
                         .putPosition(reply.durableEnd())
-                        .putBoolean(reply.acknowledged())
+                        .putOptionalPosition(reply.leaderCommit())
                         .putPositions(reply.lastWrites());
             case Message.Append append ->
                 out.putEnum(Tag.APPEND)
@@ -273,7 +273,11 @@ public final class MessageCodec {
             case BARRIER -> new Message.Barrier(in.getLong(), in.getLongs());
             case BARRIER_REPLY ->
                 new Message.BarrierReply(
-                        in.getLong(), in.getStatus(), in.getPosition(), in.getBoolean(), in.getPositions());
+                        in.getLong(),
+                        in.getStatus(),
+                        in.getPosition(),
+                        in.getBoolean() ? in.getPosition() : null,
+                        in.getPositions());
             case APPEND ->
                 new Message.Append(
                         in.getLong(),

@@ -6,6 +6,7 @@ import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the field types of the peer protocol. */
 record MessageWriter(ByteBuffer output) {
@@ -54,6 +55,10 @@ record MessageWriter(ByteBuffer output) {
         for (long value : values) {
             output.putLong(value);
         }
+    }
+
+    MessageWriter putOptionalPosition(@Nullable Position position) {
+        return position == null ? putBoolean(false) : putBoolean(true).putPosition(position);
     }
 
     void putPositions(List<Position> positions) {

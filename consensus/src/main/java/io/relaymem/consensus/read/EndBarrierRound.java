@@ -5,24 +5,28 @@ import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.DiskStatus;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The durable end positions that current nodes reported in one round. The highest of any majority is a barrier, so late
- * replies can lower it. They also reveal commits, so that a recall need not wait for the leader's message.
+ * The positions that current nodes reported in one round. The highest durable end of any majority is a barrier. So is
+ * the leader's commit position, if that majority shows that no later epoch has committed. Late replies can lower it.
  */
 final class EndBarrierRound {
     private static final long[] NO_NAMESPACES = {};
 
-    private record Report(int nodeId, Position end, boolean acknowledged) {}
+    private record Report(
+            int nodeId, Position end, @Nullable Position leaderCommit) {}
 
     private final ReplicaState state;
     private final int majority;
     private final long roundId;
 
-    /** In ascending order of position. */
+    /** In the order of arrival. */
     private final List<Report> reports = new ArrayList<>();
+
+    private @Nullable Position barrier;
 
     EndBarrierRound(ReplicaState state, long roundId) {
         this.state = state;
@@ -30,59 +34,73 @@ final class EndBarrierRound {
         this.roundId = roundId;
     }
 
-    EndBarrierRound createSuccessor() {
-        return new EndBarrierRound(state, roundId + 1);
-    }
-
     Message.Barrier createRequest() {
         return new Message.Barrier(roundId, NO_NAMESPACES);
     }
 
     void onReply(int nodeId, Message.BarrierReply reply) {
-        if (reply.roundId() == roundId && reply.status() == DiskStatus.CURRENT) {
-            discardReply(nodeId);
-            int index = reports.size();
-            while (index > 0 && !reply.durableEnd().isAtLeast(reports.get(index - 1).end)) {
-                index--;
-            }
-            reports.add(index, new Report(nodeId, reply.durableEnd(), reply.acknowledged()));
-            advanceCommitIndex();
+        if (reply.roundId() == roundId
+                && reply.status() == DiskStatus.CURRENT
+                && (getReporterMask() & (1 << nodeId)) == 0) {
+            reports.add(new Report(nodeId, reply.durableEnd(), reply.leaderCommit()));
+            barrier = computeBarrier();
+            adoptCommit(reply.leaderCommit());
         }
     }
 
     void discardReply(int nodeId) {
         reports.removeIf(report -> report.nodeId == nodeId);
+        barrier = computeBarrier();
     }
 
     /** Returns the lowest barrier so far, or null while replies are missing. */
     @Nullable
     Position getBarrier() {
-        return reports.size() >= majority ? reports.get(majority - 1).end : null;
+        return barrier;
     }
 
-    /** Applies the leader's commit rule to the same acknowledgements that the leader receives. */
-    private void advanceCommitIndex() {
-        for (int index = reports.size() - majority; index >= 0; index--) {
-            Position position = reports.get(index).end;
-            if (position.index() > state.getLayer(position.layer()).getCommitIndex()
-                    && !state.isLeader(position.layer())
-                    && countAcknowledgements(position) >= majority
-                    && state.getLog(position.layer()).contains(position)) {
-                state.getLayer(position.layer()).advanceCommitIndex(position.index());
-            }
+    int getReporterMask() {
+        return getNodeMask(reports.size());
+    }
+
+    int getFirstMajorityMask() {
+        return getNodeMask(Math.min(majority, reports.size()));
+    }
+
+    private int getNodeMask(int reportCount) {
+        int nodeMask = 0;
+        for (int index = 0; index < reportCount; index++) {
+            nodeMask |= 1 << reports.get(index).nodeId;
         }
+        return nodeMask;
     }
 
-    private int countAcknowledgements(Position position) {
-        int count = 0;
+    private @Nullable Position computeBarrier() {
+        Position[] ends = new Position[reports.size()];
+        Arrays.setAll(ends, index -> reports.get(index).end);
+        Arrays.sort(ends);
+        return ends.length >= majority ? lowerToLeaderCommit(ends[majority - 1]) : null;
+    }
+
+    private Position lowerToLeaderCommit(Position majorityEnd) {
         for (Report report : reports) {
-            if (report.acknowledged
-                    && report.end.layer() == position.layer()
-                    && report.end.epoch() == position.epoch()
-                    && report.end.index() >= position.index()) {
-                count++;
+            Position commit = report.leaderCommit;
+            if (commit != null
+                    && commit.layer() == majorityEnd.layer()
+                    && commit.epoch() == majorityEnd.epoch()
+                    && majorityEnd.isAtLeast(commit)) {
+                return commit;
             }
         }
-        return count;
+        return majorityEnd;
+    }
+
+    private void adoptCommit(@Nullable Position commit) {
+        if (commit != null
+                && commit.index() > state.getLayer(commit.layer()).getCommitIndex()
+                && !state.isLeader(commit.layer())
+                && state.getLog(commit.layer()).contains(commit)) {
+            state.getLayer(commit.layer()).advanceCommitIndex(commit.index());
+        }
     }
 }

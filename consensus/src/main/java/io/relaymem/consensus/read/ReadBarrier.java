@@ -10,12 +10,14 @@ import io.relaymem.consensus.state.AppliedState;
 import io.relaymem.consensus.state.LayerState;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.state.RoundTrips;
 import io.relaymem.consensus.view.DiskStatus;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
@@ -47,30 +49,19 @@ public final class ReadBarrier {
     private final PriorityQueue<IndexRead> indexReads =
             new PriorityQueue<>(Comparator.comparingLong(read -> read.submission.getMinIndex()));
 
-    /** Recalls that arrived after the active round was sent. Its replies may predate them, so they need the next. */
-    private List<ReadSubmission> nextRoundReads = new ArrayList<>();
-
-    private List<ReadSubmission> roundReads = new ArrayList<>();
-    private EndBarrierRound endRound;
-
-    /** Its late replies can still release its recalls. */
-    private EndBarrierRound previousRound;
-
+    private final BarrierRounds rounds;
     private boolean hasUncheckedReply;
-    private long roundStartNanos;
-    private long requestNanos;
     private @Nullable NamespaceBarrierRound namespaceRound;
     private long namespaceRoundNanos;
     private Position checkedApplied = Position.ORIGIN;
     private Position checkedEnd = Position.ORIGIN;
 
-    public ReadBarrier(ReplicaState state, BooleanSupplier isLoadingSnapshot) {
+    public ReadBarrier(ReplicaState state, RoundTrips roundTrips, BooleanSupplier isLoadingSnapshot) {
         this.state = state;
         this.context = state.getContext();
         this.applied = state.getApplied();
         this.isLoadingSnapshot = isLoadingSnapshot;
-        this.endRound = new EndBarrierRound(state, context.ports().random().nextLong());
-        this.previousRound = endRound;
+        this.rounds = new BarrierRounds(state, roundTrips, this::createReply);
         this.namespaceRoundNanos = context.getNowNanos();
     }
 
@@ -82,11 +73,11 @@ public final class ReadBarrier {
             read.refuse(Refusal.NO_QUORUM);
         } else if (namesLostIndex(read)) {
             read.refuse(Refusal.INDEX_LOST);
-        } else if (nextRoundReads.size() + blockedReads.size() + committedReads.size() + indexReads.size()
+        } else if (rounds.getReadCount() + blockedReads.size() + committedReads.size() + indexReads.size()
                 >= MAX_WAITING_COUNT) {
             read.refuse(Refusal.OVERLOADED);
         } else if (minIndex < 0) {
-            nextRoundReads.add(read);
+            rounds.addRead(read);
         } else if (minIndex <= applied.getClientIndex()) {
             read.allow();
         } else if (minIndex - applied.getClientIndex() > MAX_LAG) {
@@ -102,8 +93,7 @@ public final class ReadBarrier {
 
     public void onReply(int nodeId, Message.BarrierReply reply) {
         if (reply.lastWrites().isEmpty()) {
-            endRound.onReply(nodeId, reply);
-            previousRound.onReply(nodeId, reply);
+            rounds.onReply(nodeId, reply);
             hasUncheckedReply = true;
         } else if (namespaceRound != null) {
             namespaceRound.onReply(nodeId, reply);
@@ -115,26 +105,29 @@ public final class ReadBarrier {
 
     /** Refuses every waiting recall, because this node is no longer current. */
     public void refuseWaitingReads() {
-        List<ReadSubmission> waiting = new ArrayList<>(roundReads);
-        waiting.addAll(nextRoundReads);
+        List<ReadSubmission> waiting = new ArrayList<>();
+        rounds.removeReads((read, _) -> waiting.add(read), context.getNowNanos());
         blockedReads.forEach(read -> waiting.add(read.submission));
         committedReads.forEach(read -> waiting.add(read.submission));
         indexReads.forEach(read -> waiting.add(read.submission));
-        List.of(roundReads, nextRoundReads, blockedReads, committedReads, indexReads)
-                .forEach(Collection::clear);
+        List.of(blockedReads, committedReads, indexReads).forEach(Collection::clear);
         waiting.forEach(read -> read.refuse(Refusal.RECOVERING));
     }
 
     public void discardReplies(int nodeId) {
-        endRound.discardReply(nodeId);
-        previousRound.discardReply(nodeId);
+        rounds.discardReplies(nodeId);
         if (namespaceRound != null) {
             namespaceRound.discardReply(nodeId);
         }
     }
 
-    /** Allows the recalls that are ready and starts the next round. Returns the nanoseconds until a timer is due. */
-    public long poll(long nowNanos) {
+    /**
+     * Allows the recalls that are ready and starts the next round.
+     *
+     * @param hasSentMessages whether this node has sent messages since the last call
+     * @return the nanoseconds until a timer is due
+     */
+    public long poll(long nowNanos, boolean hasSentMessages) {
         if (isLoadingSnapshot.getAsBoolean()) {
             return Long.MAX_VALUE;
         }
@@ -150,18 +143,17 @@ public final class ReadBarrier {
                 || end.compareTo(checkedEnd) != 0) {
             allowFreshReads(end);
         }
-        finishRound(end, nowNanos);
-        if (roundReads.isEmpty() && !nextRoundReads.isEmpty()) {
-            startRound(nowNanos);
-            finishRound(end, nowNanos);
+        long delayNanos =
+                rounds.poll(nowNanos, hasSentMessages, (round, reads) -> finishRound(round, reads, end, nowNanos));
+        if (blockedReads.isEmpty()) {
+            rounds.forgetFinishedRounds();
         }
-        long retryDelayNanos = roundReads.isEmpty() ? Long.MAX_VALUE : requestBarrierIfDue(nowNanos);
-        return Math.min(retryDelayNanos, startNamespaceRoundIfDue(nowNanos));
+        return Math.min(delayNanos, startNamespaceRoundIfDue(nowNanos));
     }
 
     public void expireReads(long nowNanos) {
-        roundReads.removeIf(read -> refuseIfExpired(read, roundStartNanos, nowNanos, Refusal.NO_QUORUM));
-        nextRoundReads.removeIf(read -> refuseIfExpired(read, nowNanos, nowNanos, Refusal.NO_QUORUM));
+        rounds.removeReads(
+                (read, startNanos) -> refuseIfExpired(read, startNanos, nowNanos, Refusal.NO_QUORUM), nowNanos);
         blockedReads.removeIf(
                 read -> refuseIfExpired(read.submission, read.blockedNanos, nowNanos, Refusal.REPLICA_BEHIND));
         committedReads.removeIf(
@@ -185,33 +177,8 @@ public final class ReadBarrier {
         return expired;
     }
 
-    private void startRound(long nowNanos) {
-        List<ReadSubmission> emptyList = roundReads;
-        roundReads = nextRoundReads;
-        nextRoundReads = emptyList;
-        roundStartNanos = nowNanos;
-        requestNanos = nowNanos;
-        previousRound = endRound;
-        endRound = endRound.createSuccessor();
-        requestBarrierIfDue(nowNanos);
-    }
-
-    /** Asks all nodes, at first and after each timeout. Returns the nanoseconds until it would do so again. */
-    private long requestBarrierIfDue(long nowNanos) {
-        if (nowNanos - requestNanos >= 0) {
-            Message.Barrier request = endRound.createRequest();
-            endRound.onReply(context.getNodeId(), createReply(request));
-            context.broadcast(request);
-            requestNanos = nowNanos + context.getTimeouts().heartbeatNanos();
-        }
-        return requestNanos - nowNanos;
-    }
-
-    private void finishRound(Position end, long nowNanos) {
-        Position barrier = endRound.getBarrier();
-        if (roundReads.isEmpty() || barrier == null) {
-            return;
-        }
+    private void finishRound(EndBarrierRound round, List<ReadSubmission> roundReads, Position end, long nowNanos) {
+        Position barrier = Objects.requireNonNull(round.getBarrier());
         boolean isApplied = applied.getPosition().isAtLeast(barrier);
         boolean isFarBehind = barrier.index() - state.getLayer(barrier.layer()).getAppliedIndex() > MAX_LAG;
         Position committed = getCommittedPosition();
@@ -221,13 +188,12 @@ public final class ReadBarrier {
             } else if (isFarBehind) {
                 submission.refuse(Refusal.REPLICA_BEHIND);
             } else {
-                BlockedRead read = new BlockedRead(submission, endRound, nowNanos);
+                BlockedRead read = new BlockedRead(submission, round, nowNanos);
                 if (!tryUnblockRead(read, end, committed)) {
                     blockedReads.add(read);
                 }
             }
         }
-        roundReads.clear();
     }
 
     private void allowFreshReads(Position end) {
@@ -284,7 +250,17 @@ public final class ReadBarrier {
                 request.roundId(),
                 state.getDurableLegacyStatus(),
                 state.getDurableEnd(),
-                state.isDurableEndAcknowledged(),
+                findLeaderCommit(),
                 lastWrites);
+    }
+
+    /** A leader knows every commit of its epoch first, and those of earlier epochs once it has committed an entry. */
+    private @Nullable Position findLeaderCommit() {
+        Position committed = getCommittedPosition();
+        return state.isLeader(committed.layer())
+                        && committed.epoch() == state.getEpoch(committed.layer())
+                        && !Boolean.getBoolean("relaymem.noLeaderCommit")
+                ? committed
+                : null;
     }
 }

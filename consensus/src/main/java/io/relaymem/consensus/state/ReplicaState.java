@@ -32,7 +32,6 @@ public final class ReplicaState {
     private LogPressure logPressure = LogPressure.NONE;
     private @Nullable Fence fence;
     private Position durableEnd;
-    private boolean durableEndAcknowledged;
     private DiskStatus durableLegacyStatus;
 
     /** Until this time, an unverified node acts and reports as stale. */
@@ -167,11 +166,6 @@ public final class ReplicaState {
 
     public Position getDurableEnd() {
         return durableEnd;
-    }
-
-    /** Returns whether the durable end was stored as a current node, in its own epoch: then it counts for a commit. */
-    public boolean isDurableEndAcknowledged() {
-        return durableEndAcknowledged;
     }
 
     public DiskStatus getDurableLegacyStatus() {
@@ -323,13 +317,9 @@ public final class ReplicaState {
         if (syncQueue.hasUnrequestedRecords()) {
             Position end = getEnd();
             DiskStatus legacyStatus = hardState.legacyStatus();
-            boolean acknowledged = getEpoch(end.layer()) == end.epoch()
-                    && !isRefusing(end.layer())
-                    && getStatus(end.layer()) == DiskStatus.CURRENT;
             Runnable reportUpdate = reports.prepareSync();
             syncQueue.requestSync(() -> {
                 durableEnd = end;
-                durableEndAcknowledged = acknowledged;
                 durableLegacyStatus = legacyStatus;
                 reportUpdate.run();
             });

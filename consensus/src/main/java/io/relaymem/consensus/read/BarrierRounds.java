@@ -1,0 +1,169 @@
+package io.relaymem.consensus.read;
+
+import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.request.ReadSubmission;
+import io.relaymem.consensus.state.ReplicaContext;
+import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.state.RoundTrips;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** Groups linearizable recalls into rounds, several of which can be in flight, until each has its barrier. */
+final class BarrierRounds {
+    private static final int MAX_ROUND_COUNT = 32;
+
+    /** Decides whether a recall that has waited since {@code startNanos} is removed. */
+    @FunctionalInterface
+    interface ReadFilter {
+        boolean matches(ReadSubmission read, long startNanos);
+    }
+
+    private static final class ActiveRound {
+        final EndBarrierRound reports;
+        final List<ReadSubmission> reads;
+        final long startNanos;
+        long retryNanos;
+
+        ActiveRound(EndBarrierRound reports, List<ReadSubmission> reads, long startNanos) {
+            this.reports = reports;
+            this.reads = reads;
+            this.startNanos = startNanos;
+        }
+    }
+
+    private final ReplicaState state;
+    private final ReplicaContext context;
+    private final RoundPolicy policy;
+    private final Function<Message.Barrier, Message.BarrierReply> ownReplyFactory;
+    private final Deque<ActiveRound> activeRounds = new ArrayDeque<>();
+
+    /** Their late replies can still release blocked recalls. */
+    private final Deque<EndBarrierRound> finishedRounds = new ArrayDeque<>();
+
+    /** Recalls that arrived after the last round was sent. Its replies may predate them, so they need the next. */
+    private List<ReadSubmission> nextRoundReads = new ArrayList<>();
+
+    private long lastRoundId;
+    private int readCount;
+
+    BarrierRounds(
+            ReplicaState state,
+            RoundTrips roundTrips,
+            Function<Message.Barrier, Message.BarrierReply> ownReplyFactory) {
+        this.state = state;
+        this.context = state.getContext();
+        this.policy = new RoundPolicy(state, roundTrips);
+        this.ownReplyFactory = ownReplyFactory;
+        // A random start keeps a reply to an earlier process of this node from matching a new round.
+        this.lastRoundId = context.ports().random().nextLong();
+    }
+
+    int getReadCount() {
+        return readCount;
+    }
+
+    void addRead(ReadSubmission read) {
+        if (nextRoundReads.isEmpty()) {
+            policy.onFirstRead(!activeRounds.isEmpty());
+        }
+        nextRoundReads.add(read);
+        readCount++;
+    }
+
+    void onReply(int nodeId, Message.BarrierReply reply) {
+        activeRounds.forEach(round -> round.reports.onReply(nodeId, reply));
+        finishedRounds.forEach(round -> round.onReply(nodeId, reply));
+    }
+
+    void discardReplies(int nodeId) {
+        activeRounds.forEach(round -> round.reports.discardReply(nodeId));
+        finishedRounds.forEach(round -> round.discardReply(nodeId));
+    }
+
+    /** Ignores further replies to the finished rounds, because no recall is blocked. */
+    void forgetFinishedRounds() {
+        finishedRounds.clear();
+    }
+
+    void removeReads(ReadFilter filter, long nowNanos) {
+        nextRoundReads.removeIf(read -> filter.matches(read, nowNanos));
+        readCount = nextRoundReads.size();
+        for (ActiveRound round : activeRounds) {
+            round.reads.removeIf(read -> filter.matches(read, round.startNanos));
+            readCount += round.reads.size();
+        }
+        activeRounds.removeIf(round -> round.reads.isEmpty());
+    }
+
+    /**
+     * Sends the requests that are due, and passes each round that has its barrier to {@code consumer}.
+     *
+     * @param hasSentMessages whether a request would share a packet with another message
+     * @return the nanoseconds until the next request is due
+     */
+    long poll(long nowNanos, boolean hasSentMessages, BiConsumer<EndBarrierRound, List<ReadSubmission>> consumer) {
+        finishRounds(consumer);
+        long delayNanos = Long.MAX_VALUE;
+        if (!nextRoundReads.isEmpty()
+                && activeRounds.size() < Integer.getInteger("relaymem.maxRounds", MAX_ROUND_COUNT)) {
+            delayNanos = policy.getStartDelayNanos(nowNanos, hasSentMessages);
+            if (delayNanos == 0) {
+                startRound(nowNanos);
+                finishRounds(consumer);
+                delayNanos = Long.MAX_VALUE;
+            }
+        }
+        for (ActiveRound round : activeRounds) {
+            if (nowNanos - round.retryNanos >= 0) {
+                sendRequests(
+                        round,
+                        ~round.reports.getReporterMask(),
+                        nowNanos + policy.getTimeoutNanos(RoundPolicy.ALL_NODES));
+            }
+            delayNanos = Math.min(delayNanos, round.reports.getBarrier() == null ? round.retryNanos - nowNanos : 0);
+        }
+        return delayNanos;
+    }
+
+    private void startRound(long nowNanos) {
+        ActiveRound round = new ActiveRound(new EndBarrierRound(state, ++lastRoundId), nextRoundReads, nowNanos);
+        nextRoundReads = new ArrayList<>(round.reads.size());
+        activeRounds.add(round);
+        policy.onRoundStarted(nowNanos);
+        int nodeMask = policy.selectNodes(round.reads.size());
+        sendRequests(round, nodeMask, nowNanos + policy.getTimeoutNanos(nodeMask));
+    }
+
+    private void sendRequests(ActiveRound round, int nodeMask, long retryNanos) {
+        Message.Barrier request = round.reports.createRequest();
+        for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
+            if (nodeId == context.getNodeId()) {
+                round.reports.onReply(nodeId, ownReplyFactory.apply(request));
+            } else if ((nodeMask & (1 << nodeId)) != 0) {
+                context.send(nodeId, request);
+            }
+        }
+        round.retryNanos = retryNanos;
+    }
+
+    private void finishRounds(BiConsumer<EndBarrierRound, List<ReadSubmission>> consumer) {
+        for (Iterator<ActiveRound> iterator = activeRounds.iterator(); iterator.hasNext(); ) {
+            ActiveRound round = iterator.next();
+            if (round.reports.getBarrier() != null) {
+                iterator.remove();
+                readCount -= round.reads.size();
+                policy.onRoundFinished(round.reports.getFirstMajorityMask());
+                if (finishedRounds.size() == MAX_ROUND_COUNT) {
+                    finishedRounds.removeFirst();
+                }
+                finishedRounds.add(round.reports);
+                consumer.accept(round.reports, round.reads);
+            }
+        }
+    }
+}

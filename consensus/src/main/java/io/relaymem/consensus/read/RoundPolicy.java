@@ -1,0 +1,91 @@
+package io.relaymem.consensus.read;
+
+import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.state.RoundTrips;
+
+/**
+ * Decides when a barrier round starts and which nodes it asks. No choice affects safety; journal/barrier-rounds.md
+ * compares them. In a node mask, bit n stands for the node id n.
+ */
+final class RoundPolicy {
+    static final int ALL_NODES = -1;
+
+    /** A recall waits at most this fraction of a round trip for its round to start. */
+    private static final int ROUNDS_PER_ROUND_TRIP = 10;
+
+    /** About twice the CPU time of a round's system calls and wake-ups, so that rounds cannot fill an event loop. */
+    private static final long MIN_INTERVAL_NANOS = 400_000;
+
+    /** Above this round trip, a second request after a timeout would cost more time than a loop's usual stall. */
+    private static final long MAX_FAST_ROUND_TRIP_NANOS = 1_000_000;
+
+    /** With this many recalls, asking all nodes adds at most one message for each. */
+    private static final int MIN_BROADCAST_READ_COUNT = 4;
+
+    private static final long MIN_TIMEOUT_MARGIN_NANOS = 1_000_000;
+
+    private final ReplicaState state;
+    private final RoundTrips roundTrips;
+    private long lastStartNanos;
+    private boolean hasConcurrentReads;
+    private int fastestNodeMask = ALL_NODES;
+
+    RoundPolicy(ReplicaState state, RoundTrips roundTrips) {
+        this.state = state;
+        this.roundTrips = roundTrips;
+    }
+
+    /** Only concurrent recalls can share a round, so a client that sends one at a time never waits for the interval. */
+    void onFirstRead(boolean hasActiveRound) {
+        hasConcurrentReads = hasActiveRound;
+    }
+
+    void onRoundStarted(long nowNanos) {
+        lastStartNanos = nowNanos;
+    }
+
+    void onRoundFinished(int firstMajorityMask) {
+        fastestNodeMask = firstMajorityMask;
+    }
+
+    /** Returns the nanoseconds until the next round. One that shares a packet and a wake-up may start early. */
+    long getStartDelayNanos(long nowNanos, boolean hasSentMessages) {
+        if (!hasConcurrentReads) {
+            return 0;
+        }
+        long intervalNanos = Math.max(
+                Long.getLong("relaymem.minInterval", MIN_INTERVAL_NANOS),
+                roundTrips.getMinMajorityNanos()
+                        / Integer.getInteger("relaymem.roundsPerRoundTrip", ROUNDS_PER_ROUND_TRIP));
+        long remainingNanos = lastStartNanos + intervalNanos - nowNanos;
+        return remainingNanos <= (hasSentMessages && !Boolean.getBoolean("relaymem.noSharing") ? intervalNanos / 2 : 0)
+                ? 0
+                : remainingNanos;
+    }
+
+    /** Returns the mask of the nodes to ask first. The leader's reply spares a recall the wait for a commit. */
+    int selectNodes(int readCount) {
+        if (readCount >= MIN_BROADCAST_READ_COUNT
+                || roundTrips.getMinMajorityNanos()
+                        > Long.getLong("relaymem.maxFastRoundTrip", MAX_FAST_ROUND_TRIP_NANOS)) {
+            return ALL_NODES;
+        }
+        return fastestNodeMask | (1 << state.getLayer(state.getEnd().layer()).getLeaderId());
+    }
+
+    /** Returns how long to wait for the nodes in {@code nodeMask} before asking all that have not replied. */
+    long getTimeoutNanos(int nodeMask) {
+        long heartbeatNanos = state.getContext().getTimeouts().heartbeatNanos();
+        if (nodeMask == ALL_NODES) {
+            return heartbeatNanos;
+        }
+        long timeoutNanos = 0;
+        for (int nodeId = 1; nodeId <= state.getContext().getNodeCount(); nodeId++) {
+            if ((nodeMask & (1 << nodeId)) != 0) {
+                long marginNanos = Math.max(MIN_TIMEOUT_MARGIN_NANOS, 4 * roundTrips.getVariationNanos(nodeId));
+                timeoutNanos = Math.max(timeoutNanos, roundTrips.getSmoothedNanos(nodeId) + marginNanos);
+            }
+        }
+        return Math.min(timeoutNanos, heartbeatNanos);
+    }
+}
