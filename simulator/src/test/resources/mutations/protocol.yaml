@@ -354,64 +354,32 @@
   test: scenario.RecallTest#deposedLeaderDoesNotAnswerAlone
   edits:
     - in: consensus.read.EndBarrierRound
-      from: "reports.size() >= majority ? reports.get(majority - 1).end : null"
-      to: "reports.isEmpty() ? null : reports.getLast().end"
+      from: "ends.length >= majority ? lowerToLeaderCommit(ends[majority - 1]) : null"
+      to: "ends.length == 0 ? null : ends[ends.length - 1]"
 
 - name: barrier_of_a_minority
   rule: A barrier is the highest position of a majority
   test: scenario.BarrierCommitTest#barrierIgnoresOnlyAMinority
   edits:
     - in: consensus.read.EndBarrierRound
-      from: "reports.get(majority - 1)"
-      to: "reports.get(majority - 2)"
-
-- name: barrier_commits_a_minority
-  rule: Barrier replies commit only what a majority holds
-  test: scenario.BarrierCommitTest#minorityDoesNotCommit
-  edits:
-    - in: consensus.read.EndBarrierRound
-      from: "countAcknowledgements(position) >= majority"
-      to: "true"
-
-- name: barrier_commits_earlier_epoch
-  rule: Barrier replies commit only in the entry's own epoch
-  test: scenario.ReplicationTest#barrierRepliesDoNotCommitAnEarlierTermsEntry
-  edits:
-    - in: consensus.state.ReplicaState
-      from: "getEpoch(end.layer()) == end.epoch() &&"
-      to: ""
+      from: "ends[majority - 1]"
+      to: "ends[majority - 2]"
 
 - name: barrier_commits_by_index
   rule: Barrier replies commit only entries of the own log
   test: scenario.BarrierCommitTest#divergentEntryIsNotCommitted
   edits:
     - in: consensus.read.EndBarrierRound
-      from: "state.getLog(position.layer()).contains(position)"
-      to: "position.index() <= state.getEnd().index()"
-
-- name: barrier_commits_sealed_copy
-  rule: The barrier reply of a sealed node commits no legacy entry
-  test: scenario.BarrierCommitTest#copyToASealedNodeDoesNotCompleteACommit
-  edits:
-    - in: consensus.state.ReplicaState
-      from: "&& !isRefusing(end.layer())"
-      to: ""
-
-- name: barrier_commits_with_stale_node
-  rule: A barrier reply counts for a commit only if its node is current in the entry's layer
-  test: scenario.BarrierCommitTest#nodeThatLostItsRaftVoteDoesNotCompleteACommit
-  edits:
-    - in: consensus.state.ReplicaState
-      from: "&& getStatus(end.layer()) == DiskStatus.CURRENT"
-      to: ""
+      from: "state.getLog(commit.layer()).contains(commit)"
+      to: "commit.index() <= state.getEnd().index()"
 
 - name: read_joins_round
   rule: A round serves only the recalls that preceded it
   test: scenario.RecallTest#recallDoesNotJoinARoundInProgress
   edits:
-    - in: consensus.read.ReadBarrier
+    - in: consensus.read.BarrierRounds
       from: "nextRoundReads.add(read);"
-      to: "(roundReads.isEmpty() ? nextRoundReads : roundReads).add(read);"
+      to: "(activeRounds.isEmpty() ? nextRoundReads : activeRounds.getLast().reads).add(read);"
 
 - name: reply_for_any_round
   rule: A reply counts only for the round that asked
@@ -638,7 +606,7 @@
   test: scenario.ReplacementTest#countedBarrierReplyOfTheOldMachineIsDiscarded
   edits:
     - in: consensus.read.ReadBarrier
-      from: "endRound.discardReply(nodeId);"
+      from: "rounds.discardReplies(nodeId);"
       to: ""
 
 - name: superseded_namespace_reply_stays

@@ -89,7 +89,6 @@ public final class Replica {
     private final LeadershipTransfers transfers;
     private long nextTimersNanos;
     private long appliedIndexAtTimers;
-    private boolean hasSentMessages;
 
     /** Creates the replica of one process start. {@code incarnation} must be random and not 0. */
     public Replica(ReplicaConfig config, RecoveredState recovered, long incarnation, ReplicaPorts ports) {
@@ -324,8 +323,7 @@ public final class Replica {
         state.requestSync();
         state.getReports().setRoundTripNanos(peers.getRoundTrips().getMajorityNanos());
         state.getReports().publishView();
-        delayNanos = Math.min(delayNanos, reads.poll(nowNanos, hasSentMessages));
-        hasSentMessages = false;
+        delayNanos = Math.min(delayNanos, reads.poll(nowNanos));
         if (!hasApplyBacklog && !snapshots.isLoading()) {
             delayNanos = Math.min(delayNanos, freeing.runSliceIfDue());
         }
@@ -356,7 +354,6 @@ public final class Replica {
     }
 
     private Envelope createEnvelope(Message message) {
-        hasSentMessages = true;
         return new Envelope(
                 context.getNodeId(),
                 context.incarnation(),

@@ -103,15 +103,13 @@ final class BarrierRounds {
     /**
      * Sends the requests that are due, and passes each round that has its barrier to {@code consumer}.
      *
-     * @param hasSentMessages whether a request would share a packet with another message
      * @return the nanoseconds until the next request is due
      */
-    long poll(long nowNanos, boolean hasSentMessages, BiConsumer<EndBarrierRound, List<ReadSubmission>> consumer) {
+    long poll(long nowNanos, BiConsumer<EndBarrierRound, List<ReadSubmission>> consumer) {
         finishRounds(consumer);
         long delayNanos = Long.MAX_VALUE;
-        if (!nextRoundReads.isEmpty()
-                && activeRounds.size() < Integer.getInteger("relaymem.maxRounds", MAX_ROUND_COUNT)) {
-            delayNanos = policy.getStartDelayNanos(nowNanos, hasSentMessages);
+        if (!nextRoundReads.isEmpty() && activeRounds.size() < MAX_ROUND_COUNT) {
+            delayNanos = policy.getStartDelayNanos(nowNanos);
             if (delayNanos == 0) {
                 startRound(nowNanos);
                 finishRounds(consumer);

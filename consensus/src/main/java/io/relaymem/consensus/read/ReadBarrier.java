@@ -121,13 +121,8 @@ public final class ReadBarrier {
         }
     }
 
-    /**
-     * Allows the recalls that are ready and starts the next round.
-     *
-     * @param hasSentMessages whether this node has sent messages since the last call
-     * @return the nanoseconds until a timer is due
-     */
-    public long poll(long nowNanos, boolean hasSentMessages) {
+    /** Allows the recalls that are ready and starts the next round. Returns the nanoseconds until a timer is due. */
+    public long poll(long nowNanos) {
         if (isLoadingSnapshot.getAsBoolean()) {
             return Long.MAX_VALUE;
         }
@@ -143,8 +138,7 @@ public final class ReadBarrier {
                 || end.compareTo(checkedEnd) != 0) {
             allowFreshReads(end);
         }
-        long delayNanos =
-                rounds.poll(nowNanos, hasSentMessages, (round, reads) -> finishRound(round, reads, end, nowNanos));
+        long delayNanos = rounds.poll(nowNanos, (round, reads) -> finishRound(round, reads, end, nowNanos));
         if (blockedReads.isEmpty()) {
             rounds.forgetFinishedRounds();
         }
@@ -257,9 +251,7 @@ public final class ReadBarrier {
     /** A leader knows every commit of its epoch first, and those of earlier epochs once it has committed an entry. */
     private @Nullable Position findLeaderCommit() {
         Position committed = getCommittedPosition();
-        return state.isLeader(committed.layer())
-                        && committed.epoch() == state.getEpoch(committed.layer())
-                        && !Boolean.getBoolean("relaymem.noLeaderCommit")
+        return state.isLeader(committed.layer()) && committed.epoch() == state.getEpoch(committed.layer())
                 ? committed
                 : null;
     }

@@ -48,26 +48,17 @@ final class RoundPolicy {
         fastestNodeMask = firstMajorityMask;
     }
 
-    /** Returns the nanoseconds until the next round. One that shares a packet and a wake-up may start early. */
-    long getStartDelayNanos(long nowNanos, boolean hasSentMessages) {
+    long getStartDelayNanos(long nowNanos) {
         if (!hasConcurrentReads) {
             return 0;
         }
-        long intervalNanos = Math.max(
-                Long.getLong("relaymem.minInterval", MIN_INTERVAL_NANOS),
-                roundTrips.getMinMajorityNanos()
-                        / Integer.getInteger("relaymem.roundsPerRoundTrip", ROUNDS_PER_ROUND_TRIP));
-        long remainingNanos = lastStartNanos + intervalNanos - nowNanos;
-        return remainingNanos <= (hasSentMessages && !Boolean.getBoolean("relaymem.noSharing") ? intervalNanos / 2 : 0)
-                ? 0
-                : remainingNanos;
+        long intervalNanos = Math.max(MIN_INTERVAL_NANOS, roundTrips.getMinMajorityNanos() / ROUNDS_PER_ROUND_TRIP);
+        return Math.max(0, lastStartNanos + intervalNanos - nowNanos);
     }
 
     /** Returns the mask of the nodes to ask first. The leader's reply spares a recall the wait for a commit. */
     int selectNodes(int readCount) {
-        if (readCount >= MIN_BROADCAST_READ_COUNT
-                || roundTrips.getMinMajorityNanos()
-                        > Long.getLong("relaymem.maxFastRoundTrip", MAX_FAST_ROUND_TRIP_NANOS)) {
+        if (readCount >= MIN_BROADCAST_READ_COUNT || roundTrips.getMinMajorityNanos() > MAX_FAST_ROUND_TRIP_NANOS) {
             return ALL_NODES;
         }
         return fastestNodeMask | (1 << state.getLayer(state.getEnd().layer()).getLeaderId());

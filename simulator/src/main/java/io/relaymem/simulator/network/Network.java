@@ -27,8 +27,6 @@ public final class Network {
 
     private final long[][] lastArrivalNanos;
     private NetworkFaults faults = NetworkFaults.NONE;
-    private final long[][] lastSendNanos = new long[16][16];
-    public long packetCount;
 
     public Network(int machineCount, EventQueue events, SeededRandom random, Consumer<Packet> receiver) {
         this.events = events;
@@ -74,10 +72,6 @@ public final class Network {
     }
 
     public void sendMessage(int senderId, int receiverId, Envelope envelope) {
-        if (lastSendNanos[senderId][receiverId] != events.getNowNanos()) {
-            lastSendNanos[senderId][receiverId] = events.getNowNanos();
-            packetCount++;
-        }
         ByteBuffer bytes =
                 ByteBuffer.allocate(MessageCodec.getMaxEncodedSize(envelope)).order(ByteOrder.LITTLE_ENDIAN);
         MessageCodec.encode(envelope, bytes);

@@ -24,13 +24,19 @@ class ApplyBacklogTest extends Scenario {
                 "B and E have synced all writes",
                 () -> getState(B).getDurableEnd().equals(getState(A).getEnd())
                         && getState(E).getDurableEnd().equals(getState(A).getEnd()));
+        holdMessages(selectAppends(RAFT).to(E));
+        replies.releasePackets();
+        exchangeMessages();
 
-        // The replies to this recall's barrier commit all writes at once.
-        RecallAttempt recall = script.waitForAnswer(script.submitRecall(E));
+        // The leader's reply to this recall's barrier commits all writes at once.
+        Interceptor leaderReply =
+                holdMessages(MessageFilter.ofType(Message.BarrierReply.class).from(A));
+        RecallAttempt recall = script.submitRecall(E);
+        exchangeMessages();
+        leaderReply.releasePackets();
 
-        assertThat(recall.isServed()).isTrue();
+        assertThat(script.waitForAnswer(recall).isServed()).isTrue();
         assertThat(getState(E).getLayer(RAFT).getAppliedIndex())
                 .isEqualTo(getState(A).getEnd().index());
-        replies.stopIntercepting();
     }
 }

@@ -7,16 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.request.MigrationStep;
+import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.RecallAttempt;
 import io.relaymem.simulator.cluster.WriteAttempt;
 import io.relaymem.simulator.network.Interceptor;
 import io.relaymem.simulator.network.MessageFilter;
 import org.junit.jupiter.api.Test;
 
-/** What a node may conclude from the replies to a read barrier, without the leader. */
+/** What a node may conclude from the replies to a read barrier. */
 class BarrierCommitTest extends Scenario {
     @Test
-    void followerLearnsACommitWhileTheLeaderIsPaused() {
+    void followerDoesNotLearnACommitBeforeTheLeader() {
         script.enterRaftPhase(A);
         script.submitWrite(A);
         long index = getState(E).getEnd().index() + 1;
@@ -27,10 +28,92 @@ class BarrierCommitTest extends Scenario {
                         && getState(E).getEnd().index() == index);
         script.runOnly(C, D, E);
         exchangeMessages();
+
+        RecallAttempt recall = recallBriefly(E);
         assertThat(getState(E).getLayer(RAFT).getCommitIndex()).isLessThan(index);
 
+        script.allowElections();
+        assertThat(script.waitForAnswer(recall).isServed()).isTrue();
+    }
+
+    @Test
+    void followerLearnsACommitFromTheLeadersReply() {
+        script.enterRaftPhase(A);
+        holdCommitMessages();
+        script.commitWrite(A);
+
         assertThat(recallBriefly(E).isServed()).isTrue();
-        assertThat(getState(E).getLayer(RAFT).getAppliedIndex()).isEqualTo(index);
+    }
+
+    @Test
+    void recallDoesNotWaitForAWriteThatTheLeaderHasNotCommitted() {
+        script.enterRaftPhase(A);
+        holdMessages(MessageFilter.ofType(Message.AppendReply.class));
+        WriteAttempt write = script.submitWrite(A);
+        exchangeMessages();
+
+        assertThat(recallBriefly(E).isServed()).isTrue();
+        assertThat(recallBriefly(A).isServed()).isTrue();
+        assertThat(write.isCommitted()).isFalse();
+    }
+
+    @Test
+    void commitPositionOfADeposedLeaderIsNoBarrier() {
+        script.enterRaftPhase(A);
+        script.runOnly(C, D, E).electLeader(E, RAFT);
+        script.commitWrite(E);
+
+        assertThat(recallBesideTheOldLeaderA().isServed()).isFalse();
+    }
+
+    @Test
+    void commitPositionOfAFencedLeaseHolderIsNoBarrier() {
+        useSettings(LONG_LEASE);
+        script.enterShadowPhase(A, E);
+        script.runOnly(C, D, E).completeMigrationStep(E, MigrationStep.HANDOFF);
+        script.commitWrite(E);
+
+        assertThat(recallBesideTheOldLeaderA().isServed()).isFalse();
+    }
+
+    @Test
+    void commitPositionOfANewLeaderIsNoBarrier() {
+        script.enterRaftPhase(A);
+        holdCommitMessages();
+        script.runOnly(A, B, C).commitWrite(A);
+        holdMessages(selectAppends(RAFT));
+        script.runOnly(B, C, D, E).electLeader(B, RAFT);
+
+        assertThat(recallBriefly(D).isServed()).isFalse();
+    }
+
+    @Test
+    void repeatedRepliesOfOneNodeAreNoMajority() {
+        script.enterRaftPhase(A);
+        script.runOnly(A, B, C).commitWrite(A);
+        Interceptor replies = holdMessages(MessageFilter.ofType(Message.BarrierReply.class));
+        script.runOnly(D, E);
+        RecallAttempt recall = recallBriefly(E);
+
+        deliverHeldMessages(replies, E);
+        deliverHeldMessages(replies, E);
+
+        assertThat(recall.isServed()).isFalse();
+    }
+
+    @Test
+    void repliesToAnEarlierProcessAreNotCounted() {
+        script.enterRaftPhase(A);
+        Interceptor replies = holdMessages(MessageFilter.ofType(Message.BarrierReply.class));
+        recallBriefly(E);
+        script.runOnly(A, B, C).commitWrite(A);
+        script.runOnly(E);
+        getNode(E).restartProcess(CrashKind.PROCESS);
+        RecallAttempt recall = recallBriefly(E);
+
+        deliverHeldMessages(replies, E);
+
+        assertThat(recall.isServed()).isFalse();
     }
 
     @Test
@@ -146,6 +229,19 @@ class BarrierCommitTest extends Scenario {
                     getState(nodeId).getDurableEnd().equals(expectedEnd));
         }
         recallBriefly(nodeIds[0]);
+    }
+
+    private void holdCommitMessages() {
+        holdMessages(MessageFilter.ofType(
+                Message.Append.class, append -> append.entries().entryCount() == 0));
+    }
+
+    /** Recalls at B, which exchanges only barrier messages with A and with the new leader E. */
+    private RecallAttempt recallBesideTheOldLeaderA() {
+        holdMessages(packet ->
+                !(packet.message() instanceof Message.Barrier || packet.message() instanceof Message.BarrierReply));
+        script.runOnly(A, B, E);
+        return recallBriefly(B);
     }
 
     private WriteAttempt appendOnAAndB() {

@@ -141,8 +141,8 @@ class ClockTest extends Scenario {
         script.replicateLogs();
         Interceptor appends = holdMessages(selectAppends(Layer.RAFT).to(C));
         stepClocks(DAY_MS, ALL_NODES);
-        // With only two replies that acknowledge the entry, C cannot commit it by itself.
-        holdMessages(MessageFilter.ofType(Message.BarrierReply.class).from(D, E));
+        // Without the leader's reply, C cannot learn that the entry is committed.
+        holdMessages(MessageFilter.ofType(Message.BarrierReply.class).from(A));
         getNode(C).setDiskStalled(true);
         script.getNetwork()
                 .deliverPacket(appends.getPackets().stream()

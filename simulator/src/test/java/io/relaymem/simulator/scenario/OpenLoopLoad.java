@@ -8,7 +8,6 @@ import io.relaymem.consensus.message.Message;
 import io.relaymem.simulator.cluster.Attempt;
 import io.relaymem.simulator.cluster.ClusterObserver;
 import io.relaymem.simulator.cluster.RecallAttempt;
-import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.simulator.cluster.WriteAttempt;
 import io.relaymem.simulator.event.EventQueue;
 import io.relaymem.simulator.model.Requests;
@@ -26,7 +25,6 @@ final class OpenLoopLoad implements ClusterObserver {
     final List<Long> recallNanos = new ArrayList<>();
     final List<Long> writeNanos = new ArrayList<>();
     long barrierMessageCount;
-    long pollCount;
 
     private final Script script;
     private final EventQueue events;
@@ -57,11 +55,6 @@ final class OpenLoopLoad implements ClusterObserver {
         if (packet.message() instanceof Message.Barrier || packet.message() instanceof Message.BarrierReply) {
             barrierMessageCount++;
         }
-    }
-
-    @Override
-    public void onPolled(SimulatedNode node) {
-        pollCount++;
     }
 
     /** Sends writes to {@code leaderId} and recalls to random nodes. All of them must succeed. */

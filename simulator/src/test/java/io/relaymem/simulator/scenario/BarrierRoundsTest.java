@@ -1,0 +1,72 @@
+package io.relaymem.simulator.scenario;
+
+import static io.relaymem.simulator.event.EventQueue.MICROSECOND;
+import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
+import static io.relaymem.simulator.scenario.OpenLoopLoad.getPercentile;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.relaymem.consensus.message.Message;
+import io.relaymem.simulator.cluster.RecallAttempt;
+import io.relaymem.simulator.network.MessageFilter;
+import org.junit.jupiter.api.Test;
+
+/** The latency and the messages of barrier rounds, in simulated time. */
+class BarrierRoundsTest extends Scenario {
+    @Test
+    void barrierTakesOneRoundTripOnASlowNetworkAlsoForHotNamespaces() {
+        script.enterRaftPhase(A);
+        OpenLoopLoad load = new OpenLoopLoad(script, 10 * MILLISECOND);
+
+        load.runRequests(A, 3_500, 3_000);
+
+        assertThat(getPercentile(load.recallNanos, 50)).isBetween(10 * MILLISECOND, 10_500 * MICROSECOND);
+        assertThat(getPercentile(load.recallNanos, 99)).isLessThan(11_500 * MICROSECOND);
+        assertThat(getPercentile(load.writeNanos, 99)).isLessThan(12 * MILLISECOND);
+    }
+
+    @Test
+    void smallRoundAsksOnlyAMajorityOnAFastNetwork() {
+        script.enterRaftPhase(A);
+        OpenLoopLoad load = new OpenLoopLoad(script, 0);
+
+        load.runRequests(A, 3_500, 1_000);
+
+        assertThat((double) load.barrierMessageCount / load.recallNanos.size()).isBetween(3.5, 4.2);
+    }
+
+    @Test
+    void concurrentRecallsShareRoundsOnAFastNetwork() {
+        script.enterRaftPhase(A);
+        OpenLoopLoad load = new OpenLoopLoad(script, 0);
+
+        load.runRequests(A, 100_000, 3_000);
+
+        assertThat((double) load.barrierMessageCount / load.recallNanos.size()).isLessThan(1.3);
+    }
+
+    @Test
+    void sequentialRecallsDoNotWaitForTheInterval() {
+        script.enterRaftPhase(A);
+
+        assertThat(timeSequentialRecalls(100)).isLessThan(100 * 300 * MICROSECOND);
+    }
+
+    @Test
+    void silentPeerDelaysOneRecallBriefly() {
+        script.enterRaftPhase(A);
+        timeSequentialRecalls(20);
+        holdMessages(MessageFilter.ofType(Message.Barrier.class).to(A));
+
+        assertThat(timeSequentialRecalls(1)).isBetween(MILLISECOND, 2 * MILLISECOND);
+        assertThat(timeSequentialRecalls(10)).isLessThan(4 * MILLISECOND);
+    }
+
+    private long timeSequentialRecalls(int recallCount) {
+        long startNanos = script.getCluster().getEvents().getNowNanos();
+        for (int count = 0; count < recallCount; count++) {
+            RecallAttempt recall = script.waitForAnswer(script.submitRecall(E));
+            assertThat(recall.isServed()).isTrue();
+        }
+        return script.getCluster().getEvents().getNowNanos() - startNanos;
+    }
+}

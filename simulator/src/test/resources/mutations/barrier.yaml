@@ -1,0 +1,89 @@
+# Each entry removes one rule of the barrier's rounds; see journal/barrier-rounds.md.
+
+- name: leader_commit_of_any_epoch
+  rule: The leader's commit position is a barrier only if a majority holds no entry of a later epoch
+  test: scenario.BarrierCommitTest#commitPositionOfADeposedLeaderIsNoBarrier
+  edits:
+    - in: consensus.read.EndBarrierRound
+      from: "&& commit.epoch() == majorityEnd.epoch()"
+      to: ""
+
+- name: leader_commit_of_any_layer
+  rule: The lease holder's commit position is a barrier only if a majority holds no fence
+  test: scenario.BarrierCommitTest#commitPositionOfAFencedLeaseHolderIsNoBarrier
+  edits:
+    - in: consensus.read.EndBarrierRound
+      from: "&& commit.layer() == majorityEnd.layer()"
+      to: ""
+
+- name: new_leader_replies_old_commit
+  rule: A leader replies its commit position only once that is in its own epoch
+  test: scenario.BarrierCommitTest#commitPositionOfANewLeaderIsNoBarrier
+  edits:
+    - in: consensus.read.ReadBarrier
+      from: "&& committed.epoch() == state.getEpoch(committed.layer())"
+      to: ""
+
+- name: follower_replies_commit
+  rule: Only a leader replies its commit position
+  test: scenario.RecallTest#followerThatHoldsAnUnappliedWriteWaitsForIt
+  edits:
+    - in: consensus.read.ReadBarrier
+      from: "state.isLeader(committed.layer())"
+      to: "true"
+
+- name: barrier_reply_counts_twice
+  rule: A node's reply counts once in a round
+  test: scenario.BarrierCommitTest#repeatedRepliesOfOneNodeAreNoMajority
+  edits:
+    - in: consensus.read.EndBarrierRound
+      from: "&& (getReporterMask() & (1 << nodeId)) == 0"
+      to: ""
+
+- name: round_ids_repeat_after_restart
+  rule: A reply to an earlier process counts for no round
+  test: scenario.BarrierCommitTest#repliesToAnEarlierProcessAreNotCounted
+  edits:
+    - in: consensus.read.BarrierRounds
+      from: "context.ports().random().nextLong()"
+      to: "0"
+
+- name: leader_commit_is_ignored
+  rule: A recall does not wait for a write that the leader has not committed
+  test: scenario.BarrierCommitTest#recallDoesNotWaitForAWriteThatTheLeaderHasNotCommitted
+  edits:
+    - in: consensus.read.EndBarrierRound
+      from: "return commit;"
+      to: "return majorityEnd;"
+
+- name: one_round_in_flight
+  rule: Rounds overlap on a slow network
+  test: scenario.BarrierRoundsTest#barrierTakesOneRoundTripOnASlowNetworkAlsoForHotNamespaces
+  edits:
+    - in: consensus.read.BarrierRounds
+      from: "activeRounds.size() < MAX_ROUND_COUNT"
+      to: "activeRounds.isEmpty()"
+
+- name: rounds_are_not_spaced
+  rule: Concurrent recalls wait for the interval between rounds
+  test: scenario.BarrierRoundsTest#concurrentRecallsShareRoundsOnAFastNetwork
+  edits:
+    - in: consensus.read.RoundPolicy
+      from: "hasConcurrentReads = hasActiveRound;"
+      to: ""
+
+- name: sequential_recalls_are_spaced
+  rule: A recall that finds no round in flight starts one at once
+  test: scenario.BarrierRoundsTest#sequentialRecallsDoNotWaitForTheInterval
+  edits:
+    - in: consensus.read.RoundPolicy
+      from: "hasConcurrentReads = hasActiveRound;"
+      to: "hasConcurrentReads = lastStartNanos != 0;"
+
+- name: silent_peer_waits_for_a_heartbeat
+  rule: A round that asked only a majority soon asks the other nodes
+  test: scenario.BarrierRoundsTest#silentPeerDelaysOneRecallBriefly
+  edits:
+    - in: consensus.read.RoundPolicy
+      from: "Math.min(timeoutNanos, heartbeatNanos)"
+      to: "heartbeatNanos"
