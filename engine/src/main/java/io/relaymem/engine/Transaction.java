@@ -44,6 +44,11 @@ final class Transaction {
                 expiresAtMs = MemoryRecord.getExpiresAtMs(storedRecord);
             }
         }
+
+        void markAbsent() {
+            version = 0;
+            body = null;
+        }
     }
 
     private final EngineState state;
@@ -126,8 +131,7 @@ final class Transaction {
             stageContent(memory, mutation);
             count++;
         } else if (memory.version != 0) {
-            memory.version = 0;
-            memory.body = null;
+            memory.markAbsent();
             count++;
         }
         return WriteStatus.OK;
@@ -161,6 +165,9 @@ final class Transaction {
         }
         stageTimes(memory, mutation);
         memory.version = index;
+        if (memory.expiresAtMs <= timestampMs && mutation.times().expiresAtMs() != MemoryTimes.NOT_GIVEN) {
+            memory.markAbsent();
+        }
     }
 
     private void stageTimes(StagedMemory memory, Mutation mutation) {
@@ -168,9 +175,7 @@ final class Transaction {
         if (mutation.hasTtl()) {
             memory.expiresAtMs = timestampMs + Math.min(mutation.ttlMs(), MemoryRecord.NO_EXPIRY - 1 - timestampMs);
         } else if (given.expiresAtMs() != MemoryTimes.NOT_GIVEN) {
-            // The store requires that a new record has not expired yet.
-            memory.expiresAtMs =
-                    Math.max(given.expiresAtMs() - state.getWallOffset().getOffsetMs(), timestampMs + 1);
+            memory.expiresAtMs = given.expiresAtMs() - state.getWallOffset().getOffsetMs();
         }
         if (given.createdAtMs() != MemoryTimes.NOT_GIVEN) {
             memory.createdAtMs = given.createdAtMs();

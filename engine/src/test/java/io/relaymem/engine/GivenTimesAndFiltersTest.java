@@ -108,12 +108,22 @@ final class GivenTimesAndFiltersTest {
                 .containsExactly(Limits.MAX_TIME_MS, 0L, Limits.MAX_TIME_MS);
     }
 
-    @Test
-    void memoryWithAPastExpiryTimeExpiresAtOnce() {
-        rememberWithTimes("m", MemoryTimes.NONE.withExpiresAtMs(driver.nowMs - 5));
-        applyExpiryAfterOneMs();
+    @ParameterizedTest
+    @ValueSource(longs = {0, 5})
+    void memoryWithAPastExpiryTimeExpiresAtOnce(long ageMs) {
+        rememberWithTimes("m", MemoryTimes.NONE);
+        rememberWithTimes("m", MemoryTimes.NONE.withExpiresAtMs(driver.nowMs - ageMs));
 
         assertThat(driver.listAll("n", 10)).isEmpty();
+        assertThat(driver.engine.getStatistics().logicalBytes()).isZero();
+        assertThat(driver.applyOperations("n", createTtlUpdate("m"))).isEqualTo(WriteStatus.NOT_FOUND);
+    }
+
+    @Test
+    void batchCannotReviveAMemoryWithAPastExpiryTime() {
+        Operation expired = createRememberWithTimes("m", MemoryTimes.NONE.withExpiresAtMs(driver.nowMs - 5));
+
+        assertThat(driver.applyOperations("n", expired, createTtlUpdate("m"))).isEqualTo(WriteStatus.NOT_FOUND);
     }
 
     private void applyExpiryAfterOneMs() {
@@ -122,17 +132,24 @@ final class GivenTimesAndFiltersTest {
     }
 
     private void rememberWithTimes(String id, MemoryTimes times) {
-        driver.applyOperations(
-                "n",
-                new Operation.Remember(
-                        toBytes(id),
-                        toBytes(""),
-                        Requests.toTags("t"),
-                        null,
-                        toBytes("{\"a\":[2]}"),
-                        Operation.NO_TTL,
-                        Operation.ANY_VERSION,
-                        times));
+        driver.applyOperations("n", createRememberWithTimes(id, times));
+    }
+
+    private static Operation createTtlUpdate(String id) {
+        return new Operation.Update(
+                toBytes(id), null, null, null, null, 60_000, Operation.ANY_VERSION, MemoryTimes.NONE);
+    }
+
+    private static Operation createRememberWithTimes(String id, MemoryTimes times) {
+        return new Operation.Remember(
+                toBytes(id),
+                toBytes(""),
+                Requests.toTags("t"),
+                null,
+                toBytes("{\"a\":[2]}"),
+                Operation.NO_TTL,
+                Operation.ANY_VERSION,
+                times);
     }
 
     private static Operation createForgetByTag(String tag) {

@@ -169,7 +169,10 @@ final class ReferenceEngine {
                         nowMs);
             }
             case Operation.Update update -> {
-                memories.compute(toText(update.id()), (_, stored) -> updateMemory(stored, update, index, nowMs));
+                boolean isExpired = selectTime(update.times().expiresAtMs(), Long.MAX_VALUE) <= nowMs;
+                memories.compute(
+                        toText(update.id()),
+                        (_, stored) -> isExpired ? null : updateMemory(stored, update, index, nowMs));
                 return 1;
             }
             case Operation.Forget forget -> memories.remove(toText(forget.id()));
@@ -198,7 +201,7 @@ final class ReferenceEngine {
                 selectTime(update.times().createdAtMs(), stored.createdAtMs()),
                 selectTime(update.times().updatedAtMs(), nowMs),
                 update.ttlMs() == Operation.NO_TTL
-                        ? Math.max(nowMs + 1, selectTime(update.times().expiresAtMs(), stored.expiresAtMs()))
+                        ? selectTime(update.times().expiresAtMs(), stored.expiresAtMs())
                         : nowMs + update.ttlMs());
     }
 
