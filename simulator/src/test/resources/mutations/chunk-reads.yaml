@@ -13,3 +13,35 @@
     - in: consensus.snapshot.ChunkServer
       from: "pendingReads.remove(read);"
       to: ""
+
+- name: chunk_reads_precede_snapshot_blocks
+  rule: While a source writes a snapshot, its store has one chunk read at a time
+  test: scenario.SlowDownloadTest#repeatedWindowsOfRequestsTakeAtMostHalfOfTheSnapshotThread
+  edits:
+    - in: consensus.snapshot.ChunkServer
+      from: "!isStoreBusy.getAsBoolean()"
+      to: "true"
+
+- name: failed_download_restarts_at_once
+  rule: A node that could not store a snapshot pauses for longer than its source waits for it
+  test: scenario.SlowDownloadTest#followerWithAFullDiskDoesNotPreventABackupOfTheSource
+  edits:
+    - in: consensus.snapshot.Snapshots
+      from: "if (state.hasDiskFault())"
+      to: "if (false)"
+
+- name: timeout_repeats_chunk_request
+  rule: Only the reply to a loss probe shows that a chunk is lost
+  test: scenario.SlowDownloadTest#slowLinkCarriesEachChunkOnce(int)
+  edits:
+    - in: consensus.snapshot.ChunkDownload
+      from: "requestChunk(probeOffset);"
+      to: "requestChunk(receivedBytes);"
+
+- name: offering_source_counts_as_silent
+  rule: A download continues while its source repeats the offer
+  test: scenario.SlowDownloadTest#slowLinkCarriesEachChunkOnce(int)
+  edits:
+    - in: consensus.snapshot.Snapshots
+      from: "download.onOffer(nodeId, snapshot);"
+      to: ""

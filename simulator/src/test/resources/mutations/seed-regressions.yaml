@@ -25,12 +25,12 @@
       to: "false"
 
 - name: one_chunk_per_timeout
-  rule: After a timeout, each chunk reply repeats the next request
+  rule: The reply to a loss probe repeats every lost request
   test: scenario.LostChunksTest#lostWindowOfChunksCostsOneTimeout
   edits:
     - in: consensus.snapshot.ChunkDownload
-      from: "suspectBytes = requestedBytes;"
-      to: ""
+      from: "probedBytes = requestedBytes;"
+      to: "probedBytes = receivedBytes + 1;"
 
 - name: completeness_by_entry_epoch
   rule: The completeness check uses the epoch in which an entry committed

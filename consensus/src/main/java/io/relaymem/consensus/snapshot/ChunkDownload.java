@@ -7,7 +7,12 @@ import io.relaymem.consensus.state.ReplicaState;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Receives and stores one snapshot's stream. A window of requests keeps both disks and the network busy at once. */
+/**
+ * Receives and stores one snapshot's stream. A window of requests keeps both disks and the network busy at once.
+ *
+ * <p>A timeout cannot distinguish a lost chunk from a slow link, so it only sends a loss probe: a request beyond the end of
+ * the stream. The source answers in order, so a chunk that the probe's empty reply overtakes is lost.
+ */
 final class ChunkDownload {
     /** Receives the one result of a download. */
     interface Listener {
@@ -30,11 +35,14 @@ final class ChunkDownload {
     private long receivedBytes;
     private long storedBytes;
 
-    /** The requests below this offset preceded a timeout, so they may all be lost. */
-    private long suspectBytes;
+    /** The offset that identifies the latest loss probe. */
+    private long probeOffset;
 
-    private long progressNanos;
-    private long retransmissionNanos;
+    /** The requests below this offset preceded the unanswered loss probe. */
+    private long probedBytes;
+
+    private long sourceContactNanos;
+    private long requestNanos;
     private boolean failed;
 
     ChunkDownload(ReplicaState state, int sourceId, SnapshotDescriptor snapshot, Listener listener) {
@@ -44,6 +52,7 @@ final class ChunkDownload {
         this.sourceId = sourceId;
         this.listener = listener;
         this.chunkBytes = context.getLimits().batchBytes();
+        this.probeOffset = snapshot.byteCount();
     }
 
     long getReceivedBytes() {
@@ -61,12 +70,12 @@ final class ChunkDownload {
 
     /** Requests the chunks that fit the window. */
     void requestChunks() {
-        progressNanos = context.getNowNanos();
-        retransmissionNanos = progressNanos;
+        sourceContactNanos = context.getNowNanos();
+        requestNanos = sourceContactNanos;
         long windowEnd = Math.min(
                 snapshot.byteCount(), storedBytes + 2 * context.getLimits().inFlightBytes());
         for (; requestedBytes < windowEnd; requestedBytes += chunkBytes) {
-            context.send(sourceId, new Message.ChunkRequest(snapshot.id(), requestedBytes));
+            requestChunk(requestedBytes);
         }
     }
 
@@ -74,22 +83,33 @@ final class ChunkDownload {
         if (!isAwaitingSource()) {
             return;
         }
-        if (nowNanos - progressNanos > 2 * context.getTimeouts().getContactNanos()) {
+        if (nowNanos - sourceContactNanos > 2 * context.getTimeouts().getContactNanos()) {
             failDownload("the source is silent");
-        } else if (nowNanos - retransmissionNanos > 2 * context.getTimeouts().heartbeatNanos()) {
-            // Only one, because on a slow network the others are merely late.
-            retransmissionNanos = nowNanos;
-            suspectBytes = requestedBytes;
-            context.send(sourceId, new Message.ChunkRequest(snapshot.id(), receivedBytes));
+        } else if (nowNanos - requestNanos > 2 * context.getTimeouts().heartbeatNanos()) {
+            if (probedBytes <= receivedBytes) {
+                probeOffset++;
+                probedBytes = requestedBytes;
+            }
+            requestChunk(probeOffset);
+        }
+    }
+
+    /** A source that repeats its offer is not silent, however long one chunk takes. */
+    void onOffer(int nodeId, SnapshotDescriptor offered) {
+        if (nodeId == sourceId && offered.id() == snapshot.id()) {
+            sourceContactNanos = context.getNowNanos();
         }
     }
 
     void onChunkReply(Message.ChunkReply reply) {
+        if (reply.snapshotId() != snapshot.id()) {
+            return;
+        }
         long offset = reply.offset();
-        if (reply.snapshotId() != snapshot.id()
-                || offset < receivedBytes
-                || offset >= requestedBytes
-                || offset % chunkBytes != 0) {
+        if (offset == probeOffset) {
+            requestLostChunks();
+        }
+        if (offset < receivedBytes || offset >= Math.min(requestedBytes, snapshot.byteCount()) || offset % chunkBytes != 0) {
             return;
         }
         if (reply.bytes().length != Math.min(chunkBytes, snapshot.byteCount() - offset)) {
@@ -104,9 +124,20 @@ final class ChunkDownload {
                     .writeChunk(snapshot, receivedBytes, chunk, stored -> onChunkStored(endOffset, stored));
             receivedBytes = endOffset;
         }
-        if (offset < receivedBytes && receivedBytes < suspectBytes) {
-            context.send(sourceId, new Message.ChunkRequest(snapshot.id(), receivedBytes));
+    }
+
+    private void requestLostChunks() {
+        for (long offset = receivedBytes; offset < Math.min(probedBytes, snapshot.byteCount()); offset += chunkBytes) {
+            if (!earlyChunks.containsKey(offset)) {
+                requestChunk(offset);
+            }
         }
+        probedBytes = 0;
+    }
+
+    private void requestChunk(long offset) {
+        requestNanos = context.getNowNanos();
+        context.send(sourceId, new Message.ChunkRequest(snapshot.id(), offset));
     }
 
     private void onChunkStored(long endOffset, boolean stored) {

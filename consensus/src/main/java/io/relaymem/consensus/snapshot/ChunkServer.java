@@ -1,5 +1,8 @@
 package io.relaymem.consensus.snapshot;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.BooleanSupplier;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.port.SnapshotStore;
@@ -21,13 +24,21 @@ final class ChunkServer {
     private record PendingRead(int nodeId, Message.ChunkRequest request) {}
 
     private final Set<PendingRead> pendingReads = new HashSet<>();
+
+    /** The pending reads that the store has not received yet. Replies must keep the order of the requests. */
+    private final Deque<PendingRead> queuedReads = new ArrayDeque<>();
+
+    private final BooleanSupplier isStoreBusy;
     private final ReplicaContext context;
     private final SnapshotReads reads;
     private final SnapshotStore store;
+    private int runningReadCount;
     private long transferEndNanos;
     private long backupEndNanos;
 
-    ChunkServer(ReplicaState state) {
+    /** {@code isStoreBusy} tells whether this node writes or loads a snapshot. */
+    ChunkServer(ReplicaState state, BooleanSupplier isStoreBusy) {
+        this.isStoreBusy = isStoreBusy;
         this.context = state.getContext();
         this.reads = state.getSnapshotReads();
         this.store = context.ports().snapshots();
@@ -50,13 +61,29 @@ final class ChunkServer {
         if (!pendingReads.add(read)) {
             return;
         }
+        queuedReads.add(read);
+        startQueuedReads();
+    }
+
+    /** The store has one queue, so each block of a snapshot would otherwise wait for the whole window of every peer. */
+    private void startQueuedReads() {
+        while (!queuedReads.isEmpty() && (runningReadCount == 0 || !isStoreBusy.getAsBoolean())) {
+            startRead(queuedReads.remove());
+        }
+    }
+
+    private void startRead(PendingRead read) {
+        Message.ChunkRequest request = read.request();
+        runningReadCount++;
         reads.onReadStarted();
         store.readChunk(
                 request.snapshotId(), request.offset(), context.getLimits().batchBytes(), bytes -> {
                     pendingReads.remove(read);
+                    runningReadCount--;
                     reads.onReadFinished();
                     byte[] chunk = bytes == null ? new byte[0] : bytes;
-                    context.send(nodeId, new Message.ChunkReply(request.snapshotId(), request.offset(), chunk));
+                    context.send(read.nodeId(), new Message.ChunkReply(request.snapshotId(), request.offset(), chunk));
+                    startQueuedReads();
                 });
     }
 

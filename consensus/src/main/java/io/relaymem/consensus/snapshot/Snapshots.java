@@ -61,7 +61,7 @@ public final class Snapshots implements StorageCommands {
         this.logBudget = new LogBudget(state, peers);
         this.compactor = new LogCompactor(state);
         this.compaction = new FileCompaction(state);
-        this.server = new ChunkServer(state);
+        this.server = new ChunkServer(state, () -> activity != Activity.IDLE);
         this.latest = latest;
         this.installListener = installListener;
         this.retryNanos = context.getNowNanos();
@@ -98,8 +98,15 @@ public final class Snapshots implements StorageCommands {
 
     /** Starts to download {@code snapshot}. The caller has checked the sender's epoch or round. */
     public void onOffer(int nodeId, SnapshotDescriptor snapshot) {
+        if (download != null) {
+            download.onOffer(nodeId, snapshot);
+        }
         if (activity != Activity.IDLE
                 || applied.getPosition().isAtLeast(snapshot.metadata().position())) {
+            return;
+        }
+        if (state.hasDiskFault()) {
+            // The source postpones its snapshots, backups and compactions for as long as failing downloads follow each other.
             return;
         }
         if (state.hasApplyBacklog()) {

@@ -32,15 +32,11 @@ class LostChunksTest extends Scenario {
         Interceptor requests = holdMessages(requestFilter);
         Interceptor replies =
                 holdMessages(MessageFilter.ofType(Message.ChunkReply.class).to(E));
-        script.runAll()
-                .runUntil(
-                        "the request for offset 0 is retransmitted",
-                        () -> requests.getPackets().stream()
-                                        .filter(packet -> ((Message.ChunkRequest) packet.message()).offset() == 0)
-                                        .count()
-                                > 1);
+        script.runAll().runUntil("E requests chunks", requests::hasPackets);
+        exchangeMessages();
 
         getNode(A).setDiskStalled(true);
+        requests.getPackets().forEach(script.getNetwork()::deliverPacket);
         requests.releasePackets();
         exchangeMessages();
         holdMessages(requestFilter);
