@@ -109,7 +109,9 @@ final class ChunkDownload {
         if (offset == probeOffset) {
             requestLostChunks();
         }
-        if (offset < receivedBytes || offset >= Math.min(requestedBytes, snapshot.byteCount()) || offset % chunkBytes != 0) {
+        if (offset < receivedBytes
+                || offset >= Math.min(requestedBytes, snapshot.byteCount())
+                || offset % chunkBytes != 0) {
             return;
         }
         if (reply.bytes().length != Math.min(chunkBytes, snapshot.byteCount() - offset)) {

@@ -106,7 +106,8 @@ public final class Snapshots implements StorageCommands {
             return;
         }
         if (state.hasDiskFault()) {
-            // The source postpones its snapshots, backups and compactions for as long as failing downloads follow each other.
+            // The source postpones its snapshots, backups and compactions for as long as failing downloads follow each
+            // other.
             return;
         }
         if (state.hasApplyBacklog()) {

@@ -112,6 +112,9 @@ final class PeerConnection extends ByteToMessageDecoder {
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+        if (authenticated) {
+            Objects.requireNonNull(link).onBytesReceived();
+        }
         try {
             while (input.readableBytes() >= Integer.BYTES) {
                 int length = input.getIntLE(input.readerIndex());

@@ -89,9 +89,13 @@ final class PeerLink {
         }
     }
 
+    /** A part of a frame also ends the silence, because on a slow link one frame can take many ticks. */
+    void onBytesReceived() {
+        silentTickCount = 0;
+    }
+
     /** Throws {@link IllegalArgumentException} if {@code frame} is malformed or names another sender. */
     void receiveFrame(ByteBuffer frame) {
-        silentTickCount = 0;
         if (!frame.hasRemaining()) {
             return;
         }

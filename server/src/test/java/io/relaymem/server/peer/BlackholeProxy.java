@@ -8,13 +8,15 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
 
-/** A TCP proxy whose open connections can be made to discard all bytes, while new connections work. */
+/** A TCP proxy whose open connections can be made to discard all bytes while new connections work, or to be slow. */
 final class BlackholeProxy implements AutoCloseable {
     private final ServerSocket listener =
             new ServerSocket(TestConfigs.findFreePort(), 50, InetAddress.getLoopbackAddress());
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
     private final List<Socket> silencedSockets = new CopyOnWriteArrayList<>();
+    private volatile long nanosPerByte;
 
     BlackholeProxy(int targetPort) throws IOException {
         Thread.startVirtualThread(() -> acceptConnections(targetPort));
@@ -22,6 +24,10 @@ final class BlackholeProxy implements AutoCloseable {
 
     int getPort() {
         return listener.getLocalPort();
+    }
+
+    void limitRate(int bytesPerSecond) {
+        nanosPerByte = 1_000_000_000 / bytesPerSecond;
     }
 
     void silenceOpenConnections() {
@@ -55,6 +61,7 @@ final class BlackholeProxy implements AutoCloseable {
         try {
             InputStream input = source.getInputStream();
             for (int length = input.read(buffer); length >= 0; length = input.read(buffer)) {
+                LockSupport.parkNanos(length * nanosPerByte);
                 if (!silencedSockets.contains(source)) {
                     target.getOutputStream().write(buffer, 0, length);
                 }

@@ -103,13 +103,23 @@ class PeerTransportTest {
     void replacesASilentConnectionWithoutReportingADisconnection() throws Exception {
         try (BlackholeProxy proxy = new BlackholeProxy(configs.get(0).getNode(1).peerPort())) {
             Endpoint first = new Endpoint(configs.get(0));
-            Endpoint second = new Endpoint(editSecondConfig(text ->
-                    text.replace("[ ]", "[{\"id\":1,\"host\":\"127.0.0.1\",\"port\":" + proxy.getPort() + "}]")));
+            Endpoint second = connectThrough(proxy);
             assertDelivery(first, second);
             proxy.silenceOpenConnections();
             assertDelivery(second, first);
             assertThat(first.disconnections).isEmpty();
             assertThat(second.disconnections).isEmpty();
+        }
+    }
+
+    @Test
+    void keepsAConnectionOnWhichOneFrameTakesFourSeconds() throws Exception {
+        try (BlackholeProxy proxy = new BlackholeProxy(configs.get(0).getNode(1).peerPort())) {
+            Endpoint first = new Endpoint(configs.get(0));
+            Endpoint second = connectThrough(proxy);
+            proxy.limitRate(64 << 10);
+            Message received = first.deliverTo(second, new Message.ChunkReply(1, 0, new byte[256 << 10]));
+            assertThat(((Message.ChunkReply) received).bytes()).hasSize(256 << 10);
         }
     }
 
@@ -139,6 +149,11 @@ class PeerTransportTest {
         second.sendAs(1, 1, new Message.DigestReport(1, 2));
         assertThat(takeNext(log.getMessages())).contains("node 2 sent a message as node 1");
         assertThat(first.messages).isEmpty();
+    }
+
+    private Endpoint connectThrough(BlackholeProxy proxy) throws Exception {
+        return new Endpoint(editSecondConfig(
+                text -> text.replace("[ ]", "[{\"id\":1,\"host\":\"127.0.0.1\",\"port\":" + proxy.getPort() + "}]")));
     }
 
     private NodeConfig editSecondConfig(UnaryOperator<String> edit) throws IOException {

@@ -27,7 +27,12 @@ class SlowDownloadTest extends Scenario {
     @BeforeEach
     void commitWritesWithoutNodeE() {
         useSettings(FREQUENT_SNAPSHOTS.withLogLimits(new LogLimits(
-                4096, CHUNK_BYTES, 1 << 16, 1 << 20, 64, FREQUENT_SNAPSHOTS.logLimits().snapshots())));
+                4096,
+                CHUNK_BYTES,
+                1 << 16,
+                1 << 20,
+                64,
+                FREQUENT_SNAPSHOTS.logLimits().snapshots())));
         script.enterRaftPhase(A);
         script.runOnly(A, B, C, D);
         commitWrites(A, 50);
@@ -77,7 +82,8 @@ class SlowDownloadTest extends Scenario {
     void repeatedWindowsOfRequestsTakeAtMostHalfOfTheSnapshotThread() {
         List<Event> eventsOfA = recordEvents(A);
         Interceptor requests = holdMessages(MessageFilter.ofType(Message.ChunkRequest.class));
-        script.runAll().runUntil("E requests 20 chunks", () -> requests.getPackets().size() >= 20);
+        script.runAll()
+                .runUntil("E requests 20 chunks", () -> requests.getPackets().size() >= 20);
         script.runOnly(A, B, C, D);
 
         int undisturbedMs = measureSnapshotMs(eventsOfA, List.of());
