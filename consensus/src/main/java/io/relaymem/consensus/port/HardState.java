@@ -4,6 +4,7 @@ import io.relaymem.consensus.config.DiskGenerations;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.view.DiskStatus;
+import java.util.function.Consumer;
 
 /** The durable state of a node apart from its logs. {@code votedFor} is 0 if the node has not voted in the term. */
 public record HardState(
@@ -39,57 +40,25 @@ public record HardState(
     /** Returns this state in a higher {@code epoch} of {@code layer}. A new Raft term has no vote. */
     public HardState withEpoch(Layer layer, long epoch) {
         return layer == Layer.LEGACY
-                ? new HardState(
-                        epoch,
-                        raftTerm,
-                        votedFor,
-                        votedIncarnation,
-                        sealed,
-                        legacyStatus,
-                        raftStatus,
-                        generations,
-                        diskGenerations)
-                : new HardState(
-                        legacyEpoch, epoch, 0, 0, sealed, legacyStatus, raftStatus, generations, diskGenerations);
+                ? copyWith(copy -> copy.legacyEpoch = epoch)
+                : copyWith(copy -> copy.raftTerm = epoch).withVote(0, 0);
     }
 
     public HardState withVote(int nodeId, long incarnation) {
-        return new HardState(
-                legacyEpoch,
-                raftTerm,
-                nodeId,
-                incarnation,
-                sealed,
-                legacyStatus,
-                raftStatus,
-                generations,
-                diskGenerations);
+        return copyWith(copy -> {
+            copy.votedFor = nodeId;
+            copy.votedIncarnation = incarnation;
+        });
     }
 
     public HardState withSeal() {
-        return new HardState(
-                legacyEpoch,
-                raftTerm,
-                votedFor,
-                votedIncarnation,
-                true,
-                legacyStatus,
-                raftStatus,
-                generations,
-                diskGenerations);
+        return copyWith(copy -> copy.sealed = true);
     }
 
     public HardState withStatus(Layer layer, DiskStatus status) {
-        return new HardState(
-                legacyEpoch,
-                raftTerm,
-                votedFor,
-                votedIncarnation,
-                sealed,
-                layer == Layer.LEGACY ? status : legacyStatus,
-                layer == Layer.RAFT ? status : raftStatus,
-                generations,
-                diskGenerations);
+        return layer == Layer.LEGACY
+                ? copyWith(copy -> copy.legacyStatus = status)
+                : copyWith(copy -> copy.raftStatus = status);
     }
 
     /** Returns this state with the status of each layer lowered to {@code limit}, if it is higher. */
@@ -99,29 +68,42 @@ public record HardState(
     }
 
     public HardState withDiskGeneration(int nodeId, long generation) {
-        DiskGenerations changed = diskGenerations.withGeneration(nodeId, generation);
-        return new HardState(
-                legacyEpoch,
-                raftTerm,
-                votedFor,
-                votedIncarnation,
-                sealed,
-                legacyStatus,
-                raftStatus,
-                generations,
-                changed);
+        return copyWith(copy -> copy.diskGenerations = diskGenerations.withGeneration(nodeId, generation));
     }
 
     public HardState withGenerations(Generations value) {
-        return new HardState(
-                legacyEpoch,
-                raftTerm,
-                votedFor,
-                votedIncarnation,
-                sealed,
-                legacyStatus,
-                raftStatus,
-                value,
-                diskGenerations);
+        return copyWith(copy -> copy.generations = value);
+    }
+
+    private HardState copyWith(Consumer<Builder> change) {
+        Builder copy = new Builder();
+        change.accept(copy);
+        return copy.build();
+    }
+
+    /** A mutable copy of this state. */
+    private final class Builder {
+        long legacyEpoch = legacyEpoch();
+        long raftTerm = raftTerm();
+        int votedFor = votedFor();
+        long votedIncarnation = votedIncarnation();
+        boolean sealed = sealed();
+        DiskStatus legacyStatus = legacyStatus();
+        DiskStatus raftStatus = raftStatus();
+        Generations generations = generations();
+        DiskGenerations diskGenerations = diskGenerations();
+
+        HardState build() {
+            return new HardState(
+                    legacyEpoch,
+                    raftTerm,
+                    votedFor,
+                    votedIncarnation,
+                    sealed,
+                    legacyStatus,
+                    raftStatus,
+                    generations,
+                    diskGenerations);
+        }
     }
 }
