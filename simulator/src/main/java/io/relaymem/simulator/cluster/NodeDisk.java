@@ -3,14 +3,27 @@ package io.relaymem.simulator.cluster;
 import io.relaymem.simulator.disk.DiskImage;
 import io.relaymem.simulator.disk.SimulatedDisk;
 import io.relaymem.storage.NodeStorage;
+import io.relaymem.storage.file.DiskFile;
+import io.relaymem.storage.file.OpenMode;
 import io.relaymem.storage.snapshot.BackupInstaller;
+import io.relaymem.storage.wal.Witness;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Injects faults into one node's disk, and remembers them until a process start has recovered from them. */
 public final class NodeDisk {
     private final SimulatedNode node;
     private final SimulatedDisk device;
+
+    /** The hosts whose witness the data descends from: it was not wiped or altered since that witness was written. */
+    private final Set<Integer> ancestorHostIds = new HashSet<>();
+
     private boolean full;
     private boolean errorInjected;
     private boolean wiped;
@@ -18,7 +31,7 @@ public final class NodeDisk {
     private boolean witnessRemoved;
     private boolean moved;
     private boolean hasOtherHosts;
-    private boolean hasOtherHistories;
+    private Witness.@Nullable Content witness;
     private boolean remounted;
     private @Nullable DiskImage unmountedVolume;
 
@@ -36,7 +49,6 @@ public final class NodeDisk {
         node.crashProcess(CrashKind.PROCESS);
         node.reportAction("old disk restored");
         device.restoreImage(image);
-        hasOtherHistories = true;
         wiped = false;
         altered = true;
     }
@@ -46,7 +58,6 @@ public final class NodeDisk {
         node.crashProcess(CrashKind.PROCESS);
         node.reportAction("disk wiped");
         device.wipe();
-        hasOtherHistories = true;
         wiped = true;
         altered = false;
     }
@@ -61,6 +72,7 @@ public final class NodeDisk {
             node.crashProcess(CrashKind.PROCESS);
             node.reportAction("disk moved to host " + hostId);
             device.moveToHost(hostId);
+            witness = readWitness();
             moved = true;
             hasOtherHosts = true;
             witnessRemoved = false;
@@ -71,10 +83,7 @@ public final class NodeDisk {
     public void unmountVolume() {
         node.crashProcess(CrashKind.PROCESS);
         unmountedVolume = copyImage();
-        // The volume stays intact, so it still descends from every witness.
-        boolean hadOtherHistories = hasOtherHistories;
         wipeData();
-        hasOtherHistories = hadOtherHistories;
     }
 
     /** Kills the process and returns the unmounted volume, if any. The node must not have rejoined without it. */
@@ -108,7 +117,6 @@ public final class NodeDisk {
     public void flipRandomBit() {
         node.reportAction("bit flipped");
         altered |= device.flipRandomBit();
-        hasOtherHistories = true;
     }
 
     public void failNextSync() {
@@ -162,9 +170,14 @@ public final class NodeDisk {
         return hasOtherHosts;
     }
 
-    /** Returns whether the data was ever wiped or altered, so that it need not descend from an outdated witness. */
-    public boolean hasOtherHistories() {
-        return hasOtherHistories;
+    /** Returns whether the data, as of the last start, descends from the state that this host's witness names. */
+    public boolean descendsFromWitness() {
+        return ancestorHostIds.contains(getHostId());
+    }
+
+    /** Returns this host's witness as the starting process found it, or null if it had none. */
+    public Witness.@Nullable Content getWitnessAtStart() {
+        return witness;
     }
 
     /** Returns whether an injected fault can explain a storage failure. */
@@ -188,14 +201,32 @@ public final class NodeDisk {
             case REBOOT -> device.losePower();
         }
         witnessRemoved |= kind == CrashKind.REBOOT;
+        Witness.Content previous = witness;
+        witness = readWitness();
+        if (!Objects.equals(previous, witness)) {
+            ancestorHostIds.add(getHostId());
+        }
     }
 
     void onRecovered() {
+        if (altered || (wiped && unmountedVolume == null)) {
+            ancestorHostIds.clear();
+        }
         errorInjected = full || device.isSyncFailurePending();
         wiped = false;
         altered = false;
         moved = false;
         remounted = false;
         witnessRemoved &= unmountedVolume != null;
+    }
+
+    private Witness.@Nullable Content readWitness() {
+        try (DiskFile file = device.openFile(node.getStorageConfig().getWitnessFile(), OpenMode.READ)) {
+            return new Witness(file, node.getStorageConfig()).readContent();
+        } catch (NoSuchFileException _) {
+            return null;
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
     }
 }

@@ -5,17 +5,22 @@ import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.NodeDisk;
 import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.storage.RecoveryDiagnosis;
-import java.util.HashMap;
+import io.relaymem.storage.wal.Witness;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
 
-/** A wiped disk is found stale. Crashes, I/O errors and moves never make a disk stale, and only a reboot or a move unverified. */
+/**
+ * A wiped disk is found stale, and so is an old copy on a host whose witness is newer. Crashes, I/O errors and moves never make
+ * a disk stale that descends from the host's witness or has rejoined since, and only a reboot or a move makes it unverified.
+ */
 final class CorrectDiskDiagnosis extends Invariant {
     /** The nodes that started stale, and so have written no witness for their present disk. */
     private final Set<SimulatedNode> unwitnessedNodes = new HashSet<>();
 
-    private final Map<SimulatedNode, Long> witnessedGenerations = new HashMap<>();
+    /** The generations under which an undetected old copy ran. Of two disks with one of them, neither need be the older. */
+    private final Set<NodeGeneration> branchedGenerations = new HashSet<>();
+
+    private record NodeGeneration(SimulatedNode node, long generation) {}
 
     @Override
     public void onPolled(SimulatedNode node) {
@@ -30,12 +35,17 @@ final class CorrectDiskDiagnosis extends Invariant {
         HardState hardState = node.getState().getHardState();
         long generation = hardState.diskGenerations().getGeneration(node.getNodeId());
         boolean wasUnwitnessed = unwitnessedNodes.remove(node) && !disk.isRemounted();
-        boolean mayBeNewerCopy = disk.isAltered() && generation >= witnessedGenerations.getOrDefault(node, 0L);
+        Witness.Content witness = disk.getWitnessAtStart();
+        boolean isBelowWitness = witness != null && generation < witness.diskGeneration();
+        boolean isAboveWitness = witness == null || generation > witness.diskGeneration();
+        boolean hasForeignWitness = disk.isMoved() && !disk.descendsFromWitness() && !isAboveWitness;
+        boolean mayBeNewerCopy = disk.isAltered()
+                && (isAboveWitness || branchedGenerations.contains(new NodeGeneration(node, generation)));
         boolean isValid = switch (diagnosis.detectedStatus()) {
-            case STALE ->
-                disk.isWiped() || disk.isAltered() || wasUnwitnessed || (disk.isMoved() && disk.hasOtherHistories());
-            case UNVERIFIED -> disk.isWitnessRemoved() || wasUnwitnessed || disk.isMoved() || mayBeNewerCopy;
-            case CURRENT -> true;
+            case STALE -> disk.isWiped() || disk.isAltered() || wasUnwitnessed || hasForeignWitness;
+            case UNVERIFIED ->
+                !isBelowWitness && (disk.isWitnessRemoved() || wasUnwitnessed || disk.isMoved() || mayBeNewerCopy);
+            case CURRENT -> !isBelowWitness;
         };
         if (!isValid) {
             throw createViolation("no injected fault explains " + diagnosis + " on " + node);
@@ -46,9 +56,8 @@ final class CorrectDiskDiagnosis extends Invariant {
         }
         if (hardState.getHighestStatus() == DiskStatus.STALE) {
             unwitnessedNodes.add(node);
-            witnessedGenerations.remove(node);
-        } else {
-            witnessedGenerations.put(node, generation);
+        } else if (disk.isAltered() && (diagnosis.detectedStatus() == DiskStatus.UNVERIFIED || disk.hasOtherHosts())) {
+            branchedGenerations.add(new NodeGeneration(node, generation));
         }
     }
 }

@@ -24,6 +24,7 @@ public abstract class Invariant implements ClusterObserver {
                         new SizesMatchModel(model),
                         new FreshExactRecalls(model),
                         new ReportsConfirmNoStaleState(cluster, model),
+                        new CompleteOrderedPages(model),
                         new ConsistentViews(cluster),
                         new ReplacedLeaderYields(cluster),
                         new ReplacedMachineNeverCounts(),

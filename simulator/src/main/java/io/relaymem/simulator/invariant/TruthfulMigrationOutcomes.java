@@ -10,13 +10,25 @@ import io.relaymem.simulator.cluster.SimulatedCluster;
 import io.relaymem.simulator.cluster.SimulatedNode;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** The answers to an operator's commands agree with the history, and no digest check finds a difference that was not injected. */
 final class TruthfulMigrationOutcomes extends Invariant {
+    private static final Pattern MISMATCH_INDEX = Pattern.compile("index=(\\d+)");
+    private static final Pattern MISMATCH_DIGEST = Pattern.compile("(\\d+)=(-?\\d+)");
+
+    private record ReportedDigest(long index, int nodeId, long digest) {}
+
     private final SimulatedCluster cluster;
     private final Set<Integer> attemptIdsAfterFence = new HashSet<>();
+
+    /** The digest that each process had when it applied a check, including an injected difference. */
+    private final Set<ReportedDigest> digests = new HashSet<>();
+
+    /** The indexes of the checks at which a difference was injected. */
+    private final Set<Long> differingIndexes = new HashSet<>();
+
     private boolean finalized;
-    private boolean differenceInjected;
 
     TruthfulMigrationOutcomes(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -29,14 +41,34 @@ final class TruthfulMigrationOutcomes extends Invariant {
 
     @Override
     public void onReplicaEvent(SimulatedNode node, ReplicaListener.Event event, String detail) {
-        if (event == ReplicaListener.Event.DIGEST_MISMATCH && !differenceInjected) {
+        if (event != ReplicaListener.Event.DIGEST_MISMATCH) {
+            return;
+        }
+        long index = Long.parseLong(MISMATCH_INDEX
+                .matcher(detail)
+                .results()
+                .findFirst()
+                .orElseThrow()
+                .group(1));
+        if (!differingIndexes.contains(index)) {
             throw createViolation(node + " found different digests: " + detail);
         }
+        MISMATCH_DIGEST
+                .matcher(detail)
+                .results()
+                .forEach(match ->
+                        requireDigest(index, Integer.parseInt(match.group(1)), Long.parseLong(match.group(2))));
     }
 
     @Override
     public void onApplied(SimulatedNode node, AppliedEntry entry) {
-        differenceInjected |= node.isDigestDiverged();
+        if (entry.type() == EntryType.DIGEST_CHECK) {
+            long digest = entry.digest() ^ (node.isDigestDiverged() ? node.getNodeId() : 0);
+            digests.add(new ReportedDigest(entry.index(), node.getNodeId(), digest));
+            if (node.isDigestDiverged()) {
+                differingIndexes.add(entry.index());
+            }
+        }
     }
 
     @Override
@@ -48,6 +80,9 @@ final class TruthfulMigrationOutcomes extends Invariant {
 
     @Override
     public void onAnswered(Attempt<?> attempt) {
+        if (attempt.getOutcome() instanceof MigrationOutcome.Checked result) {
+            checkDigests(attempt.getNode().getNodeId(), result);
+        }
         if (!(attempt instanceof MigrationAttempt command) || command.getStep() == null) {
             return;
         }
@@ -61,6 +96,27 @@ final class TruthfulMigrationOutcomes extends Invariant {
         if (isFalse) {
             throw createViolation(command + ", submitted " + (isAfterFence ? "after" : "before")
                     + " the fence committed, was answered " + command.getOutcome());
+        }
+    }
+
+    private void checkDigests(int answeringNodeId, MigrationOutcome.Checked result) {
+        long ownDigest = result.nodes().get(answeringNodeId - 1).digest();
+        for (MigrationOutcome.NodeDigest node : result.nodes()) {
+            if (node.comparison() != MigrationOutcome.Comparison.UNVERIFIED) {
+                requireDigest(result.index(), node.nodeId(), node.digest());
+                if ((node.comparison() == MigrationOutcome.Comparison.EQUAL) != (node.digest() == ownDigest)) {
+                    throw createViolation("node " + answeringNodeId + " compared the digests wrongly: " + result);
+                }
+            }
+        }
+        if (differingIndexes.isEmpty() && !result.unresolvedNodeIds().isEmpty()) {
+            throw createViolation("no injected difference explains " + result);
+        }
+    }
+
+    private void requireDigest(long index, int nodeId, long digest) {
+        if (!digests.contains(new ReportedDigest(index, nodeId, digest))) {
+            throw createViolation("node " + nodeId + " never had digest " + digest + " at index " + index);
         }
     }
 }

@@ -6,7 +6,9 @@ import io.relaymem.api.HashSlots;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.engine.WriteStatus;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -17,6 +19,9 @@ import java.util.stream.Stream;
 
 /** A plain model of the memories, which keeps every state of every namespace. It shares no code with the engine. */
 public final class MemoryModel {
+    private static final Comparator<Memory> LIST_ORDER =
+            Comparator.comparingLong(Memory::version).reversed();
+
     /** The result of a write. For a failed condition, {@code count} is the index of the failing operation. */
     public record Result(WriteStatus status, int count) {}
 
@@ -90,6 +95,23 @@ public final class MemoryModel {
                 .toList();
     }
 
+    /** Returns the versions of each memory that exists from {@code firstIndex} through {@code lastIndex}, in the first's list order. */
+    public List<List<Memory>> listVersions(byte[] namespace, long firstIndex, long lastIndex) {
+        String name = Memory.toText(namespace);
+        Map<String, List<Memory>> versionsById = new LinkedHashMap<>();
+        getMemories(name, firstIndex).values().stream()
+                .sorted(LIST_ORDER)
+                .forEach(memory -> versionsById.put(memory.id(), new ArrayList<>(List.of(memory))));
+        for (Map<String, Memory> memories :
+                getStates(name).subMap(firstIndex, false, lastIndex, true).values()) {
+            versionsById.keySet().retainAll(memories.keySet());
+            versionsById.forEach((id, versions) -> versions.add(Objects.requireNonNull(memories.get(id))));
+        }
+        return versionsById.values().stream()
+                .map(versions -> versions.stream().distinct().toList())
+                .toList();
+    }
+
     private List<Memory> selectMemories(RecallRequest request, long index) {
         Map<String, Memory> memories = getMemories(Memory.toText(request.namespace()), index);
         return switch (request) {
@@ -97,7 +119,7 @@ public final class MemoryModel {
                 Stream.ofNullable(memories.get(Memory.toText(get.id()))).toList();
             case RecallRequest.ListByTags list ->
                 selectTagged(memories, list.tags())
-                        .sorted(Comparator.comparingLong(Memory::version).reversed())
+                        .sorted(LIST_ORDER)
                         .limit(list.limit())
                         .toList();
             case RecallRequest.Search search ->

@@ -27,6 +27,7 @@ public final class Network {
 
     private final long[][] lastArrivalNanos;
     private NetworkFaults faults = NetworkFaults.NONE;
+    private long drainedNanos;
 
     public Network(int machineCount, EventQueue events, SeededRandom random, Consumer<Packet> receiver) {
         this.events = events;
@@ -69,6 +70,11 @@ public final class Network {
 
     public boolean isBlocked(int senderId, int receiverId) {
         return NodeMasks.containsNode(blockedReceivers[senderId], receiverId);
+    }
+
+    /** Returns the time after which all packets that are now in transit have arrived. */
+    public long getDrainDelayNanos() {
+        return Math.max(0, drainedNanos - events.getNowNanos());
     }
 
     public void sendMessage(int senderId, int receiverId, Envelope envelope) {
@@ -118,6 +124,7 @@ public final class Network {
                     arrivals[packet.receiver()] - events.getNowNanos());
             arrivals[packet.receiver()] = events.getNowNanos() + delayNanos;
         }
+        drainedNanos = Math.max(drainedNanos, events.getNowNanos() + delayNanos);
         events.scheduleEvent(delayNanos, () -> onArrival(packet));
     }
 

@@ -19,8 +19,10 @@ import io.relaymem.simulator.cluster.WriteAttempt;
 import io.relaymem.simulator.event.EventQueue;
 import io.relaymem.simulator.event.SeededRandom;
 import io.relaymem.simulator.network.NetworkFaults;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -66,17 +68,15 @@ public final class LivenessCheck {
         return this;
     }
 
-    /** Returns whether {@code nodes} include a current majority, or a majority plus one that are not stale. */
+    /**
+     * Returns whether {@code nodes} include a current majority, or a majority plus one that are not stale. If a demotion
+     * could change the result, the cluster first runs until any peer that knows of a higher disk generation has sent it.
+     */
     public boolean hasQualifiedQuorum(List<SimulatedNode> nodes) {
-        int majority = cluster.getSettings().getMajority();
-        return nodes.stream()
-                                .filter(node -> node.getEffectiveStatus() == DiskStatus.CURRENT)
-                                .count()
-                        >= majority
-                || nodes.stream()
-                                .filter(node -> node.getLowestStatus() != DiskStatus.STALE)
-                                .count()
-                        > majority;
+        if (hasQuorum(nodes, SimulatedNode::getLowestStatus) && !hasQuorum(nodes, SimulatedNode::getEffectiveStatus)) {
+            script.runFor(script.getNetwork().getDrainDelayNanos() + timeouts.getContactNanos());
+        }
+        return hasQuorum(nodes, SimulatedNode::getLowestStatus);
     }
 
     /** Throws {@link StepFailedException} unless the running nodes make every kind of progress. */
@@ -126,6 +126,13 @@ public final class LivenessCheck {
                 "the migration is finalized",
                 () -> cluster.submitMigration(random.drawElement(nodes).getId(), MigrationStep.FINALIZE),
                 MigrationAttempt::isDone);
+    }
+
+    private boolean hasQuorum(List<SimulatedNode> nodes, Function<SimulatedNode, DiskStatus> statusReader) {
+        List<DiskStatus> statuses = nodes.stream().map(statusReader).toList();
+        int majority = cluster.getSettings().getMajority();
+        return Collections.frequency(statuses, DiskStatus.CURRENT) >= majority
+                || statuses.size() - Collections.frequency(statuses, DiskStatus.STALE) > majority;
     }
 
     private void requireCorrectWriteTime(SimulatedNode node) {
