@@ -11,6 +11,7 @@ import io.relaymem.api.Request;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.bench.spi.Completion;
 import io.relaymem.bench.spi.Driver;
+import io.relaymem.bench.spi.DriverOptions;
 import io.relaymem.bench.spi.ReplicaComparison;
 import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Action;
@@ -75,7 +76,7 @@ final class InMemoryTarget implements Target {
     }
 
     @Override
-    public Driver openDriver(EventLoop loop, int connectionCount, int pipelineDepth) {
+    public Driver openDriver(EventLoop loop, DriverOptions driverOptions) {
         return new Driver() {
             @Override
             public void submit(Request request, Completion completion) {

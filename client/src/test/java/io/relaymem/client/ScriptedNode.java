@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** A RESP server on loopback whose reply to data commands a test chooses. */
@@ -19,9 +20,14 @@ final class ScriptedNode implements AutoCloseable {
     static final String NO_REPLY = "no reply";
     static final String DISCONNECT = "disconnect";
 
+    /** Separates several replies to one command. */
+    static final String NEXT_REPLY = "next reply";
+
     final Deque<List<String>> dataCommands = new ConcurrentLinkedDeque<>();
     final Deque<Socket> dataSockets = new ConcurrentLinkedDeque<>();
     volatile Supplier<String> replies = () -> NO_REPLY;
+    final Deque<List<String>> probeCommands = new ConcurrentLinkedDeque<>();
+    volatile Function<List<String>, String> probeReplies = _ -> "-ERR INVALID_ARGUMENT unknown command\r\n";
     volatile String nodeTable = "";
 
     private final ServerSocket listener = new ServerSocket(0, 64, InetAddress.getLoopbackAddress());
@@ -57,7 +63,7 @@ final class ScriptedNode implements AutoCloseable {
                 if (reply.equals(DISCONNECT)) {
                     return;
                 } else if (!reply.equals(NO_REPLY)) {
-                    socket.getOutputStream().write((prefix + reply).getBytes(ISO_8859_1));
+                    socket.getOutputStream().write((prefix + reply.replace(NEXT_REPLY, prefix)).getBytes(ISO_8859_1));
                 }
             }
         } catch (IOException _) {
@@ -70,6 +76,10 @@ final class ScriptedNode implements AutoCloseable {
             case "CLUSTER" -> formatBulk(nodeTable);
             case "CLIENT", "PING" -> "+OK\r\n";
             case "QUIT" -> DISCONNECT;
+            case "MEM.PROBE", "MEM.PROBED" -> {
+                probeCommands.add(command);
+                yield probeReplies.apply(command);
+            }
             default -> {
                 dataCommands.add(command);
                 dataSockets.add(socket);

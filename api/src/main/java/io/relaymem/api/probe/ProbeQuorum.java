@@ -1,5 +1,6 @@
 package io.relaymem.api.probe;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,11 @@ import org.jspecify.annotations.Nullable;
 public final class ProbeQuorum {
     private final @Nullable ReportHeader[] headers = new ReportHeader[ReportHeader.MAX_NODE_COUNT];
     private final long[] indexes = new long[ReportHeader.MAX_NODE_COUNT];
+
+    /** Removes all reports, so that this object can serve another recall. */
+    public void clear() {
+        Arrays.fill(headers, null);
+    }
 
     /** Adds the reply to a probe, or the report that came with a result. Each node id counts once. */
     public void addReport(ReportHeader header, long index) {

@@ -16,6 +16,7 @@ import io.relaymem.bench.data.RequestFactory;
 import io.relaymem.bench.data.RequestKind;
 import io.relaymem.bench.measure.Measurements;
 import io.relaymem.bench.spi.Driver;
+import io.relaymem.bench.spi.DriverOptions;
 import io.relaymem.bench.spi.Sharding;
 import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.ClientType;
@@ -50,14 +51,15 @@ public final class LoadGenerator implements AutoCloseable {
         loops = new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("generator", true), EpollIoHandler.newFactory());
         Workload workload = dataset.workload();
+        DriverOptions driverOptions = new DriverOptions(
+                Math.ceilDiv(workload.connections(), threadCount), workload.pipelineDepth(), workload.probes());
         SplittableRandom seeds = new SplittableRandom(seed);
         for (int number = 0; number < threadCount; number++) {
             EventLoop loop = loops.next();
 
             Driver driver = workload.client() == ClientType.PLAIN
                     ? target.openPlainDriver(loop, Math.max(1, (workload.plainClientCount() + number) / threadCount))
-                    : target.openDriver(
-                            loop, Math.ceilDiv(workload.connections(), threadCount), workload.pipelineDepth());
+                    : target.openDriver(loop, driverOptions);
             threads.add(new GeneratorThread(
                     number,
                     loop,

@@ -3,6 +3,7 @@ package io.relaymem.bench.load;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.bench.data.GeneratedRequest;
 import io.relaymem.bench.spi.Completion;
+import io.relaymem.client.core.RecallPath;
 import io.relaymem.client.core.RecallReply;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -77,6 +78,7 @@ abstract class Stage {
         final GeneratedRequest request;
         final long scheduledNanos;
         private final long sentNanos;
+        RecallPath path = RecallPath.NONE;
 
         private Submission(GeneratedRequest request, long scheduledNanos, long sentNanos) {
             this.request = request;
@@ -101,6 +103,7 @@ abstract class Stage {
             long nowNanos = System.nanoTime();
             inFlightCount--;
             try {
+                path = reply.getPath();
                 thread.checker().checkRecall(request, reply, sentNanos);
                 onSuccess(this, nowNanos);
             } catch (RuntimeException e) {

@@ -22,6 +22,7 @@ abstract class TimedStage extends Stage {
     final void onSuccess(Submission submission, long nowNanos) {
         measurements.recordSuccess(
                 submission.request.kind().isWrite(), submission.scheduledNanos - startNanos, nowNanos - startNanos);
+        measurements.recordPath(submission.path);
         ClusterMeasurements clusters = measurements.getClusters();
         if (clusters != null) {
             clusters.recordSuccess(

@@ -3,7 +3,9 @@ package io.relaymem.bench.measure;
 import static io.relaymem.bench.measure.LatencySeries.WINDOWS_PER_SECOND;
 
 import io.relaymem.bench.spi.Sharding;
+import io.relaymem.client.core.RecallPath;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +23,7 @@ public final class Measurements {
     private final LatencySeries recalls;
     private final LatencySeries writes;
     private final Map<String, Long> failureCounts = new TreeMap<>();
-
+    private final long[] pathCounts = new long[RecallPath.values().length];
     private final @Nullable ClusterMeasurements clusters;
 
     public Measurements(int durationSeconds, @Nullable Sharding sharding) {
@@ -61,6 +63,18 @@ public final class Measurements {
         (write ? writes : recalls).recordSuccess(scheduledNanos, finishedNanos);
     }
 
+    public void recordPath(RecallPath path) {
+        pathCounts[path.ordinal()]++;
+    }
+
+    /** Returns null if no recall went through the Java client. */
+    public @Nullable RecallPaths summarizePaths() {
+        long confirmed = pathCounts[RecallPath.CONFIRMED.ordinal()];
+        long repeated = pathCounts[RecallPath.REPEATED.ordinal()];
+        long barrier = pathCounts[RecallPath.BARRIER.ordinal()];
+        return confirmed + repeated + barrier == 0 ? null : new RecallPaths(confirmed, repeated, barrier);
+    }
+
     public void recordFailure(boolean write, long scheduledNanos, String cause) {
         (write ? writes : recalls).recordFailure(scheduledNanos);
         failureCounts.merge(cause, 1L, Long::sum);
@@ -78,6 +92,7 @@ public final class Measurements {
         if (clusters != null) {
             clusters.addMeasurements(Objects.requireNonNull(other.clusters));
         }
+        Arrays.setAll(pathCounts, path -> pathCounts[path] + other.pathCounts[path]);
         other.failureCounts.forEach((cause, count) -> failureCounts.merge(cause, count, Long::sum));
         return this;
     }

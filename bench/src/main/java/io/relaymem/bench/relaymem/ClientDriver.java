@@ -8,6 +8,7 @@ import io.relaymem.api.Request;
 import io.relaymem.api.WriteResult;
 import io.relaymem.bench.spi.Completion;
 import io.relaymem.bench.spi.Driver;
+import io.relaymem.bench.spi.DriverOptions;
 import io.relaymem.client.ClientOptions;
 import io.relaymem.client.core.Callback;
 import io.relaymem.client.core.ClientCore;
@@ -25,13 +26,14 @@ final class ClientDriver implements Driver {
             EventLoop loop,
             List<ClusterLayout> clusters,
             Credentials credentials,
-            int connectionCount,
-            int pipelineDepth,
+            DriverOptions driverOptions,
             Function<ClientOptions, Protocol> protocol) {
         int nodeCount =
                 clusters.stream().mapToInt(cluster -> cluster.nodes().size()).sum();
         ClientOptions options = ClientOptions.DEFAULTS
-                .withConnections(Math.ceilDiv(connectionCount, nodeCount), pipelineDepth)
+                .withConnections(
+                        Math.ceilDiv(driverOptions.connectionCount(), nodeCount), driverOptions.pipelineDepth())
+                .withProbes(driverOptions.probes())
                 .withCredentials(credentials);
         core = new ClientCore(loop, EpollSocketChannel::new, protocol.apply(options), clusters, options);
     }

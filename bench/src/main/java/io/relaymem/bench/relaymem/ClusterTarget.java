@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.relaymem.api.Limits;
 import io.relaymem.bench.BenchException;
 import io.relaymem.bench.spi.Driver;
+import io.relaymem.bench.spi.DriverOptions;
 import io.relaymem.bench.spi.ReplicaComparison;
 import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Action;
@@ -112,10 +113,10 @@ public final class ClusterTarget implements Target {
     }
 
     @Override
-    public Driver openDriver(EventLoop loop, int connectionCount, int pipelineDepth) {
+    public Driver openDriver(EventLoop loop, DriverOptions driverOptions) {
         // Like common HTTP clients, the driver does not pipeline.
-        return openPipelinedDriver(
-                loop, protocol, connectionCount, protocol == ClientProtocol.HTTP ? 1 : pipelineDepth);
+        DriverOptions httpOptions = new DriverOptions(driverOptions.connectionCount(), 1, /* probes= */ false);
+        return openPipelinedDriver(loop, protocol, protocol == ClientProtocol.HTTP ? httpOptions : driverOptions);
     }
 
     @Override
@@ -130,14 +131,13 @@ public final class ClusterTarget implements Target {
         return endpoint.connectClient();
     }
 
-    Driver openPipelinedDriver(EventLoop loop, ClientProtocol driverProtocol, int connectionCount, int pipelineDepth) {
+    Driver openPipelinedDriver(EventLoop loop, ClientProtocol driverProtocol, DriverOptions driverOptions) {
         if (driverProtocol == ClientProtocol.RESP) {
-            return endpoint.openDriver(loop, connectionCount, pipelineDepth);
+            return endpoint.openDriver(loop, driverOptions);
         }
         ClusterLayout layout = ClusterLayout.ofAllSlots(
                 cluster.getNodes().stream().map(ClusterNode::getHttpAddress).toList());
-        return new ClientDriver(
-                loop, List.of(layout), cluster.getCredentials(), connectionCount, pipelineDepth, HttpProtocol::new);
+        return new ClientDriver(loop, List.of(layout), cluster.getCredentials(), driverOptions, HttpProtocol::new);
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.relaymem.api.Credentials;
 import io.relaymem.bench.BenchException;
 import io.relaymem.bench.plain.PlainDriver;
 import io.relaymem.bench.spi.Driver;
+import io.relaymem.bench.spi.DriverOptions;
 import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Action;
 import io.relaymem.client.Change;
@@ -44,9 +45,8 @@ public final class EndpointTarget implements Target {
     }
 
     @Override
-    public Driver openDriver(EventLoop loop, int connectionCount, int pipelineDepth) {
-        return new ClientDriver(
-                loop, clusters, options.credentials(), connectionCount, pipelineDepth, RespProtocol::new);
+    public Driver openDriver(EventLoop loop, DriverOptions driverOptions) {
+        return new ClientDriver(loop, clusters, options.credentials(), driverOptions, RespProtocol::new);
     }
 
     @Override

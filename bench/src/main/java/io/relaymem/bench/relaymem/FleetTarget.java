@@ -5,6 +5,7 @@ import io.relaymem.api.HashSlots;
 import io.relaymem.bench.BenchException;
 import io.relaymem.bench.spi.BackgroundResult;
 import io.relaymem.bench.spi.Driver;
+import io.relaymem.bench.spi.DriverOptions;
 import io.relaymem.bench.spi.ReplicaComparison;
 import io.relaymem.bench.spi.Sharding;
 import io.relaymem.bench.spi.Target;
@@ -87,8 +88,8 @@ public final class FleetTarget implements Target {
     }
 
     @Override
-    public Driver openDriver(EventLoop loop, int connectionCount, int pipelineDepth) {
-        return endpoint.openDriver(loop, connectionCount, pipelineDepth);
+    public Driver openDriver(EventLoop loop, DriverOptions driverOptions) {
+        return endpoint.openDriver(loop, driverOptions);
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.relaymem.bench.measure.ResourceMonitor;
 import io.relaymem.bench.relaymem.OperationRequests.Kind;
 import io.relaymem.bench.spi.Driver;
+import io.relaymem.bench.spi.DriverOptions;
 import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Workloads;
 import io.relaymem.cluster.LaunchOptions;
@@ -48,8 +49,10 @@ public final class OperationsCommand implements Runnable {
     private static void measureMode(ClusterTarget target, Mode mode) {
         EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
         try {
-            Driver driver =
-                    target.openPipelinedDriver(loops.next(), mode.protocol, mode.connectionCount, mode.pipelineDepth);
+            Driver driver = target.openPipelinedDriver(
+                    loops.next(),
+                    mode.protocol,
+                    new DriverOptions(mode.connectionCount, mode.pipelineDepth, /* probes= */ true));
             measureKinds(target, mode, loops.next(), driver, false);
             measureKinds(target, mode, loops.next(), driver, true);
             loops.execute(driver::close);

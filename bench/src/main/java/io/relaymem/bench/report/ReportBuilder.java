@@ -54,6 +54,7 @@ public final class ReportBuilder {
                 warmup,
                 total,
                 data.roundTrip() == null ? null : NetworkReport.convertLatencies(data.roundTrip(), total),
+                measurements.summarizePaths(),
                 measurements.getFailureCounts(),
                 summarizeEvents(),
                 data.backgroundResults(),

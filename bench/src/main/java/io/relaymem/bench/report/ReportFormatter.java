@@ -58,6 +58,9 @@ public final class ReportFormatter {
         if (report.network() != null) {
             lines.add(report.network().formatText());
         }
+        if (report.recallPaths() != null) {
+            lines.add(report.recallPaths().formatText());
+        }
         report.events().forEach(event -> lines.add(formatEvent(event)));
         report.backgroundResults().forEach(result -> lines.add(result.description()));
         addWorstCluster(lines, report.clusters(), "write gap", ClusterSummary::writeGapMs);

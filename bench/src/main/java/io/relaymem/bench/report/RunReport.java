@@ -2,6 +2,7 @@ package io.relaymem.bench.report;
 
 import io.relaymem.bench.check.CheckResult;
 import io.relaymem.bench.measure.ClusterSummary;
+import io.relaymem.bench.measure.RecallPaths;
 import io.relaymem.bench.spi.BackgroundResult;
 import io.relaymem.bench.spi.CpuAssignment;
 import io.relaymem.bench.spi.ReplicaComparison;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param correct no answer was wrong, and the replicas are equal or cannot be compared
  * @param withinLimits the run was correct and met both latency limits
  * @param network null on loopback without a delay
+ * @param recallPaths null unless recalls went through the Java client
  * @param failures the number of failed requests by cause
  * @param clusters empty unless the target is a fleet
  * @param epochBefore the leader's epoch at the start of the timed part
@@ -28,6 +30,7 @@ public record RunReport(
         @Nullable IntervalReport warmup,
         IntervalReport total,
         @Nullable NetworkReport network,
+        @Nullable RecallPaths recallPaths,
         Map<String, Long> failures,
         List<EventReport> events,
         List<BackgroundResult> backgroundResults,

@@ -19,10 +19,8 @@ public interface Target extends AutoCloseable {
      * Opens the driver of one generator thread. It is called on the main thread and may block.
      *
      * @param loop the thread's epoll event loop
-     * @param connectionCount the thread's share of the connections
-     * @param pipelineDepth the maximum number of unanswered requests on one connection
      */
-    Driver openDriver(EventLoop loop, int connectionCount, int pipelineDepth);
+    Driver openDriver(EventLoop loop, DriverOptions driverOptions);
 
     /** Like {@link #openDriver}, for the thread's share of the plain clients. */
     default Driver openPlainDriver(EventLoop loop, int clientCount) {

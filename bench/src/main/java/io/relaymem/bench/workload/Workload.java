@@ -30,6 +30,7 @@ public record Workload(
         int plainClientCount,
         int connections,
         int pipelineDepth,
+        boolean probes,
         int saturationConcurrency,
         int sendIntervalMicros,
         double exactCheckFraction,

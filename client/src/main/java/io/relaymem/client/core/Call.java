@@ -1,5 +1,7 @@
 package io.relaymem.client.core;
 
+import io.relaymem.api.Limits;
+import io.relaymem.api.NamespaceHash;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.Request;
 import io.relaymem.api.WriteRequest;
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One request, from submission to its outcome, across all attempts. */
 final class Call {
-    private static final byte[] PROBE_ID = {0};
+    private static final byte[] LIVENESS_CHECK_ID = {0};
 
     final Request request;
 
@@ -21,6 +23,10 @@ final class Call {
     final Callback callback;
     final long deadlineNanos;
     final boolean write;
+    final long namespaceHash;
+
+    /** How the next attempt is made linearizable. It never returns to an earlier value. */
+    RecallPath path;
 
     boolean finished;
     int inFlightCount;
@@ -46,29 +52,44 @@ final class Call {
     @Nullable
     Call next;
 
-    Call(Request request, int routingSlot, ClusterQuota quota, Callback callback, long deadlineNanos) {
+    Call(Request request, int routingSlot, ClusterQuota quota, Callback callback, long deadlineNanos, boolean probes) {
         this.request = request;
         this.routingSlot = routingSlot;
         this.quota = quota;
         this.callback = callback;
         this.deadlineNanos = deadlineNanos;
         write = request instanceof WriteRequest;
+        namespaceHash = NamespaceHash.computeHash(request.namespace());
+        path = chooseFirstPath(request, probes);
+    }
+
+    private static RecallPath chooseFirstPath(Request request, boolean probes) {
+        if (!(request instanceof RecallRequest recall) || recall.minIndex() != RecallRequest.LINEARIZABLE) {
+            return RecallPath.NONE;
+        }
+        // A node may refuse a whole probe for one invalid namespace.
+        int nameLength = recall.namespace().length;
+        boolean hasValidNamespace = nameLength > 0
+                && nameLength <= Limits.MAX_NAME_BYTES
+                && !(recall instanceof RecallRequest.ListNamespaces);
+        return probes && hasValidNamespace ? RecallPath.CONFIRMED : RecallPath.BARRIER;
     }
 
     /**
      * If this recall may scan a namespace, returns a get that needs the same permission and read barrier. That call is
      * finished from the start, so it is never repeated and reaches no callback.
      */
-    Optional<Call> createProbe() {
+    Optional<Call> createLivenessCheck() {
         if (!(request instanceof RecallRequest recall)
                 || recall instanceof RecallRequest.Get
                 || recall instanceof RecallRequest.ListNamespaces) {
             return Optional.empty();
         }
-        Request get = new RecallRequest.Get(recall.namespace(), PROBE_ID, recall.minIndex(), /* withVector= */ false);
-        Call probe = new Call(get, routingSlot, quota, callback, deadlineNanos);
-        probe.finished = true;
-        return Optional.of(probe);
+        Request get = new RecallRequest.Get(
+                recall.namespace(), LIVENESS_CHECK_ID, recall.minIndex(), /* withVector= */ false);
+        Call check = new Call(get, routingSlot, quota, callback, deadlineNanos, /* probes= */ false);
+        check.finished = true;
+        return Optional.of(check);
     }
 
     void addSupersededNode(Node node) {

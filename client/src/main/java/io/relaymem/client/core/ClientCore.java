@@ -21,7 +21,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The client without futures or locks: routing, retries and hedging for callers that run on one event loop. Every
+ * The client without futures or locks: routing, retries, hedging and probes for callers that run on one event loop. Every
  * method except the constructor must be called on that loop.
  *
  * <p>Submissions and replies only change state. One task per event-loop iteration then sends all queued requests, and
@@ -96,7 +96,8 @@ public final class ClientCore {
         } else if (quota.pendingCount >= options.maxPendingRequests()) {
             callback.onFailed(ErrorCode.OVERLOADED, queueFullMessage);
         } else {
-            Call call = new Call(request, routingSlot, quota, callback, getNowNanos() + timeoutNanos);
+            Call call = new Call(
+                    request, routingSlot, quota, callback, getNowNanos() + timeoutNanos, protocol.usesProbes());
             pendingCalls.addCall(call);
             quota.retryBudget.recordRequest();
             routeCall(call);
@@ -121,12 +122,16 @@ public final class ClientCore {
 
     /** Returns the time of the first event of this event-loop iteration, and schedules the iteration's flush. */
     long getNowNanos() {
+        scheduleFlush();
+        return nowNanos;
+    }
+
+    private void scheduleFlush() {
         if (!flushScheduled && !closed) {
             flushScheduled = true;
             nowNanos = System.nanoTime();
             loop.execute(this::flushCalls);
         }
-        return nowNanos;
     }
 
     private void flushCalls() {
@@ -196,6 +201,15 @@ public final class ClientCore {
     private void retryLatestAttempt(Call call, Node node) {
         if (!isSuperseded(call, node)) {
             retries.retryCall(call, getNowNanos());
+        }
+    }
+
+    /** Repeats a recall whose result from {@code node} was not confirmed. {@code path} bounds these repeats to two. */
+    void repeatRecall(Call call, Node node, RecallPath path) {
+        if (!isSuperseded(call, node)) {
+            call.path = path;
+            routeCall(call);
+            scheduleFlush();
         }
     }
 

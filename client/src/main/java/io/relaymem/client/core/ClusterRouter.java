@@ -1,7 +1,6 @@
 package io.relaymem.client.core;
 
 import io.relaymem.api.ErrorCode;
-import io.relaymem.api.NamespaceHash;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * node, whose CPU caches then hold its data, unless another node has a third fewer unanswered recalls.
  */
 final class ClusterRouter {
-    private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long LEADER_SEARCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final int AFFINITY_BONUS = 8;
+    private static final int LATE_REPORT_PENALTY = 1 << 8;
     private static final int PREVIOUS_NODE_PENALTY = 1 << 22;
     private static final int SILENCE_PENALTY = 1 << 24;
 
@@ -27,12 +27,18 @@ final class ClusterRouter {
     private final HedgePolicy hedgePolicy = new HedgePolicy();
     private final ArrayDeque<Call> leaderQueue = new ArrayDeque<>();
     private final ArrayDeque<Call> anyNodeQueue = new ArrayDeque<>();
+    private final ProbePolicy probePolicy;
+    private final ProbeSender probeSender;
+    private final RecallConfirmer confirmer;
     private @Nullable Node leader;
-    private long nextProbeNanos;
+    private long nextLeaderSearchNanos;
 
     ClusterRouter(ClientCore core, long nowNanos) {
         this.core = core;
-        nextProbeNanos = nowNanos;
+        probePolicy = new ProbePolicy(nodes, nowNanos);
+        probeSender = new ProbeSender(nodes, probePolicy, hedgePolicy);
+        confirmer = new RecallConfirmer(core, probePolicy, hedgePolicy);
+        nextLeaderSearchNanos = nowNanos;
     }
 
     /** The first node added is the presumed leader. */
@@ -50,8 +56,8 @@ final class ClusterRouter {
         return quota;
     }
 
-    HedgePolicy getHedgePolicy() {
-        return hedgePolicy;
+    RecallConfirmer getConfirmer() {
+        return confirmer;
     }
 
     /** Queues an attempt of {@code call} for the next {@link #flushCalls}. */
@@ -62,11 +68,18 @@ final class ClusterRouter {
     /** Sends the queued calls for which a node has capacity. */
     void flushCalls(long nowNanos) {
         drainQueue(leaderQueue, call -> selectWriteNode(call, nowNanos), nowNanos);
-        drainQueue(anyNodeQueue, call -> selectNode(call, nowNanos), nowNanos);
+        if (!anyNodeQueue.isEmpty()) {
+            probePolicy.updateReachability();
+            drainQueue(anyNodeQueue, call -> selectServingNode(call, nowNanos), nowNanos);
+            probeSender.sendOpenRound(nowNanos);
+        }
+        if (core.getProtocol().usesProbes()) {
+            probeSender.detectReporters(nowNanos);
+        }
         nodes.forEach(Node::flushOutput);
     }
 
-    private static void drainQueue(ArrayDeque<Call> queue, Function<Call, @Nullable Node> selector, long nowNanos) {
+    private void drainQueue(ArrayDeque<Call> queue, Function<Call, @Nullable Node> selector, long nowNanos) {
         for (Call call = queue.pollFirst(); call != null; call = queue.pollFirst()) {
             if (!call.finished) {
                 Node node = selector.apply(call);
@@ -74,13 +87,13 @@ final class ClusterRouter {
                     queue.addFirst(call);
                     return;
                 }
-                node.sendCall(call, nowNanos);
+                node.sendAttempt(probeSender.createAttempt(call, node, nowNanos));
             }
         }
     }
 
     /**
-     * Without a responsive leader, writes stay queued and one at a time probes another node. That node holds the probe
+     * Without a responsive leader, writes stay queued and one at a time goes to another node. That node holds it
      * until the election ends, and its answer releases the queue. Sending every write instead would only multiply the
      * redirects to the failed leader.
      */
@@ -88,11 +101,21 @@ final class ClusterRouter {
         if (leader != null && leader.isResponsive()) {
             return leader.hasCapacity(call) ? leader : null;
         }
-        Node probeTarget = nowNanos - nextProbeNanos >= 0 ? selectNode(call, nowNanos) : null;
-        if (probeTarget != null) {
-            nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+        Node candidate = nowNanos - nextLeaderSearchNanos >= 0 ? selectNode(call, nowNanos) : null;
+        if (candidate != null) {
+            nextLeaderSearchNanos = nowNanos + LEADER_SEARCH_INTERVAL_NANOS;
         }
-        return probeTarget;
+        return candidate;
+    }
+
+    private @Nullable Node selectServingNode(Call call, long nowNanos) {
+        Node preferred = probePolicy.selectLeader(call, nowNanos);
+        boolean available = preferred != null
+                && preferred.isResponsive()
+                && preferred.hasCapacity(call)
+                && preferred.getHealth().getRecentRefusalCount() == 0
+                && preferred.getHealth().drawFailurePenalty(nowNanos) == 0;
+        return available ? preferred : selectNode(call, nowNanos);
     }
 
     private @Nullable Node selectNode(Call call, long nowNanos) {
@@ -110,6 +133,7 @@ final class ClusterRouter {
             int cost = (i == preferredIndex ? load : load + load / 2 + AFFINITY_BONUS)
                     + node.getHealth().getRecentRefusalCount()
                     + failurePenalty
+                    + (node.getReporter().isLate() ? LATE_REPORT_PENALTY : 0)
                     + (node.equals(call.lastNode) ? PREVIOUS_NODE_PENALTY : 0);
             boolean hasCapacity = node.hasCapacity(call);
             hasHealthyNode |= failurePenalty == 0;
@@ -125,7 +149,7 @@ final class ClusterRouter {
 
     /** The namespaces of a failed node are divided among the others, so that each is still cached only once. */
     private int choosePreferredIndex(Call call) {
-        long hash = NamespaceHash.computeHash(call.request.namespace());
+        long hash = call.namespaceHash;
         int index = Math.floorMod(hash, nodes.size());
         if (nodes.get(index).isResponsive() || nodes.size() == 1) {
             return index;
@@ -135,6 +159,7 @@ final class ClusterRouter {
 
     void runTimers(long nowNanos) {
         RecallThroughput.updateWeights(throughputs);
+        probeSender.removeOverdueRounds(nowNanos, confirmer::onRoundOverdue);
         for (Node node : nodes) {
             node.runTimers(nowNanos, hedgePolicy.getDelayNanos());
         }
@@ -147,6 +172,7 @@ final class ClusterRouter {
         }
         if (!call.write) {
             slowNode.getHealth().recordOverdueRecall(core.getNowNanos());
+            probePolicy.recordOverdueRecall(slowNode, core.getNowNanos());
         }
         if (slowNode.isSilent() || (!call.write && call.inFlightCount == 1 && hedgePolicy.tryAcquireToken())) {
             if (call.write) {
@@ -192,6 +218,9 @@ final class ClusterRouter {
         }
         if (!call.write) {
             node.getHealth().beginExclusion(core.getNowNanos());
+            if (call.path.usesProbes()) {
+                node.getReporter().suspendProbes(core.getNowNanos());
+            }
         } else if (node.equals(leader)) {
             leader = null;
         }

@@ -4,9 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.WriteResult;
-import io.relaymem.client.core.AttemptWindow.Attempt;
+import io.relaymem.api.probe.ReportHeader;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Optional;
@@ -22,9 +23,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     private final ClientCore core;
     private final Node node;
     private final Channel channel;
-    private final AttemptWindow window = new AttemptWindow();
+    private final CommandWindow window = new CommandWindow();
     private final long openedNanos;
     private long nextHedgeSequence;
+    private int attemptCount;
     private boolean ready;
     private String closeReason = "closed";
 
@@ -38,12 +40,22 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
         openedNanos = nowNanos;
     }
 
-    boolean isFull() {
-        return window.getCount() >= core.getOptions().pipelineDepth();
+    boolean isReady() {
+        return ready;
     }
 
-    void addAttempt(Call call, long nowNanos) {
-        window.addAttempt(new Attempt(call, nowNanos));
+    /** Probes do not count, because the results of attempts wait for them. A late node gets no further probes. */
+    boolean isFull() {
+        return attemptCount >= core.getOptions().pipelineDepth();
+    }
+
+    void addAttempt(Attempt attempt) {
+        window.addCommand(attempt);
+        attemptCount++;
+    }
+
+    void addProbe(ProbeRound round) {
+        window.addCommand(round);
     }
 
     void writeBytes(OutputBuffer output) {
@@ -53,12 +65,16 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     }
 
     Optional<Call> findOldestCall() {
-        return Optional.ofNullable(window.findAttempt(window.getOldestSequence()))
-                .map(Attempt::call);
+        for (long sequence = window.getOldestSequence(); sequence < window.getNextSequence(); sequence++) {
+            if (window.findCommand(sequence) instanceof Attempt attempt) {
+                return Optional.of(attempt.call());
+            }
+        }
+        return Optional.empty();
     }
 
     void checkTimeout(long nowNanos) {
-        Attempt oldest = window.findAttempt(window.getOldestSequence());
+        SentCommand oldest = window.findCommand(window.getOldestSequence());
         if (ready && oldest == null) {
             return;
         }
@@ -71,8 +87,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     void visitOverdueCalls(long thresholdNanos, Consumer<Call> hedger) {
         nextHedgeSequence = Math.max(nextHedgeSequence, window.getOldestSequence());
         for (; nextHedgeSequence < window.getNextSequence(); nextHedgeSequence++) {
-            Attempt attempt = window.findAttempt(nextHedgeSequence);
-            if (attempt != null) {
+            if (window.findCommand(nextHedgeSequence) instanceof Attempt attempt) {
                 if (attempt.sentNanos() - thresholdNanos >= 0) {
                     return;
                 }
@@ -96,9 +111,15 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
         node.onConnectionClosed(this, ready);
         Refusal refusal = new Refusal(ErrorCode.NO_QUORUM, "the connection to " + node + " " + closeReason, 0);
         while (window.getCount() > 0) {
-            Call call = window.removeAttempt(window.getOldestSequence()).call();
-            node.onAttemptEnded(call);
-            core.onAttemptLost(call, node, refusal);
+            SentCommand command = window.getCommand(window.getOldestSequence());
+            window.removeCommand(window.getOldestSequence());
+            switch (command) {
+                case ProbeRound round -> node.getRouter().getConfirmer().onProbeFailed(round, node, refusal);
+                case Attempt attempt -> {
+                    node.onAttemptEnded(attempt.call());
+                    core.onAttemptLost(attempt.call(), node, refusal);
+                }
+            }
         }
     }
 
@@ -124,12 +145,25 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
 
     @Override
     public void onRecalled(long sequence, RecallReply reply) {
-        Attempt attempt = endAttempt(sequence);
-        node.getThroughput().recordRecall();
-        if (core.finishCall(attempt.call())) {
-            node.getRouter().getHedgePolicy().recordLatency(core.getNowNanos() - attempt.sentNanos());
-            attempt.call().callback.onRecalled(reply);
+        Attempt attempt = getAttempt(sequence);
+        if (reply.hasReport() != (attempt.round() != null)) {
+            throw createMismatch(sequence);
         }
+        if (!reply.hasReport() || !reply.getReportHeader().provisional()) {
+            endAttempt(sequence);
+            node.getThroughput().recordRecall();
+        }
+        node.getRouter().getConfirmer().onResult(attempt, node, reply);
+    }
+
+    @Override
+    public void onReported(long sequence, ReportHeader header, byte[] input, int offset, int length) {
+        if (!(window.getCommand(sequence) instanceof ProbeRound round)) {
+            throw createMismatch(sequence);
+        }
+        round.requireReportLength(length);
+        window.removeCommand(sequence);
+        node.getRouter().getConfirmer().onReport(round, node, header, input, offset);
     }
 
     @Override
@@ -142,14 +176,32 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
 
     @Override
     public void onRefused(long sequence, Refusal refusal) {
+        if (window.getCommand(sequence) instanceof ProbeRound round) {
+            window.removeCommand(sequence);
+            node.getRouter().getConfirmer().onProbeFailed(round, node, refusal);
+            return;
+        }
         Call call = endAttempt(sequence).call();
         node.getRouter().onRefused(node, call, refusal.code());
         core.onRefused(call, node, refusal);
     }
 
+    private Attempt getAttempt(long sequence) {
+        if (window.getCommand(sequence) instanceof Attempt attempt) {
+            return attempt;
+        }
+        throw createMismatch(sequence);
+    }
+
+    private static DecoderException createMismatch(long sequence) {
+        return new DecoderException("the form of reply " + sequence + " does not match its command");
+    }
+
     private Attempt endAttempt(long sequence) {
         boolean wasFull = isFull();
-        Attempt attempt = window.removeAttempt(sequence);
+        Attempt attempt = getAttempt(sequence);
+        window.removeCommand(sequence);
+        attemptCount--;
         node.onAttemptEnded(attempt.call());
         node.onReply();
         if (wasFull) {

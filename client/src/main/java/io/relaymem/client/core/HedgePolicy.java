@@ -10,16 +10,15 @@ final class HedgePolicy {
     private static final int STEP_DIVISOR = 256;
 
     private final Budget budget = new Budget(0.05, 512);
-    private long medianNanos = MIN_DELAY_NANOS;
+    private final MovingMedian latency = new MovingMedian(MIN_DELAY_NANOS, STEP_DIVISOR);
 
-    /** Moves the estimate by a fixed ratio towards each sample. It converges to the median, which outliers do not move. */
     void recordLatency(long latencyNanos) {
-        medianNanos += Long.signum(latencyNanos - medianNanos) * (1 + medianNanos / STEP_DIVISOR);
+        latency.addSample(latencyNanos);
         budget.recordRequest();
     }
 
     long getDelayNanos() {
-        return Math.clamp(MEDIAN_MULTIPLE * medianNanos, MIN_DELAY_NANOS, MAX_DELAY_NANOS);
+        return Math.clamp(MEDIAN_MULTIPLE * latency.getValue(), MIN_DELAY_NANOS, MAX_DELAY_NANOS);
     }
 
     boolean tryAcquireToken() {

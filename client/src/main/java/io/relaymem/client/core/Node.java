@@ -2,6 +2,7 @@ package io.relaymem.client.core;
 
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.Limits;
+import io.relaymem.api.RecallRequest;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,12 +17,13 @@ import java.util.function.Consumer;
 final class Node {
     private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MIN_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final int PROBE_DELAY_DIVISOR = 4;
+    private static final int LIVENESS_CHECK_DELAY_DIVISOR = 4;
 
     private final ClientCore core;
     private final ClusterRouter router;
     private final InetSocketAddress address;
     private final NodeHealth health;
+    private final Reporter reporter;
     private final ConcurrencyLimit recallLimit;
     private final ConcurrencyLimit writeLimit;
     private final RecallThroughput throughput = new RecallThroughput();
@@ -36,7 +38,7 @@ final class Node {
     private long lastProgressNanos;
     private long nextConnectNanos;
     private boolean silent;
-    private boolean probeSent;
+    private boolean livenessCheckSent;
     private boolean down;
 
     Node(ClientCore core, ClusterRouter router, InetSocketAddress address, long nowNanos) {
@@ -44,6 +46,7 @@ final class Node {
         this.router = router;
         this.address = address;
         health = new NodeHealth(nowNanos);
+        reporter = new Reporter(nowNanos);
         recallLimit = new ConcurrencyLimit(nowNanos);
         writeLimit = new ConcurrencyLimit(nowNanos);
         nextConnectNanos = nowNanos;
@@ -59,6 +62,10 @@ final class Node {
 
     NodeHealth getHealth() {
         return health;
+    }
+
+    Reporter getReporter() {
+        return reporter;
     }
 
     RecallThroughput getThroughput() {
@@ -88,7 +95,8 @@ final class Node {
     }
 
     /** Requires {@link #hasCapacity}. */
-    void sendCall(Call call, long nowNanos) {
+    void sendAttempt(Attempt attempt) {
+        Call call = attempt.call();
         // The open attempt becomes the latest again. Another one would be logged and replicated by a node that is
         // already slow.
         if (call.supersededNodes != null && call.supersededNodes.remove(this)) {
@@ -96,7 +104,12 @@ final class Node {
             return;
         }
         int start = output.getLength();
-        core.getProtocol().encodeRequest(call.request, address, output);
+        if (attempt.round() == null) {
+            core.getProtocol().encodeRequest(call.request, address, output);
+        } else {
+            RespEncoder.encodeProbedRecall(
+                    (RecallRequest) call.request, attempt.round().getMode(), output);
+        }
         int size = output.getLength() - start;
         if (size > Limits.MAX_REQUEST_BYTES) {
             // The node would close the connection, which other requests share.
@@ -111,20 +124,38 @@ final class Node {
             return;
         }
         if (inFlightCount++ == 0) {
-            lastProgressNanos = nowNanos;
+            lastProgressNanos = attempt.sentNanos();
         }
         getLimit(call).addAttempt();
         call.inFlightCount++;
         call.lastNode = this;
         Connection connection = availableConnections.getFirst();
-        connection.addAttempt(call, nowNanos);
+        connection.addAttempt(attempt);
         if (connection.isFull()) {
             flushOutput();
         }
     }
 
+    /** Requires a ready connection. The probe shares the packet of this iteration's requests unless all connections are full. */
+    void sendProbe(ProbeRound round, OutputBuffer command) {
+        reporter.recordProbe();
+        if (availableConnections.isEmpty()) {
+            Connection connection =
+                    connections.stream().filter(Connection::isReady).findFirst().orElseThrow();
+            connection.addProbe(round);
+            connection.writeBytes(command);
+        } else {
+            availableConnections.getFirst().addProbe(round);
+            output.appendBytes(command.getArray(), 0, command.getLength());
+        }
+    }
+
+    boolean hasOutput() {
+        return output.getLength() > 0;
+    }
+
     void flushOutput() {
-        if (output.getLength() > 0) {
+        if (hasOutput()) {
             Connection connection = availableConnections.removeFirst();
             connection.writeBytes(output);
             output.truncate(0);
@@ -140,8 +171,8 @@ final class Node {
         health.decayRefusals(nowNanos);
         long silenceNanos = inFlightCount > 0 ? nowNanos - lastProgressNanos : 0;
         long maxSilenceNanos = Math.max(MIN_SILENCE_NANOS, 2 * hedgeDelayNanos);
-        if (silenceNanos > maxSilenceNanos / PROBE_DELAY_DIVISOR && !probeSent) {
-            sendProbe(nowNanos);
+        if (silenceNanos > maxSilenceNanos / LIVENESS_CHECK_DELAY_DIVISOR && !livenessCheckSent) {
+            sendLivenessCheck(nowNanos);
         }
         boolean becameSilent = !silent && silenceNanos > maxSilenceNanos;
         silent |= becameSilent;
@@ -156,13 +187,13 @@ final class Node {
     }
 
     /** A long scan looks like a paused node, and would be repeated on every other one. A reply to a get tells them apart. */
-    private void sendProbe(long nowNanos) {
-        probeSent = true;
+    private void sendLivenessCheck(long nowNanos) {
+        livenessCheckSent = true;
         connections.stream()
-                .flatMap(connection -> connection.findOldestCall().flatMap(Call::createProbe).stream())
+                .flatMap(connection -> connection.findOldestCall().flatMap(Call::createLivenessCheck).stream())
                 .findFirst()
                 .filter(this::hasCapacity)
-                .ifPresent(probe -> sendCall(probe, nowNanos));
+                .ifPresent(check -> sendAttempt(new Attempt(check, nowNanos)));
     }
 
     /** A node that is down gets one connection attempt at a time. */
@@ -202,11 +233,14 @@ final class Node {
         nextConnectNanos = core.getNowNanos() + RECONNECT_DELAY_NANOS;
         // The node's other connections are probably closing too.
         health.beginExclusion(core.getNowNanos());
+        if (wasReady) {
+            reporter.suspendProbes(core.getNowNanos());
+        }
     }
 
     void onReply() {
         lastProgressNanos = core.getNowNanos();
-        probeSent = false;
+        livenessCheckSent = false;
         if (silent) {
             silent = false;
             health.beginCatchUp(lastProgressNanos);

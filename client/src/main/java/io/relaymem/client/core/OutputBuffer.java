@@ -14,9 +14,13 @@ public final class OutputBuffer {
     private int length;
 
     public void appendBytes(byte[] source) {
-        reserveBytes(source.length);
-        System.arraycopy(source, 0, array, length, source.length);
-        length += source.length;
+        appendBytes(source, 0, source.length);
+    }
+
+    void appendBytes(byte[] source, int offset, int byteCount) {
+        reserveBytes(byteCount);
+        System.arraycopy(source, offset, array, length, byteCount);
+        length += byteCount;
     }
 
     void appendByte(char value) {

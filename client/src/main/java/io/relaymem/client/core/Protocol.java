@@ -3,6 +3,7 @@ package io.relaymem.client.core;
 import io.netty.channel.ChannelPipeline;
 import io.relaymem.api.Request;
 import io.relaymem.api.WriteResult;
+import io.relaymem.api.probe.ReportHeader;
 import java.net.InetSocketAddress;
 
 /** A wire protocol. Routing, retries and hedging do not depend on it. An instance serves one event loop. */
@@ -18,6 +19,11 @@ public interface Protocol {
     /** Returns true if any node forwards writes to the leader, and false if followers redirect them. */
     boolean isWriteForwarded();
 
+    /** Returns true if the connections speak unordered RESP, and the client may send probes on them. */
+    default boolean usesProbes() {
+        return false;
+    }
+
     /** Receives the replies of one connection. {@code sequence} counts its requests from 0. */
     interface ReplyListener {
         /** The node has answered the handshake. */
@@ -26,6 +32,11 @@ public interface Protocol {
         void onWritten(long sequence, WriteResult result);
 
         void onRecalled(long sequence, RecallReply reply);
+
+        /** The reply to a probe is the report of {@code length} bytes at {@code offset} of {@code input}. */
+        default void onReported(long sequence, ReportHeader header, byte[] input, int offset, int length) {
+            throw new IllegalStateException("reply " + sequence + " is a report, but no probe was sent");
+        }
 
         void onRedirected(long sequence, String target);
 

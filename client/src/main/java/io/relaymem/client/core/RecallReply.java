@@ -2,9 +2,11 @@ package io.relaymem.client.core;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.relaymem.api.probe.ReportHeader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +52,17 @@ public final class RecallReply {
     private long matchCount;
     private long index;
     private @Nullable String cursor;
+    private RecallPath path = RecallPath.NONE;
+    private @Nullable ReportHeader reportHeader;
+    private long reportedIndex;
+
+    /** The part of {@link #bytes} that holds this answer. */
+    private int startOffset;
+
+    private int endOffset;
+
+    /** What a copy subtracts from the offsets of its source. */
+    private int offsetShift;
 
     /** Starts an answer with no memories at the log index {@code index}. */
     public void reset(long index) {
@@ -57,6 +70,7 @@ public final class RecallReply {
         cursor = null;
         memoryCount = 0;
         tagRangeEnd = 0;
+        offsetShift = 0;
         namespaces.clear();
         copiedBytes.truncate(0);
     }
@@ -88,12 +102,68 @@ public final class RecallReply {
         this.cursor = cursor;
     }
 
-    void beginMemory() {
-        if (memoryCount == scores.length) {
+    void setByteRange(int startOffset, int endOffset) {
+        this.startOffset = startOffset;
+        this.endOffset = endOffset;
+    }
+
+    /** Makes this a copy of the decoded probed result {@code source} that does not refer to the decoder's input. */
+    void copyFrom(RecallReply source) {
+        reset(source.index);
+        copiedBytes.appendBytes(source.bytes, source.startOffset, source.endOffset - source.startOffset);
+        bytes = copiedBytes.getArray();
+        offsetShift = source.startOffset;
+        cursor = source.cursor;
+        matchCount = source.matchCount;
+        setReport(source.reportHeader, source.reportedIndex);
+        memoryCount = source.memoryCount;
+        reserveRows(memoryCount);
+        System.arraycopy(source.rows, 0, rows, 0, memoryCount * ROW_WIDTH);
+        System.arraycopy(source.integerRows, 0, integerRows, 0, memoryCount * INTEGER_ROW_WIDTH);
+        System.arraycopy(source.scores, 0, scores, 0, memoryCount);
+        tagRangeEnd = source.tagRangeEnd;
+        if (tagRanges.length < tagRangeEnd) {
+            tagRanges = new int[2 * tagRangeEnd];
+        }
+        System.arraycopy(source.tagRanges, 0, tagRanges, 0, tagRangeEnd);
+    }
+
+    void setReport(@Nullable ReportHeader header, long reportedIndex) {
+        reportHeader = header;
+        this.reportedIndex = reportedIndex;
+    }
+
+    boolean hasReport() {
+        return reportHeader != null;
+    }
+
+    /** Requires {@link #hasReport}. */
+    ReportHeader getReportHeader() {
+        return Objects.requireNonNull(reportHeader);
+    }
+
+    long getReportedIndex() {
+        return reportedIndex;
+    }
+
+    void setPath(RecallPath path) {
+        this.path = path;
+    }
+
+    public RecallPath getPath() {
+        return path;
+    }
+
+    private void reserveRows(int rowCount) {
+        while (rowCount > scores.length) {
             rows = Arrays.copyOf(rows, rows.length * 2);
             integerRows = Arrays.copyOf(integerRows, integerRows.length * 2);
             scores = Arrays.copyOf(scores, scores.length * 2);
         }
+    }
+
+    void beginMemory() {
+        reserveRows(memoryCount + 1);
         rows[memoryCount * ROW_WIDTH + FIRST_TAG_COLUMN] = tagRangeEnd;
         rows[memoryCount * ROW_WIDTH + TAG_COUNT_COLUMN] = 0;
         scores[memoryCount++] = Double.NaN;
@@ -158,7 +228,7 @@ public final class RecallReply {
     }
 
     public int getOffset(int memory, Field field) {
-        return rows[memory * ROW_WIDTH + 2 * field.ordinal()];
+        return rows[memory * ROW_WIDTH + 2 * field.ordinal()] - offsetShift;
     }
 
     public int getLength(int memory, Field field) {
@@ -174,7 +244,7 @@ public final class RecallReply {
     }
 
     public int getTagOffset(int memory, int tag) {
-        return tagRanges[rows[memory * ROW_WIDTH + FIRST_TAG_COLUMN] + 2 * tag];
+        return tagRanges[rows[memory * ROW_WIDTH + FIRST_TAG_COLUMN] + 2 * tag] - offsetShift;
     }
 
     public int getTagLength(int memory, int tag) {

@@ -28,6 +28,10 @@ final class RespEncoder {
     private static final byte[] SEARCH = encodeAscii("MEM.SEARCH");
     private static final byte[] COUNT = encodeAscii("MEM.COUNT");
     private static final byte[] NAMESPACES = encodeAscii("MEM.NAMESPACES");
+    private static final byte[] PROBE = encodeAscii("MEM.PROBE");
+    private static final byte[] PROBED = encodeAscii("MEM.PROBED");
+    private static final byte[] ONCE = encodeAscii("ONCE");
+    private static final byte[] REPEAT = encodeAscii("REPEAT");
     private static final byte[] REQUEST_ID = encodeAscii("REQID");
     private static final byte[] TEXT = encodeAscii("TEXT");
     private static final byte[] TAG = encodeAscii("TAG");
@@ -58,6 +62,21 @@ final class RespEncoder {
             case RecallRequest recall -> command.addRecall(recall);
         }
         command.appendTo(output);
+    }
+
+    static void encodeProbedRecall(RecallRequest recall, ProbeMode mode, OutputBuffer output) {
+        RespEncoder command = new RespEncoder();
+        command.addPair(PROBED, mode == ProbeMode.ONCE ? ONCE : REPEAT);
+        command.addRecall(recall);
+        command.appendTo(output);
+    }
+
+    static void encodeProbe(List<byte[]> namespaces, OutputBuffer output) {
+        appendHeader(output, '*', 1 + namespaces.size());
+        appendBulk(output, PROBE);
+        for (byte[] namespace : namespaces) {
+            appendBulk(output, namespace);
+        }
     }
 
     static void encodeCommand(OutputBuffer output, String... arguments) {
@@ -182,15 +201,19 @@ final class RespEncoder {
         }
         appendHeader(output, '*', arguments.size() + (vector == null ? 0 : 1));
         for (byte[] argument : arguments) {
-            appendHeader(output, '$', argument.length);
-            output.appendBytes(argument);
-            appendLineEnd(output);
+            appendBulk(output, argument);
         }
         if (vector != null) {
             appendHeader(output, '$', vector.length * Float.BYTES);
             output.appendFloats(vector);
             appendLineEnd(output);
         }
+    }
+
+    private static void appendBulk(OutputBuffer output, byte[] value) {
+        appendHeader(output, '$', value.length);
+        output.appendBytes(value);
+        appendLineEnd(output);
     }
 
     private static void appendHeader(OutputBuffer output, char type, int count) {

@@ -20,13 +20,15 @@ public final class RespProtocol implements Protocol {
 
     private final boolean unordered;
     private final @Nullable String token;
-    private final RecallReply reply = new RecallReply();
+    private final boolean probes;
+    private final RespReplies replies = new RespReplies();
 
     /** All connections decode from this array, so that it stays in the CPU cache. */
     private final byte[] sharedInput = new byte[SHARED_INPUT_BYTES];
 
     public RespProtocol(ClientOptions options) {
         unordered = options.pipelineDepth() > 1;
+        probes = unordered && options.probes();
         token = options.credentials().token();
     }
 
@@ -43,6 +45,11 @@ public final class RespProtocol implements Protocol {
     @Override
     public boolean isWriteForwarded() {
         return false;
+    }
+
+    @Override
+    public boolean usesProbes() {
+        return probes;
     }
 
     /** Performs the handshake of one connection and splits its input into replies. */
@@ -124,9 +131,9 @@ public final class RespProtocol implements Protocol {
                 }
             } else if (unordered) {
                 reader.readArrayLength();
-                RespReplies.decodeReply(reader, reader.readInteger(), reply, listener);
+                replies.decodeReply(reader, reader.readInteger(), listener);
             } else {
-                RespReplies.decodeReply(reader, nextOrderedSequence, reply, listener);
+                replies.decodeReply(reader, nextOrderedSequence, listener);
                 nextOrderedSequence++;
             }
         }

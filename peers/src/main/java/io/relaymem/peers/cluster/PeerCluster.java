@@ -6,6 +6,7 @@ import io.netty.channel.EventLoop;
 import io.relaymem.bench.BenchException;
 import io.relaymem.bench.spi.CpuAssignment;
 import io.relaymem.bench.spi.Driver;
+import io.relaymem.bench.spi.DriverOptions;
 import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Action;
 import io.relaymem.bench.workload.Workload;
@@ -138,17 +139,18 @@ public final class PeerCluster implements Target {
     }
 
     @Override
-    public Driver openDriver(EventLoop loop, int connectionCount, int pipelineDepth) {
+    public Driver openDriver(EventLoop loop, DriverOptions driverOptions) {
         int leader = waitForLeader();
         List<Integer> servingNodes =
                 peer.hasConsensus() ? IntStream.range(0, NODE_COUNT).boxed().toList() : List.of(leader);
         List<List<BatchConnection>> connections = servingNodes.stream()
                 .map(layout::getClientAddress)
                 .map(address -> Stream.generate(() -> peer.openConnection(loop, address, workload))
-                        .limit(Math.ceilDiv(connectionCount, servingNodes.size()))
+                        .limit(Math.ceilDiv(driverOptions.connectionCount(), servingNodes.size()))
                         .toList())
                 .toList();
-        return new BatchingDriver(loop, connections, servingNodes.indexOf(leader), pipelineDepth, REQUEST_TIMEOUT);
+        return new BatchingDriver(
+                loop, connections, servingNodes.indexOf(leader), driverOptions.pipelineDepth(), REQUEST_TIMEOUT);
     }
 
     @Override

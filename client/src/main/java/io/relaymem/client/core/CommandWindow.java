@@ -2,12 +2,9 @@ package io.relaymem.client.core;
 
 import org.jspecify.annotations.Nullable;
 
-/** The unanswered attempts of one connection, in a ring buffer indexed by sequence number. */
-final class AttemptWindow {
-    /** One transmission of a call. */
-    record Attempt(Call call, long sentNanos) {}
-
-    private @Nullable Attempt[] ring = new Attempt[16];
+/** The unanswered commands of one connection, in a ring buffer indexed by sequence number. */
+final class CommandWindow {
+    private @Nullable SentCommand[] ring = new SentCommand[16];
     private long oldestSequence;
     private long nextSequence;
     private int count;
@@ -24,34 +21,38 @@ final class AttemptWindow {
         return nextSequence;
     }
 
-    void addAttempt(Attempt attempt) {
+    void addCommand(SentCommand command) {
         if (nextSequence - oldestSequence == ring.length) {
-            @Nullable Attempt[] larger = new Attempt[2 * ring.length];
+            @Nullable SentCommand[] larger = new SentCommand[2 * ring.length];
             for (long sequence = oldestSequence; sequence < nextSequence; sequence++) {
-                larger[(int) sequence & (larger.length - 1)] = findAttempt(sequence);
+                larger[(int) sequence & (larger.length - 1)] = findCommand(sequence);
             }
             ring = larger;
         }
-        ring[getRingIndex(nextSequence++)] = attempt;
+        ring[getRingIndex(nextSequence++)] = command;
         count++;
     }
 
     @Nullable
-    Attempt findAttempt(long sequence) {
+    SentCommand findCommand(long sequence) {
         return sequence < oldestSequence || sequence >= nextSequence ? null : ring[getRingIndex(sequence)];
     }
 
-    Attempt removeAttempt(long sequence) {
-        Attempt attempt = findAttempt(sequence);
-        if (attempt == null) {
+    SentCommand getCommand(long sequence) {
+        SentCommand command = findCommand(sequence);
+        if (command == null) {
             throw new IllegalStateException("reply sequence " + sequence + " matches no unanswered request");
         }
+        return command;
+    }
+
+    /** Requires that {@code sequence} is unanswered. */
+    void removeCommand(long sequence) {
         ring[getRingIndex(sequence)] = null;
         count--;
         while (oldestSequence < nextSequence && ring[getRingIndex(oldestSequence)] == null) {
             oldestSequence++;
         }
-        return attempt;
     }
 
     private int getRingIndex(long sequence) {

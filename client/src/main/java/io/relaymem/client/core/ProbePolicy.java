@@ -1,0 +1,175 @@
+package io.relaymem.client.core;
+
+import io.relaymem.api.probe.ReportHeader;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Decides for one cluster whether to probe, whom, and for how long. These choices affect only speed. */
+final class ProbePolicy {
+    /** From this round trip on, waiting for a node costs more than waking all of them. */
+    private static final long SLOW_NETWORK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    /** The leader is busy if its median recall takes this much longer than the median probe. */
+    private static final long MAX_LEADER_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
+    /** One recall in this many ignores the preference for the leader, so that its successor has compiled code. */
+    private static final int FOLLOWER_RECALL_PERIOD = Integer.getInteger("relaymem.probes.followerPeriod", 4);
+
+    private static final ProbeMode SLOW_NETWORK_MODE =
+            ProbeMode.valueOf(System.getProperty("relaymem.probes.mode", "REPEAT"));
+    private static final String WIDTH = System.getProperty("relaymem.probes.width", "auto");
+
+    private static final long LEADER_AVOIDANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long WIDENING_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int MEDIAN_STEP_DIVISOR = 128;
+
+    private final List<Node> nodes;
+    private final MovingMedian probeLatency = new MovingMedian(0, MEDIAN_STEP_DIVISOR);
+    private final MovingMedian leaderRecallLatency = new MovingMedian(0, MEDIAN_STEP_DIVISOR);
+
+    /** The node that last reported as the leader. */
+    private @Nullable Node leader;
+
+    private int majority;
+    private boolean majorityReachable;
+    private long roundTripNanos;
+    private long leaderAvoidanceEndNanos;
+    private long wideningEndNanos;
+    private int recallCount;
+
+    ProbePolicy(List<Node> nodes, long nowNanos) {
+        this.nodes = nodes;
+        leaderAvoidanceEndNanos = nowNanos;
+        wideningEndNanos = nowNanos;
+    }
+
+    /** Recomputes whether a majority reports, and the round trip to the nearest one. Addresses of one node count once. */
+    void updateReachability() {
+        majorityReachable = false;
+        for (Node node : nodes) {
+            ReportHeader header = node.getReporter().findUsableHeader();
+            long candidateNanos = node.getReporter().getRoundTripNanos();
+            if (header != null
+                    && (!majorityReachable || candidateNanos < roundTripNanos)
+                    && countReportersWithin(candidateNanos) > header.nodeCount() / 2) {
+                majorityReachable = true;
+                majority = header.nodeCount() / 2 + 1;
+                roundTripNanos = candidateNanos;
+            }
+        }
+    }
+
+    private int countReportersWithin(long maxRoundTripNanos) {
+        int nodeIdMask = 0;
+        for (Node node : nodes) {
+            ReportHeader header = node.getReporter().findUsableHeader();
+            if (header != null && node.getReporter().getRoundTripNanos() <= maxRoundTripNanos) {
+                nodeIdMask |= 1 << header.nodeId();
+            }
+        }
+        return Integer.bitCount(nodeIdMask);
+    }
+
+    boolean isMajorityReachable() {
+        return majorityReachable;
+    }
+
+    private boolean isNetworkSlow() {
+        return roundTripNanos >= SLOW_NETWORK_NANOS;
+    }
+
+    ProbeMode getMode() {
+        return isNetworkSlow() ? SLOW_NETWORK_MODE : ProbeMode.ONCE;
+    }
+
+    long computeTimeoutNanos(long hedgeDelayNanos) {
+        return Math.max(hedgeDelayNanos, 2 * roundTripNanos);
+    }
+
+    @Nullable
+    Node findUsableLeader() {
+        return leader != null && leader.getReporter().isUsable() ? leader : null;
+    }
+
+    /** Returns the leader if it should serve {@code call}. Its results never wait for a commit and are never outdated. */
+    @Nullable
+    Node selectLeader(Call call, long nowNanos) {
+        boolean preferred = call.path == RecallPath.CONFIRMED
+                && isNetworkSlow()
+                && call.lastNode == null
+                && nowNanos - leaderAvoidanceEndNanos >= 0
+                && leaderRecallLatency.getValue() - probeLatency.getValue() < MAX_LEADER_DELAY_NANOS
+                && ++recallCount % FOLLOWER_RECALL_PERIOD != 0;
+        return majorityReachable && (preferred || call.path == RecallPath.REPEATED) ? findUsableLeader() : null;
+    }
+
+    /**
+     * Adds the nodes to probe to {@code targets}: on a fast network the leader, the nodes that get a packet anyway, and
+     * the fastest others up to a majority. {@code soleServer} serves all recalls of the round, and reports with them.
+     */
+    void selectTargets(List<Node> targets, @Nullable Node soleServer, long timeoutNanos, long nowNanos) {
+        boolean probesAll =
+                (WIDTH.equals("auto") ? isNetworkSlow() : WIDTH.equals("all")) || wideningEndNanos - nowNanos > 0;
+        int timelyCount = soleServer == null ? 0 : 1;
+        for (Node node : nodes) {
+            if (isCandidate(node, soleServer) && (probesAll || node.hasOutput() || node.equals(leader))) {
+                targets.add(node);
+                timelyCount += node.getReporter().getLastLatencyNanos() < timeoutNanos ? 1 : 0;
+            }
+        }
+        for (; timelyCount < majority; timelyCount++) {
+            addFastestCandidate(targets, soleServer);
+        }
+    }
+
+    private void addFastestCandidate(List<Node> targets, @Nullable Node soleServer) {
+        Node fastest = null;
+        long lowestNanos = Long.MAX_VALUE;
+        for (Node node : nodes) {
+            long latencyNanos = node.getReporter().getLastLatencyNanos();
+            if (latencyNanos < lowestNanos && isCandidate(node, soleServer) && !targets.contains(node)) {
+                fastest = node;
+                lowestNanos = latencyNanos;
+            }
+        }
+        if (fastest != null) {
+            targets.add(fastest);
+        }
+    }
+
+    private static boolean isCandidate(Node node, @Nullable Node soleServer) {
+        return node.getReporter().isUsable() && !node.equals(soleServer);
+    }
+
+    void recordReport(Node node, ReportHeader header, long latencyNanos) {
+        recordRole(node, header);
+        probeLatency.addSample(latencyNanos);
+    }
+
+    void recordResult(Node node, ReportHeader header, long latencyNanos) {
+        recordRole(node, header);
+        if (header.leader()) {
+            leaderRecallLatency.addSample(latencyNanos);
+        }
+    }
+
+    private void recordRole(Node node, ReportHeader header) {
+        if (header.leader() != node.equals(leader)) {
+            leader = header.leader() ? node : null;
+        }
+    }
+
+    /** A paused leader must not attract recalls until it counts as silent. */
+    void recordOverdueRecall(Node node, long nowNanos) {
+        if (node.equals(leader)) {
+            leaderAvoidanceEndNanos = nowNanos + LEADER_AVOIDANCE_NANOS;
+        }
+    }
+
+    /** Some node is in another epoch, perhaps the presumed leader, so a bare majority of reports may not suffice. */
+    void recordContextConflict(long nowNanos) {
+        wideningEndNanos = nowNanos + WIDENING_NANOS;
+        leaderAvoidanceEndNanos = nowNanos + LEADER_AVOIDANCE_NANOS;
+    }
+}

@@ -1,0 +1,101 @@
+package io.relaymem.client.core;
+
+import io.netty.handler.codec.DecoderException;
+import io.relaymem.api.probe.ProbeQuorum;
+import io.relaymem.api.probe.ReportHeader;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One probe command that goes to several nodes, and their reports. Recalls join a round only before its command is
+ * encoded, so every report is newer than their invocation.
+ */
+final class ProbeRound implements SentCommand {
+    private static final byte[] EMPTY = {};
+
+    /** The results that wait for this round's reports. */
+    final ArrayDeque<HeldResult> heldResults = new ArrayDeque<>();
+
+    /** The nodes that have yet to answer. */
+    final List<Node> pendingNodes = new ArrayList<>();
+
+    private final long sentNanos;
+    private final ProbeMode mode;
+    private final List<ReportHeader> headers = new ArrayList<>();
+    private byte[] reports = EMPTY;
+    private int reportBytes;
+    private boolean expired;
+
+    ProbeRound(long sentNanos, ProbeMode mode) {
+        this.sentNanos = sentNanos;
+        this.mode = mode;
+    }
+
+    @Override
+    public long sentNanos() {
+        return sentNanos;
+    }
+
+    ProbeMode getMode() {
+        return mode;
+    }
+
+    /** Allocates the storage for the reports of all {@link #pendingNodes}. */
+    void reserveReports(int namespaceCount) {
+        reportBytes = ReportHeader.computeReportBytes(namespaceCount);
+        reports = new byte[pendingNodes.size() * reportBytes];
+    }
+
+    void requireReportLength(int length) {
+        if (length != reportBytes) {
+            throw new DecoderException("expected a report of " + reportBytes + " bytes, got " + length);
+        }
+    }
+
+    void addReport(ReportHeader header, byte[] input, int offset) {
+        System.arraycopy(input, offset, reports, headers.size() * reportBytes, reportBytes);
+        headers.add(header);
+    }
+
+    /** Returns whether this round and the report in {@code result} confirm it. Overwrites {@code quorum}. */
+    boolean confirmsResult(RecallReply result, int namespaceIndex, ProbeQuorum quorum) {
+        quorum.clear();
+        for (int i = 0; i < headers.size(); i++) {
+            quorum.addReport(headers.get(i), ReportHeader.decodeIndex(reports, i * reportBytes, namespaceIndex));
+        }
+        quorum.addReport(result.getReportHeader(), result.getReportedIndex());
+        return quorum.confirmsResult(result.getReportHeader(), result.getIndex());
+    }
+
+    /** Returns whether further reports are worth waiting for. After those of the leader and a majority, they rarely help. */
+    boolean expectsReports() {
+        if (expired || pendingNodes.isEmpty()) {
+            return false;
+        }
+        for (ReportHeader header : headers) {
+            if (header.leader() && headers.size() > header.nodeCount() / 2 && !hasOtherContext(header)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns whether a report does not count together with {@code expected}. */
+    boolean hasOtherContext(ReportHeader expected) {
+        for (ReportHeader header : headers) {
+            if (header.contextHash() != expected.contextHash()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean isExpired() {
+        return expired;
+    }
+
+    void markExpired() {
+        expired = true;
+    }
+}

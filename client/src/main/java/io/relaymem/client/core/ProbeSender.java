@@ -1,0 +1,96 @@
+package io.relaymem.client.core;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Groups the linearizable recalls of one event-loop iteration into a round, and sends that round's probes. */
+final class ProbeSender {
+    private final List<Node> nodes;
+    private final ProbePolicy policy;
+    private final HedgePolicy hedgePolicy;
+    private final ProbeNamespaces namespaces = new ProbeNamespaces();
+    private final OutputBuffer command = new OutputBuffer();
+
+    /** The sent rounds that may still time out, oldest first. */
+    private final ArrayDeque<ProbeRound> sentRounds = new ArrayDeque<>();
+
+    private @Nullable ProbeRound openRound;
+
+    /** The node that serves all recalls of {@link #openRound}; null if several do. */
+    private @Nullable Node soleServer;
+
+    ProbeSender(List<Node> nodes, ProbePolicy policy, HedgePolicy hedgePolicy) {
+        this.nodes = nodes;
+        this.policy = policy;
+        this.hedgePolicy = hedgePolicy;
+    }
+
+    /** Returns the next attempt of {@code call}. A recall that {@code node} and a majority can report on joins the round. */
+    Attempt createAttempt(Call call, Node node, long nowNanos) {
+        if (!call.path.usesProbes()) {
+            return new Attempt(call, nowNanos);
+        }
+        if (!policy.isMajorityReachable() || !node.getReporter().isUsable()) {
+            call.path = RecallPath.BARRIER;
+            return new Attempt(call, nowNanos);
+        }
+        if (namespaces.isFull()) {
+            sendOpenRound(nowNanos);
+        }
+        if (openRound == null) {
+            openRound = new ProbeRound(nowNanos, policy.getMode());
+            soleServer = node;
+        } else if (soleServer != null && !soleServer.equals(node)) {
+            soleServer = null;
+        }
+        return new Attempt(call, nowNanos, openRound, namespaces.addName(call.request.namespace(), call.namespaceHash));
+    }
+
+    void sendOpenRound(long nowNanos) {
+        ProbeRound round = openRound;
+        if (round != null) {
+            openRound = null;
+            policy.selectTargets(round.pendingNodes, soleServer, getTimeoutNanos(), nowNanos);
+            sendRound(round, namespaces.getNames());
+            namespaces.clear();
+            sentRounds.addLast(round);
+        }
+    }
+
+    /** Sends a probe without namespaces to each connected node that is not known to report. */
+    void detectReporters(long nowNanos) {
+        for (Node node : nodes) {
+            if (node.getReporter().needsDetection(nowNanos) && node.isResponsive()) {
+                ProbeRound round = new ProbeRound(nowNanos, ProbeMode.ONCE);
+                round.pendingNodes.add(node);
+                sendRound(round, List.of());
+            }
+        }
+    }
+
+    private void sendRound(ProbeRound round, List<byte[]> names) {
+        round.reserveReports(names.size());
+        command.truncate(0);
+        RespEncoder.encodeProbe(names, command);
+        for (Node node : round.pendingNodes) {
+            node.sendProbe(round, command);
+        }
+    }
+
+    /** Passes each round whose timeout has passed without all replies to {@code action}, once. */
+    void removeOverdueRounds(long nowNanos, Consumer<ProbeRound> action) {
+        long timeoutNanos = getTimeoutNanos();
+        while (!sentRounds.isEmpty() && nowNanos - sentRounds.getFirst().sentNanos() > timeoutNanos) {
+            ProbeRound round = sentRounds.removeFirst();
+            if (!round.pendingNodes.isEmpty()) {
+                action.accept(round);
+            }
+        }
+    }
+
+    private long getTimeoutNanos() {
+        return policy.computeTimeoutNanos(hedgePolicy.getDelayNanos());
+    }
+}

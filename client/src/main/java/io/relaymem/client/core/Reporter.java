@@ -1,0 +1,93 @@
+package io.relaymem.client.core;
+
+import io.relaymem.api.probe.ReportHeader;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Whether one node answers probes, and how quickly. */
+final class Reporter {
+    private static final long DETECTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long UNSUPPORTED_DETECTION_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+    private static final long ROUND_TRIP_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    /** The header of the node's latest report; null while the node is not known to answer probes. */
+    private @Nullable ReportHeader header;
+
+    private int pendingCount;
+    private boolean late;
+    private long nextDetectionNanos;
+    private long lastLatencyNanos;
+    private long windowStartNanos;
+    private long minLatencyNanos = Long.MAX_VALUE;
+    private long previousMinLatencyNanos = Long.MAX_VALUE;
+
+    Reporter(long nowNanos) {
+        nextDetectionNanos = nowNanos;
+        windowStartNanos = nowNanos;
+    }
+
+    /** Returns the header of the latest report if a probe can be expected to get a timely report, and otherwise null. */
+    @Nullable
+    ReportHeader findUsableHeader() {
+        return late ? null : header;
+    }
+
+    boolean isUsable() {
+        return findUsableHeader() != null;
+    }
+
+    /** Returns whether a probe has timed out, and the node has not caught up since. */
+    boolean isLate() {
+        return late;
+    }
+
+    /** Returns whether to send a probe without namespaces, which shows whether the node reports. */
+    boolean needsDetection(long nowNanos) {
+        return header == null && pendingCount == 0 && nowNanos - nextDetectionNanos >= 0;
+    }
+
+    long getLastLatencyNanos() {
+        return lastLatencyNanos;
+    }
+
+    /** Returns the lowest recent latency, which excludes queueing. */
+    long getRoundTripNanos() {
+        return Math.min(minLatencyNanos, previousMinLatencyNanos);
+    }
+
+    void recordProbe() {
+        pendingCount++;
+    }
+
+    void recordTimeout() {
+        late = true;
+    }
+
+    void recordReport(ReportHeader reportHeader, ProbeRound round, long nowNanos) {
+        header = reportHeader;
+        late &= --pendingCount > 0 && round.isExpired();
+        lastLatencyNanos = nowNanos - round.sentNanos();
+        if (nowNanos - windowStartNanos > ROUND_TRIP_WINDOW_NANOS) {
+            windowStartNanos = nowNanos;
+            previousMinLatencyNanos = minLatencyNanos;
+            minLatencyNanos = Long.MAX_VALUE;
+        }
+        minLatencyNanos = Math.min(minLatencyNanos, lastLatencyNanos);
+    }
+
+    /** Records a probe that was refused or lost. A final error from a node that has not reported means that it has no probes. */
+    void recordFailure(boolean retryable, long nowNanos) {
+        late &= --pendingCount > 0;
+        boolean unsupported = !retryable && header == null && lastLatencyNanos == 0;
+        suspendProbes(nowNanos);
+        if (unsupported) {
+            nextDetectionNanos = nowNanos + UNSUPPORTED_DETECTION_INTERVAL_NANOS;
+        }
+    }
+
+    /** Stops the use of this node until it answers a later detection probe. */
+    void suspendProbes(long nowNanos) {
+        header = null;
+        nextDetectionNanos = nowNanos + DETECTION_INTERVAL_NANOS;
+    }
+}

@@ -1,0 +1,346 @@
+package io.relaymem.client;
+
+import static io.relaymem.client.ScriptedNode.DISCONNECT;
+import static io.relaymem.client.ScriptedNode.NEXT_REPLY;
+import static io.relaymem.client.ScriptedNode.NO_REPLY;
+import static io.relaymem.client.ScriptedNode.formatBulk;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.relaymem.api.probe.ReportHeader;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks each rule of a probing client against five scripted nodes. A result's index shows which reply was accepted. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ProbingClientTest {
+    private static final int NODE_COUNT = 5;
+    private static final long OLD_INDEX = 10;
+    private static final long NEW_INDEX = 20;
+    private static final long BARRIER_INDEX = 99;
+    private static final ClientOptions OPTIONS = ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(60));
+
+    private final List<ReportingNode> nodes = new ArrayList<>();
+    private RelaymemClient client;
+
+    /** A node that has applied {@code resultIndex} and reports {@code reportedIndex} for every namespace but "idle". */
+    private static final class ReportingNode {
+        final ScriptedNode server = new ScriptedNode();
+        volatile int nodeId;
+        volatile long contextHash = 1;
+        volatile boolean leader;
+        volatile long reportedIndex = OLD_INDEX;
+        volatile long resultIndex = OLD_INDEX;
+        volatile long provisionalIndex;
+        volatile @Nullable String probeFailure;
+        volatile Runnable beforeReport = () -> {};
+
+        ReportingNode(int nodeId) throws IOException {
+            this.nodeId = nodeId;
+            server.setReply(formatResult(BARRIER_INDEX, "barrier"));
+            server.probeReplies = command -> isProbe(command) ? answerProbe(command) : answerRecall(command.get(3));
+        }
+
+        private String answerProbe(List<String> command) {
+            String failure = probeFailure;
+            String report = formatReport(command.subList(1, command.size()), /* provisional= */ false);
+            beforeReport.run();
+            return failure == null ? report : failure;
+        }
+
+        private String answerRecall(String namespace) {
+            String last = "*2\r\n" + formatReport(List.of(namespace), false) + formatResult(resultIndex, namespace);
+            String first =
+                    "*2\r\n" + formatReport(List.of(namespace), true) + formatResult(provisionalIndex, namespace);
+            return provisionalIndex == 0 ? last : first + NEXT_REPLY + last;
+        }
+
+        private String formatReport(List<String> namespaces, boolean provisional) {
+            ByteBuffer report = ByteBuffer.allocate(ReportHeader.computeReportBytes(namespaces.size()))
+                    .put(new ReportHeader(contextHash, nodeId, NODE_COUNT, leader, provisional).encode());
+            namespaces.forEach(namespace -> report.putLong(namespace.equals("idle") ? 0 : reportedIndex));
+            return formatBulk(new String(report.array(), ISO_8859_1));
+        }
+
+        private static String formatResult(long index, String text) {
+            return "*3\r\n:" + index + "\r\n$-1\r\n*1\r\n*6\r\n" + formatBulk("m1") + ":1\r\n" + formatBulk(text)
+                    + "*1\r\n" + formatBulk("tag " + text) + "$-1\r\n$-1\r\n";
+        }
+    }
+
+    @BeforeEach
+    void startNodes() throws IOException {
+        StringBuilder table = new StringBuilder();
+        for (int id = 1; id <= NODE_COUNT; id++) {
+            nodes.add(new ReportingNode(id));
+            String role = id == 1 ? "master - 0 0 1 connected 0-16383" : "slave 1 0 0 1 connected";
+            table.append("%d %s@0 %s\n".formatted(id, nodes.getLast().server.getAddress(), role));
+        }
+        nodes.getFirst().server.nodeTable = table.toString();
+        client = RelaymemClient.connect(OPTIONS, nodes.getFirst().server.getAddress());
+    }
+
+    @AfterEach
+    void stopNodes() throws IOException {
+        client.close();
+        for (ReportingNode node : nodes) {
+            node.server.close();
+        }
+    }
+
+    private static boolean isProbe(List<String> command) {
+        return command.getFirst().equals("MEM.PROBE");
+    }
+
+    private List<List<String>> listProbeCommands() {
+        return nodes.stream()
+                .flatMap(node -> node.server.probeCommands.stream())
+                .toList();
+    }
+
+    private long recallIndex(String namespace) {
+        return client.recall(namespace, Query.get("m1")).index();
+    }
+
+    private List<Long> recallIndexes(int count) {
+        return IntStream.range(0, count).mapToObj(i -> recallIndex("u" + i)).toList();
+    }
+
+    private void recallUntil(BooleanSupplier condition) {
+        for (int i = 0; !condition.getAsBoolean(); i++) {
+            recallIndex("warm-up " + i);
+        }
+    }
+
+    private void waitUntilAllNodesAreProbed() {
+        recallUntil(() -> nodes.stream()
+                .allMatch(node -> node.server.probeCommands.stream().anyMatch(command -> command.size() > 1)));
+        nodes.forEach(node -> node.server.probeCommands.clear());
+    }
+
+    /** Submits recalls from a callback on the client's I/O thread, so that they share one event-loop iteration. */
+    private List<Recall> recallTogether(List<String> namespaces) {
+        Thread testThread = Thread.currentThread();
+        List<CompletableFuture<Recall>> recalls = List.of();
+        while (recalls.isEmpty()) {
+            recalls = client.recallAsync("idle", Query.get("m1"))
+                    .thenApply(first -> first.index() == BARRIER_INDEX
+                                    || Thread.currentThread().equals(testThread)
+                            ? List.<CompletableFuture<Recall>>of()
+                            : namespaces.stream()
+                                    .map(name -> client.recallAsync(name, Query.get("m1")))
+                                    .toList())
+                    .join();
+        }
+        return recalls.stream().map(CompletableFuture::join).toList();
+    }
+
+    private void reconnectClient(ClientOptions options) {
+        client.close();
+        client = RelaymemClient.connect(options, nodes.getFirst().server.getAddress());
+    }
+
+    private void delayReports(Duration delay) {
+        nodes.forEach(node -> node.beforeReport = () -> LockSupport.parkNanos(delay.toNanos()));
+    }
+
+    @Test
+    void acceptsAResultThatAMajorityConfirms() {
+        nodes.subList(3, 5).forEach(node -> node.reportedIndex = NEW_INDEX);
+        delayReports(Duration.ofMillis(3));
+        waitUntilAllNodesAreProbed();
+
+        assertThat(recallIndexes(100)).contains(OLD_INDEX);
+    }
+
+    @Test
+    void usesTheBarrierIfOnlyAMinorityConfirms() {
+        nodes.subList(2, 5).forEach(node -> node.reportedIndex = NEW_INDEX);
+        waitUntilAllNodesAreProbed();
+
+        assertThat(recallIndexes(100)).containsOnly(BARRIER_INDEX);
+        assertThat(listProbeCommands()).anyMatch(command -> !isProbe(command));
+    }
+
+    @Test
+    void repeatsAnOutdatedResultOnTheLeader() {
+        nodes.forEach(node -> node.reportedIndex = NEW_INDEX + 1);
+        ReportingNode leader = nodes.get(2);
+        leader.leader = true;
+        leader.reportedIndex = NEW_INDEX;
+        leader.resultIndex = NEW_INDEX;
+        waitUntilAllNodesAreProbed();
+
+        List<Long> indexes = recallIndexes(200);
+
+        assertThat(indexes).doesNotContain(OLD_INDEX);
+        assertThat(nodes.getFirst().server.probeCommands)
+                .filteredOn(command -> !isProbe(command) && command.get(3).startsWith("u"))
+                .anyMatch(command -> indexes.get(Integer.parseInt(command.get(3).substring(1))) == NEW_INDEX);
+    }
+
+    @Test
+    void countsOnlyReportsWithTheContextOfTheResult() {
+        nodes.forEach(node -> node.contextHash = node.nodeId / 2);
+        nodes.get(1).leader = true;
+        waitUntilAllNodesAreProbed();
+
+        assertThat(recallIndexes(100)).containsOnly(BARRIER_INDEX);
+    }
+
+    @Test
+    void doesNotProbeThroughAddressesThatLeadToAMinority() {
+        nodes.forEach(node -> node.nodeId = 1 + nodes.indexOf(node) % 2);
+
+        assertThat(recallIndexes(200)).containsOnly(BARRIER_INDEX);
+        assertThat(listProbeCommands()).containsOnly(List.of("MEM.PROBE"));
+    }
+
+    @Test
+    void asksANodeWithoutProbesOnlyOnce() {
+        nodes.forEach(node -> node.probeFailure = "-ERR INVALID_ARGUMENT unknown command\r\n");
+        long endNanos = System.nanoTime() + Duration.ofMillis(500).toNanos();
+
+        recallUntil(() -> listProbeCommands().size() >= NODE_COUNT && System.nanoTime() - endNanos > 0);
+
+        assertThat(listProbeCommands()).hasSize(NODE_COUNT).containsOnly(List.of("MEM.PROBE"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {NO_REPLY, DISCONNECT, "-CLUSTERDOWN RECOVERING loading\r\n", "$3\r\nbad\r\n"})
+    void stopsProbingWithoutAMajorityAndResumesWithOne(String failure) {
+        waitUntilAllNodesAreProbed();
+        nodes.forEach(node -> node.probeFailure = node.nodeId > 2 ? failure : null);
+        nodes.subList(2, 5).forEach(node -> node.reportedIndex = NEW_INDEX);
+
+        assertThat(recallIndexes(200)).containsOnly(BARRIER_INDEX);
+        assertThat(listProbeCommands()).filteredOn(command -> !isProbe(command)).hasSizeLessThan(50);
+
+        nodes.forEach(node -> node.reportedIndex = OLD_INDEX);
+        nodes.forEach(node -> node.probeFailure = null);
+        recallUntil(() -> recallIndex("u1") == OLD_INDEX);
+    }
+
+    @Test
+    void stopsProbingASilentLeader() {
+        ReportingNode leader = nodes.getFirst();
+        leader.leader = true;
+        waitUntilAllNodesAreProbed();
+        leader.server.probeReplies = _ -> NO_REPLY;
+        leader.server.setReply(NO_REPLY);
+
+        assertThat(recallIndexes(200)).contains(OLD_INDEX);
+        assertThat(leader.server.probeCommands).hasSizeLessThan(50);
+    }
+
+    @Test
+    void aReportDoesNotConfirmARecallThatWasInvokedAfterItsProbe() {
+        delayReports(Duration.ofMillis(100));
+        waitUntilAllNodesAreProbed();
+        CompletableFuture<Recall> earlier = client.recallAsync("u1", Query.get("m1"));
+        LockSupport.parkNanos(Duration.ofMillis(30).toNanos());
+
+        nodes.forEach(node -> node.reportedIndex = NEW_INDEX);
+
+        assertThat(recallIndex("u1")).isEqualTo(BARRIER_INDEX);
+        assertThat(earlier).succeedsWithin(OPTIONS.timeout());
+    }
+
+    @Test
+    void acceptsTheFirstConfirmedOfSeveralResults() {
+        nodes.forEach(node -> node.provisionalIndex = OLD_INDEX);
+        nodes.forEach(node -> node.resultIndex = NEW_INDEX);
+        delayReports(Duration.ofMillis(3));
+        waitUntilAllNodesAreProbed();
+        assertThat(recallIndexes(20)).contains(OLD_INDEX).doesNotContain(NEW_INDEX);
+
+        nodes.forEach(node -> node.reportedIndex = NEW_INDEX);
+
+        assertThat(recallIndexes(20)).contains(NEW_INDEX).doesNotContain(OLD_INDEX);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void theRoundTripSelectsTheProbeCount(int delayMs) {
+        delayReports(Duration.ofMillis(delayMs));
+        waitUntilAllNodesAreProbed();
+        String expectedMode = delayMs == 0 ? "ONCE" : "REPEAT";
+        recallUntil(() -> listProbeCommands().stream().anyMatch(command -> command.contains(expectedMode)));
+
+        recallIndexes(101);
+
+        List<List<String>> commands = listProbeCommands();
+        List<Long> probeCounts = IntStream.range(0, 101)
+                .mapToObj(i -> commands.stream()
+                        .filter(List.of("MEM.PROBE", "u" + i)::equals)
+                        .count())
+                .toList();
+        assertThat(probeCounts).contains(delayMs == 0 ? 2L : 4L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 1024})
+    void recallsOfOneIterationShareProbesAndKeepTheirOwnResults(int pipelineDepth) {
+        reconnectClient(OPTIONS.withConnections(1, pipelineDepth));
+        delayReports(Duration.ofMillis(pipelineDepth == 2 ? 0 : 200));
+        waitUntilAllNodesAreProbed();
+        List<String> names = IntStream.range(0, 3000).mapToObj(i -> "u" + i / 2).toList();
+
+        List<Recall> recalls = recallTogether(names);
+
+        assertThat(recalls).anyMatch(recall -> recall.index() == OLD_INDEX);
+        for (int i = 0; i < names.size(); i++) {
+            String expectedText = recalls.get(i).index() == OLD_INDEX ? names.get(i) : "barrier";
+            assertThat(recalls.get(i).memories().getFirst().text()).isEqualTo(expectedText);
+            assertThat(recalls.get(i).memories().getFirst().tags()).containsExactly("tag " + expectedText);
+        }
+        assertThat(listProbeCommands())
+                .filteredOn(ProbingClientTest::isProbe)
+                .anyMatch(probe -> probe.size() > 2)
+                .allSatisfy(probe -> assertThat(probe).doesNotHaveDuplicates().hasSizeLessThanOrEqualTo(1025));
+    }
+
+    @Test
+    void eachNamespaceOfAProbeHasItsOwnReports() {
+        nodes.forEach(node -> node.reportedIndex = NEW_INDEX);
+        waitUntilAllNodesAreProbed();
+
+        recallUntil(() -> {
+            List<Recall> recalls = recallTogether(List.of("u1", "idle", "u2"));
+            assertThat(List.of(recalls.get(0).index(), recalls.get(2).index())).containsOnly(BARRIER_INDEX);
+            return recalls.get(1).index() == OLD_INDEX;
+        });
+    }
+
+    @Test
+    void recallsWithMinIndexAndInvalidNamespacesAreNotProbed() {
+        waitUntilAllNodesAreProbed();
+
+        assertThat(client.recall("u1", Query.get("m1").withMinIndex(1)).index()).isEqualTo(BARRIER_INDEX);
+        assertThat(recallIndex("")).isEqualTo(BARRIER_INDEX);
+        assertThat(recallIndex("u".repeat(257))).isEqualTo(BARRIER_INDEX);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sendsNoProbesIfTheyAreOffOrConnectionsAreOrdered(boolean ordered) {
+        reconnectClient(ordered ? OPTIONS.withConnections(1, 1) : OPTIONS.withProbes(false));
+
+        assertThat(recallIndexes(100)).containsOnly(BARRIER_INDEX);
+        assertThat(listProbeCommands()).isEmpty();
+    }
+}
