@@ -69,7 +69,7 @@ public final class ReportPublisher {
         ReportView next = mayReport()
                 ? new ReportView(
                         computeContextHash(),
-                        /* leader= */ false,
+                        isEstablishedLeader(),
                         durableEndIndex,
                         roundTripNanos,
                         state.getApplied().getNumbering(),
@@ -170,6 +170,15 @@ public final class ReportPublisher {
     private boolean holdsUnappliedJump(Layer layer) {
         long appliedIndex = state.getLayer(layer).getAppliedIndex();
         return state.getLog(layer).findControlEntry(EntryType.INDEX_JUMP, 0, appliedIndex) != 0;
+    }
+
+    private boolean isEstablishedLeader() {
+        Position applied = state.getApplied().getPosition();
+        Position durableEnd = state.getDurableEnd();
+        return state.isLeader(applied.layer())
+                && applied.epoch() == state.getEpoch(applied.layer())
+                && applied.layer() == durableEnd.layer()
+                && applied.epoch() == durableEnd.epoch();
     }
 
     private long computeContextHash() {
