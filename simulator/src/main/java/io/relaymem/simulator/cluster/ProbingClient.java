@@ -55,7 +55,13 @@ public final class ProbingClient {
                 return null;
             }
             finished = action == RecallGate.Action.ANSWER;
-            return new Reply(gate.getHeader(), gate.getReportedIndex(), RecallAttempt.executeRecall(node, request));
+            try {
+                return new Reply(gate.getHeader(), gate.getReportedIndex(), RecallAttempt.executeRecall(node, request));
+            } catch (RequestException _) {
+                // The engine refuses while it loads a snapshot. An error is the last reply.
+                finished = true;
+                return null;
+            }
         }
     }
 
