@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -59,31 +60,42 @@ final class OpenLoopLoad implements ClusterObserver {
 
     /** Sends writes to {@code leaderId} and recalls to random nodes. All of them must succeed. */
     void runRequests(int leaderId, int requestsPerSecond, int requestCount) {
+        runRequests(leaderId, requestsPerSecond, requestCount, (request, completion) -> {
+            int nodeId = 1 + random.nextInt(script.getCluster().getNodes().size());
+            RecallAttempt recall = script.getCluster().submitRecall(nodeId, request);
+            runOnSuccess(recall, recall::isServed, completion);
+        });
+    }
+
+    /** {@code recallSender} receives each recall, and the action to run when it has succeeded. */
+    void runRequests(
+            int leaderId, int requestsPerSecond, int requestCount, BiConsumer<RecallRequest, Runnable> recallSender) {
         for (int count = 0; count < requestCount; count++) {
             script.runFor((long) (random.nextExponential() * SECOND / requestsPerSecond));
             double weight = random.nextDouble(cumulativeWeights[cumulativeWeights.length - 1]);
             String namespace = "n" + Math.abs(Arrays.binarySearch(cumulativeWeights, weight));
             if (random.nextInt(280) < 30) {
                 WriteAttempt write = script.getCluster().submitWrite(leaderId, script.createWrite(namespace), false);
-                recordLatency(write, write::isAcknowledged, writeNanos);
+                runOnSuccess(write, write::isAcknowledged, startTimer(writeNanos));
             } else {
-                RecallAttempt recall = script.getCluster()
-                        .submitRecall(
-                                1
-                                        + random.nextInt(
-                                                script.getCluster().getNodes().size()),
-                                Requests.createList(namespace, RecallRequest.LINEARIZABLE));
-                recordLatency(recall, recall::isServed, recallNanos);
+                recallSender.accept(
+                        new RecallRequest.Get(
+                                Requests.toBytes(namespace), Requests.toBytes("w1"), RecallRequest.LINEARIZABLE, true),
+                        startTimer(recallNanos));
             }
         }
         script.runUntil("all requests are answered", () -> recallNanos.size() + writeNanos.size() == requestCount);
     }
 
-    private void recordLatency(Attempt<?> attempt, BooleanSupplier hasSucceeded, List<Long> latencies) {
+    private Runnable startTimer(List<Long> latencies) {
         long startNanos = events.getNowNanos();
+        return () -> latencies.add(events.getNowNanos() - startNanos);
+    }
+
+    private static void runOnSuccess(Attempt<?> attempt, BooleanSupplier hasSucceeded, Runnable action) {
         attempt.runWhenFinished(() -> {
             assertThat(hasSucceeded.getAsBoolean()).as("%s succeeds", attempt).isTrue();
-            latencies.add(events.getNowNanos() - startNanos);
+            action.run();
         });
     }
 }
