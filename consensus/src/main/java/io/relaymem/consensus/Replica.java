@@ -45,7 +45,6 @@ import io.relaymem.consensus.status.ProgressReports;
 import io.relaymem.consensus.status.ViewPublisher;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.Phase;
-import io.relaymem.consensus.view.ProbeVariant;
 import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.consensus.view.ReportView;
 import io.relaymem.consensus.write.WallOffsetProposer;
@@ -150,9 +149,6 @@ public final class Replica {
                 reads.onReply(sender, reply);
             }
             case Message.Append append -> follower.onAppend(envelope, append);
-            case Message.AppendReply reply
-            when ProbeVariant.followerAcks && !state.isLeader(reply.layer()) ->
-                follower.onAcknowledgement(sender, reply);
             case Message.AppendReply reply -> getLeader(reply.layer()).onReply(envelope, reply);
             case Message.Forward forward -> writes.onForward(envelope, forward);
             case Message.ForwardReply reply -> writes.onForwardReply(envelope, reply);

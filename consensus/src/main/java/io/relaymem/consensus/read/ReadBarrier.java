@@ -12,7 +12,6 @@ import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.state.RoundTrips;
 import io.relaymem.consensus.view.DiskStatus;
-import io.relaymem.consensus.view.ProbeVariant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -252,9 +251,7 @@ public final class ReadBarrier {
     /** A leader knows every commit of its epoch first, and those of earlier epochs once it has committed an entry. */
     private @Nullable Position findLeaderCommit() {
         Position committed = getCommittedPosition();
-        return !ProbeVariant.followerAcks
-                        && state.isLeader(committed.layer())
-                        && committed.epoch() == state.getEpoch(committed.layer())
+        return state.isLeader(committed.layer()) && committed.epoch() == state.getEpoch(committed.layer())
                 ? committed
                 : null;
     }

@@ -2,22 +2,16 @@ package io.relaymem.consensus.replication;
 
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
-import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
-import io.relaymem.consensus.view.DiskStatus;
-import io.relaymem.consensus.view.ProbeVariant;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /** The follower's side of replication, for both layers. */
 public final class Follower {
     private final ReplicaState state;
     private final ReplicaContext context;
-    private final Map<Integer, Message.AppendReply> acknowledgements = new HashMap<>();
     private final Consumer<Layer> leaderContactListener;
 
     public Follower(ReplicaState state, Consumer<Layer> leaderContactListener) {
@@ -66,25 +60,6 @@ public final class Follower {
         }
     }
 
-    /** Applies the leader's commit rule to the followers' acknowledgements. It does not handle replaced machines. */
-    public void onAcknowledgement(int nodeId, Message.AppendReply reply) {
-        acknowledgements.put(2 * nodeId + reply.layer().ordinal(), reply);
-        int count = 0;
-        for (Message.AppendReply other : acknowledgements.values()) {
-            if (other.result() == Message.AppendResult.MATCHED
-                    && other.status() == DiskStatus.CURRENT
-                    && other.layer() == reply.layer()
-                    && other.epoch() == reply.epoch()
-                    && other.index() >= reply.index()) {
-                count++;
-            }
-        }
-        if (count >= context.config().getMajority()
-                && state.getLog(reply.layer()).contains(new Position(reply.layer(), reply.epoch(), reply.index()))) {
-            state.getLayer(reply.layer()).advanceCommitIndex(reply.index());
-        }
-    }
-
     /** Takes the legacy entries that a Raft leader's fence includes. */
     public void onCopy(Envelope envelope, Message.Copy copy) {
         if (!acceptLeader(envelope, Layer.RAFT, copy.term())) {
@@ -115,7 +90,7 @@ public final class Follower {
     private void sendReply(int leaderId, Layer layer, LogMerger.Result result, int attempt, long sentNanos) {
         // Replies must not accumulate behind a hung disk. The first heartbeat after the stall replaces them.
         if (!state.getSyncQueue().isStalled()) {
-            Message.AppendReply reply = new Message.AppendReply(
+            Message reply = new Message.AppendReply(
                     layer,
                     state.getEpoch(layer),
                     result.kind(),
@@ -123,13 +98,6 @@ public final class Follower {
                     attempt,
                     sentNanos,
                     state.getStatus(layer));
-            if (ProbeVariant.followerAcks && result.isMatched()) {
-                state.getSyncQueue().runWhenDurable(() -> {
-                    context.broadcast(reply);
-                    onAcknowledgement(context.getNodeId(), reply);
-                });
-                return;
-            }
             state.getSyncQueue().runWhenDurable(() -> context.send(leaderId, reply));
         }
     }

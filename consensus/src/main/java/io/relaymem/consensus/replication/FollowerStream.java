@@ -11,7 +11,6 @@ import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
-import io.relaymem.consensus.view.ProbeVariant;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +61,6 @@ final class FollowerStream {
                 nowNanos - lastRequestNanos >= context.getTimeouts().heartbeatNanos();
         if (heartbeatDue
                 || (streaming
-                        && !ProbeVariant.piggyback
                         && sentCommitIndex < Math.min(state.getLayer(layer).getCommitIndex(), sentIndex))) {
             sendAppend(EntryBatch.EMPTY, nowNanos, heartbeatDue, hasCurrentQuorum);
         }

@@ -11,7 +11,6 @@ import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.LastWriteTable;
-import io.relaymem.consensus.view.ProbeVariant;
 import io.relaymem.consensus.view.ReportView;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -176,8 +175,7 @@ public final class ReportPublisher {
     private boolean isEstablishedLeader() {
         Position applied = state.getApplied().getPosition();
         Position durableEnd = state.getDurableEnd();
-        return !ProbeVariant.noLeader
-                && state.isLeader(applied.layer())
+        return state.isLeader(applied.layer())
                 && applied.epoch() == state.getEpoch(applied.layer())
                 && applied.layer() == durableEnd.layer()
                 && applied.epoch() == durableEnd.epoch();

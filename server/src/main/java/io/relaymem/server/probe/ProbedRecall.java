@@ -5,7 +5,6 @@ import io.relaymem.api.parse.RequestErrors;
 import io.relaymem.api.probe.ReportHeader;
 import io.relaymem.consensus.request.NamespaceHashes;
 import io.relaymem.consensus.request.Refusal;
-import io.relaymem.consensus.view.ProbeVariant;
 import io.relaymem.consensus.view.ReportView;
 import io.relaymem.engine.query.ListCursor;
 import io.relaymem.server.request.BarrierKeys;
@@ -87,11 +86,6 @@ public final class ProbedRecall implements RecallGate {
     public long getDeadlineNanos() {
         long commitTimeoutNanos =
                 view.roundTripNanos() * COMMIT_TIMEOUT_ROUND_TRIP_PERCENT / 100 + COMMIT_TIMEOUT_MARGIN_NANOS;
-        if (ProbeVariant.neverWait) {
-            commitTimeoutNanos = 0;
-        } else if (ProbeVariant.longWait) {
-            commitTimeoutNanos = APPLY_TIMEOUT_NANOS;
-        }
         return arrivalNanos + commitTimeoutNanos + (appliedIndex < committedIndex ? APPLY_TIMEOUT_NANOS : 0);
     }
 
