@@ -14,5 +14,20 @@ Seeds 0 to 299 of the test's procedure, as the 90th percentile in ms and the run
 | 250 ms | 6,910; 0 | 6,910; 1 | 5,950; 0 |
 | 500 ms | 10,530; 10 | 10,530; 12 | 10,290; 7 |
 
-So the release had the same tail, and most of it remains at 500 ms. An untested explanation: a pre-vote reply reveals a
-candidate's epoch before its request arrives, and the receiver then refuses the lease because the epoch is no longer new.
+So the release had the same tail, and most of it remained at 500 ms. With 7 failures in 300, about one change of the schedules in
+five would have failed the test's ten seeds.
+
+## The tail was a livelock
+
+In a run without a leader, two candidates were always in flight. A third node learnt the newer one's epoch from a pre-vote reply,
+campaigned above it, and its refusal deposed that candidate at the moment of its victory. The same then happened to the third node.
+
+| Option, on the same 300 seeds | 150 ms | 250 ms | 500 ms |
+|---|---|---|---|
+| Adopt a pre-vote reply's epoch only when campaigning (our first guess) | 2,290; 0 | 4,500; 0 | 8,830; 8 |
+| Double the longest backoff | 2,700; 0 | 6,450; 0 | 9,870; 10 |
+| Both | 2,290; 0 | 4,500; 0 | 9,110; 11 |
+| **Back off when a pre-vote reply reveals a higher epoch** | 2,450; 0 | 3,180; 0 | 3,850; 0 |
+
+The slowest run at 500 ms now takes 9,590 ms. The rule applies only after three elections without a stable leader, so it does not
+delay an ordinary failover.

@@ -55,3 +55,11 @@
     - in: simulator.cluster.SimulatedCluster
       from: "return !isLatestReplacement"
       to: "return true"
+
+- name: pre_vote_ignores_rival
+  rule: After repeated elections, a node that learns of a rival's epoch in its pre-vote waits for that rival
+  test: SlowElectionTest#nineOfTenElectionsEndWithinTwelveFsyncs
+  edits:
+    - in: consensus.election.Election
+      from: "if (revealsRival)"
+      to: "if (false)"

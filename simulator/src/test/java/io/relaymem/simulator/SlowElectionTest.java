@@ -17,6 +17,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -37,6 +38,16 @@ class SlowElectionTest {
                 .toList();
 
         assertThat(durationsMs).allMatch(durationMs -> durationMs < TIMEOUT_MS);
+    }
+
+    /** Asserts a percentile, because any change to the messages changes what one seed does. */
+    @Test
+    void nineOfTenElectionsEndWithinTwelveFsyncs() {
+        long slowCount = IntStream.range(0, 100)
+                .filter(seed -> measureElectionMs(500, seed) > 6_000)
+                .count();
+
+        assertThat(slowCount).isLessThan(10);
     }
 
     private static int measureElectionMs(int fsyncMs, long seed) {

@@ -170,8 +170,12 @@ public final class Election {
         if (preVotes == null || reply.roundId() != preVoteId || state.isRefusing(layer)) {
             return;
         }
+        boolean revealsRival = reply.epoch() > state.getEpoch(layer) && electionCount > ELECTIONS_WITHOUT_BACKOFF;
         state.observeEpoch(layer, reply.epoch());
-        if (reply.granted()) {
+        if (revealsRival) {
+            // Its request still waits for an fsync. A higher epoch would depose it, and be deposed in the same way.
+            supportCandidate(ClusterView.NO_NODE, timeouts.electionNanos() / 2);
+        } else if (reply.granted()) {
             preVotes.add(nodeId, reply.status());
             if (preVotes.isReached()) {
                 startCampaign();
