@@ -11,8 +11,10 @@ import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.ProgramResult;
 import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.ClusterOptions;
+import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.admin.AdminClient;
+import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.cluster.support.Polling;
 import io.relaymem.server.config.PrivateFiles;
 import java.io.IOException;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
 
 /** Each node has its own copy of the tokens file, as on separate machines, and no test updates those copies. */
@@ -34,7 +37,7 @@ class TokenRevocationTest {
     private LocalCluster cluster;
 
     @Test
-    void revocationHoldsOnEveryNodeOrNamesTheOthers() throws IOException {
+    void revocationHoldsOnEveryNodeOrNamesTheOthers(@TempDir Path backupDirectory) throws IOException {
         startCluster("first", "second", "third");
 
         revokeDespiteUnreadableFiles("first");
@@ -43,15 +46,53 @@ class TokenRevocationTest {
 
         cluster.getDisk(1).wipe();
         cluster.getDisk(2).corrupt(1);
-        cluster.startNodes(1, 2);
+        cluster.killNodes(3);
+        for (int nodeId : List.of(1, 2)) {
+            cluster.startNode(nodeId);
+            Polling.waitUntil("the refusal of all tokens", TIMEOUT, () -> requestStatusCode(nodeId, "third") == 503);
+            cluster.killNodes(nodeId);
+        }
+        cluster.startNodes(1, 2, 3);
         for (int nodeId : List.of(1, 2)) {
             Polling.waitUntil(
                     "the revocations of node 3",
                     TIMEOUT,
-                    () -> tokensByName.keySet().stream().noneMatch(name -> acceptsToken(nodeId, name)));
+                    () -> tokensByName.keySet().stream().allMatch(name -> requestStatusCode(nodeId, name) == 401));
         }
         assertOneLineError(revokeToken("operator"), "authenticates with token \"operator\"");
         assertThat(cluster.getStatuses()).hasSize(3);
+
+        restoreWithOutdatedTokensFile(backupDirectory.resolve("backup"));
+        assertThat(cluster.getNodeIds()).noneMatch(nodeId -> acceptsToken(nodeId, "third"));
+    }
+
+    private void restoreWithOutdatedTokensFile(Path backupFile) throws IOException {
+        // Two of the three disks are lost.
+        cluster.getAdmin(1).declareCurrent();
+        cluster.waitUntilServing(TIMEOUT);
+        runCommand("backup", "create", "--dir", fixture.getDirectory(), "--file", backupFile)
+                .requireOutput();
+        SecurityDirectory security = cluster.getSecurityDirectory();
+        Map<Path, String> outdatedFiles = Map.of(
+                security.getTokensFile(), Files.readString(getTokensFile(3)),
+                security.getOperatorTokenFile(), Files.readString(security.getOperatorTokenFile()));
+        cluster.destroy();
+        outdatedFiles.forEach(PrivateFiles::writeText);
+        runCommand(
+                        "cluster",
+                        "up",
+                        "--dir",
+                        fixture.getDirectory(),
+                        "--restore",
+                        backupFile,
+                        "--nodes=3",
+                        "--tokens",
+                        "--base-port=" + FreePorts.findBasePort())
+                .requireOutput();
+        cluster = LocalCluster.open(fixture.getDirectory());
+        assertThat(runCommand("cluster", "status", "--dir", fixture.getDirectory())
+                        .requireOutput())
+                .contains("has an outdated tokens_file");
     }
 
     private void revokeDespiteUnreadableFiles(String name) throws IOException {
@@ -128,13 +169,16 @@ class TokenRevocationTest {
     }
 
     private boolean acceptsToken(int nodeId, String name) {
-        ClusterNode node = cluster.getNode(nodeId);
-        int statusCode = new AdminClient(
-                        node.host(), node.httpPort(), Credentials.NONE.withToken(tokensByName.get(name)))
-                .get("/v1/status")
-                .statusCode();
+        int statusCode = requestStatusCode(nodeId, name);
         assertThat(statusCode).isIn(200, 401);
         return statusCode == 200;
+    }
+
+    private int requestStatusCode(int nodeId, String name) {
+        ClusterNode node = cluster.getNode(nodeId);
+        return new AdminClient(node.host(), node.httpPort(), Credentials.NONE.withToken(tokensByName.get(name)))
+                .get("/v1/status")
+                .statusCode();
     }
 
     private Path getTokensFile(int nodeId) {

@@ -3,8 +3,7 @@ package io.relaymem.cluster;
 import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.server.config.FleetCluster;
 import io.relaymem.server.config.FleetNode;
-import io.relaymem.storage.NodeStorage;
-import io.relaymem.storage.file.LocalDisk;
+import io.relaymem.server.security.NodeRestorer;
 import io.relaymem.storage.snapshot.BackupFile;
 import io.relaymem.storage.snapshot.BackupHeader;
 import java.nio.file.Files;
@@ -57,7 +56,7 @@ public final class ClusterRestorer {
             }
             backup.verifyBackup().requireDimension(options.dimension());
             new ClusterFormatter(directory, options)
-                    .formatCluster(config -> NodeStorage.restoreBackup(new LocalDisk(), config, backup));
+                    .formatCluster(config -> NodeRestorer.restoreBackup(config, backup));
         });
     }
 }

@@ -134,7 +134,7 @@ final class NodeSupervisor {
         Polling.waitUntil(
                 "the status of node " + node.id() + "; see " + directory.getLogFile(node.id()),
                 START_TIMEOUT,
-                () -> !process.isAlive() || admin.findStatus().isPresent());
+                () -> !process.isAlive() || admin.hasStarted());
         if (!process.isAlive()) {
             throw createExitException(node.id());
         }

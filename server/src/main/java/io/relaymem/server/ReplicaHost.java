@@ -3,6 +3,7 @@ package io.relaymem.server;
 import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.message.Envelope;
+import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.request.MaintenanceOutcome;
 import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.request.MigrationStep;
@@ -157,6 +158,9 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
 
     @Override
     public void onMessage(Envelope envelope) {
+        if (tokens != null && envelope.message() instanceof Message.PeerReport) {
+            tokens.getRecovery().onPeerReport(envelope.sender());
+        }
         if (isLoaded()) {
             idleDetector.recordMessage(envelope.sender());
             getReplica().receive(envelope);
@@ -288,6 +292,9 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     private long pollReplica(Replica replica) {
         if (!replica.getGenerations().equals(appliedGenerations)) {
             updateAddresses(replica.getGenerations());
+        }
+        if (tokens != null) {
+            tokens.getRecovery().onDiskStatus(replica.getState().getHardState().getHighestStatus());
         }
         long waitNanos = replica.poll();
         return idleDetector.canPostponeTimers(config.nodeId(), replica.getView(), waitNanos, MonotonicClock.getNanos())

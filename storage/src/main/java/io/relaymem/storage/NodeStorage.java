@@ -88,14 +88,21 @@ public final class NodeStorage implements AutoCloseable {
         formatDirectory(disk, config, _ -> {});
     }
 
-    /** Like {@link #format}, with the state of {@code backup}. Every node of the new cluster needs the same backup. */
-    public static void restoreBackup(Disk disk, StorageConfig config, BackupFile backup) {
+    /**
+     * Like {@link #format}, with the state of {@code backup}. Every node of the new cluster needs the same backup.
+     *
+     * @param preparation runs once the directory is locked, before it holds any data
+     */
+    public static void restoreBackup(Disk disk, StorageConfig config, BackupFile backup, Runnable preparation) {
         if (backup.readHeader().clusterId().toString().equals(config.clusterId())) {
             throw new StorageException(
                     "cannot restore %s under its own cluster id %s; replace that id by one new UUID in the configuration of every node"
                             .formatted(backup.path(), config.clusterId()));
         }
-        formatDirectory(disk, config, backup::installSnapshot);
+        formatDirectory(disk, config, directory -> {
+            preparation.run();
+            backup.installSnapshot(directory);
+        });
     }
 
     /** Like {@link #format}, with the snapshot that {@code installer} writes. */

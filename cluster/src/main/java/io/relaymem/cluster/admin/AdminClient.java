@@ -60,10 +60,25 @@ public final class AdminClient implements MigrationTarget {
         try {
             return Optional.of(getStatus());
         } catch (AdminException e) {
-            if (e.getCode().equals(ErrorCode.UNAUTHENTICATED.name())) {
-                throw e;
-            }
+            throwIfUnauthenticated(e);
             return Optional.empty();
+        }
+    }
+
+    /** Returns whether the node answers with its status, or says that it cannot check tokens yet. */
+    public boolean hasStarted() {
+        try {
+            var _ = getStatus();
+            return true;
+        } catch (AdminException e) {
+            throwIfUnauthenticated(e);
+            return e.getCode().equals(ErrorCode.RECOVERING.name());
+        }
+    }
+
+    private static void throwIfUnauthenticated(AdminException error) {
+        if (error.getCode().equals(ErrorCode.UNAUTHENTICATED.name())) {
+            throw error;
         }
     }
 

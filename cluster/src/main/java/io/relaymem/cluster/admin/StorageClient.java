@@ -3,6 +3,7 @@ package io.relaymem.cluster.admin;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.port.SnapshotMetadata;
+import io.relaymem.server.security.Revocations;
 import io.relaymem.storage.snapshot.BackupFile;
 import io.relaymem.storage.snapshot.BackupHeader;
 import io.relaymem.storage.snapshot.BackupOwner;
@@ -55,7 +56,8 @@ public record StorageClient(AdminClient admin, boolean local) {
                         ? new BackupOwner(
                                 result.path("cluster").asText(),
                                 result.path("slots").asText())
-                        : null);
+                        : null,
+                parseRevocations(result).fingerprints().asList());
         file.writeBackup(header, offset -> readChunk(header.snapshot().id(), offset));
         return new Backup(header, result.has("digests") ? new DigestReport(result.get("digests")) : null);
     }
@@ -70,6 +72,11 @@ public record StorageClient(AdminClient admin, boolean local) {
     private byte[] readChunk(long snapshotId, long offset) {
         String request = "{\"snapshot_id\":\"" + snapshotId + "\",\"offset\":" + offset + "}";
         return admin.postForBytes("/v1/backup/read", request, READ_TIMEOUT);
+    }
+
+    private static Revocations parseRevocations(JsonNode result) {
+        return Revocations.decode(ByteBuffer.wrap(
+                Base64.getDecoder().decode(result.path("revoked_tokens").asText())));
     }
 
     private static SnapshotDescriptor parseSnapshot(JsonNode result) {

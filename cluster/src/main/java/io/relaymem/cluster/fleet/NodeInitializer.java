@@ -9,6 +9,7 @@ import io.relaymem.cluster.support.ParallelTasks;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.TlsConfig;
+import io.relaymem.server.security.NodeRestorer;
 import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.WitnessDirectory;
 import io.relaymem.storage.file.LocalDisk;
@@ -42,7 +43,7 @@ public final class NodeInitializer {
         } else {
             new RestoreTarget(config.clusterName(), config.listSlots()).requireOwnBackup(backup);
             backup.readHeader().requireDimension(config.settings().dimension());
-            NodeStorage.restoreBackup(new LocalDisk(), config.toStorageConfig(), backup);
+            NodeRestorer.restoreBackup(config.toStorageConfig(), backup);
         }
     }
 

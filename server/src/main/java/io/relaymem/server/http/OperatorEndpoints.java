@@ -49,7 +49,7 @@ public final class OperatorEndpoints {
         postHandlers.put(
                 "/v1/migration/check", (exchange, body) -> runMigration(exchange, body, replica::checkDigests));
         postHandlers.put("/v1/recovery/declare-current", this::declareCurrent);
-        postHandlers.putAll(new StorageEndpoints(statusSource, replica).getPostHandlers());
+        postHandlers.putAll(new StorageEndpoints(statusSource, replica, tokens).getPostHandlers());
         MaintenanceCommands maintenance = new MaintenanceCommands(replica, this::sendStatus);
         postHandlers.put("/v1/settings", maintenance::changeSettings);
         postHandlers.put("/v1/leader/transfer", maintenance::transferLeadership);

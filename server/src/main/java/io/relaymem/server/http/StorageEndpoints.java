@@ -15,6 +15,7 @@ import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.SlotRange;
 import io.relaymem.server.request.Refusals;
 import io.relaymem.server.request.ReplicaGateway;
+import io.relaymem.server.security.TokenStore;
 import io.relaymem.server.status.StatusJson;
 import io.relaymem.server.status.StatusSource;
 import java.util.Map;
@@ -34,13 +35,15 @@ final class StorageEndpoints {
 
     private final StatusSource statusSource;
     private final ReplicaGateway replica;
+    private final @Nullable TokenStore tokens;
 
     // Confined to the replica's loop.
     private int readCount;
 
-    StorageEndpoints(StatusSource statusSource, ReplicaGateway replica) {
+    StorageEndpoints(StatusSource statusSource, ReplicaGateway replica, @Nullable TokenStore tokens) {
         this.statusSource = statusSource;
         this.replica = replica;
+        this.tokens = tokens;
     }
 
     Map<String, BiConsumer<HttpExchange, byte[]>> getPostHandlers() {
@@ -96,6 +99,9 @@ final class StorageEndpoints {
                 .put("snapshot_id", Long.toString(done.snapshotId()))
                 .put("snapshot_bytes", done.snapshotBytes())
                 .put("snapshot_metadata", done.metadata());
+        if (tokens != null) {
+            result.put("revoked_tokens", tokens.getRevocations().encode());
+        }
         if (digests != null) {
             result.putRawValue("digests", new RawValue(StatusJson.renderDigests(digests)));
         }

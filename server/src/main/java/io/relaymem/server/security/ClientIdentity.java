@@ -17,7 +17,7 @@ public final class ClientIdentity {
     private @Nullable String tokenHash;
     private boolean anonymous;
 
-    ClientIdentity(@Nullable TokenStore tokens) {
+    public ClientIdentity(@Nullable TokenStore tokens) {
         this.tokens = tokens;
         anonymous = tokens != null;
     }
@@ -80,9 +80,16 @@ public final class ClientIdentity {
                     ErrorCode.UNAUTHENTICATED,
                     "this node requires a token: send AUTH over RESP, or an Authorization: Bearer header over HTTP");
         }
+        // First, because the revocations arrive before the recovery is complete.
+        boolean mayBeRevoked = store.mayBeRevoked(tokenHash);
         Permissions permissions = store.findPermissions(tokenHash);
         if (permissions == null) {
             throw new RequestException(ErrorCode.UNAUTHENTICATED, "the token is unknown or was revoked");
+        }
+        if (mayBeRevoked) {
+            throw new RequestException(
+                    ErrorCode.RECOVERING,
+                    "this node has lost its list of revoked tokens; start a majority of the nodes, or add a new token to its tokens_file");
         }
         return permissions;
     }

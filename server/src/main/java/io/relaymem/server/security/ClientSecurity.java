@@ -32,7 +32,12 @@ public final class ClientSecurity implements AutoCloseable {
         checkExposure(config);
         tls = NodeTls.loadIfConfigured(config, ClientAuth.NONE);
         Path tokensFile = config.security().tokensFile();
-        tokens = tokensFile == null ? null : new TokenStore(tokensFile, new RevocationFile(config.dataDir()));
+        tokens = tokensFile == null
+                ? null
+                : new TokenStore(
+                        tokensFile,
+                        new RevocationFile(config.dataDir()),
+                        config.nodes().size());
     }
 
     private ClientSecurity() {

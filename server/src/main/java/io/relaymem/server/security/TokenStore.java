@@ -2,12 +2,14 @@ package io.relaymem.server.security;
 
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.PrivateFiles;
+import io.relaymem.storage.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -21,12 +23,17 @@ import org.slf4j.LoggerFactory;
  * The tokens that are valid now: those of the {@code tokens_file}, without every revocation that this node has learnt from
  * that file, a peer or an operator. It does its file I/O on its own thread; any thread may call it.
  */
-public final class TokenStore {
+public final class TokenStore implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(TokenStore.class);
     private static final long RELOAD_INTERVAL_MS = 500;
 
     private final Path file;
     private final RevocationFile revocationFile;
+    private final RevocationRecovery recovery;
+
+    /** The tokens that the file had at the start. One that the operator adds later needs no peer. */
+    private final Set<String> initialTokenHashes;
+
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("tokens").daemon().factory());
 
@@ -39,7 +46,7 @@ public final class TokenStore {
     private int storedCount;
 
     /** Throws {@link ConfigException} if {@code file} is invalid. */
-    TokenStore(Path file, RevocationFile revocationFile) {
+    public TokenStore(Path file, RevocationFile revocationFile, int nodeCount) {
         this.file = file;
         this.revocationFile = revocationFile;
         try {
@@ -49,10 +56,17 @@ public final class TokenStore {
             storageFailed = true;
             LOGGER.error("The revocations will be copied from the peers: {}", e.getMessage());
         }
+        boolean hasDataFiles = Files.exists(revocationFile.dataDirectory().resolve(DataDirectory.WAL_MANIFEST));
+        recovery = new RevocationRecovery(nodeCount, !storageFailed, hasDataFiles);
         loadIfChanged();
+        initialTokenHashes = permissionsByHash.keySet();
         // Polling, unlike a watch on the directory, also sees a replaced symbolic link.
         var _ = executor.scheduleWithFixedDelay(
                 this::synchronizeFiles, RELOAD_INTERVAL_MS, RELOAD_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
+
+    public RevocationRecovery getRecovery() {
+        return recovery;
     }
 
     public Revocations getRevocations() {
@@ -73,12 +87,18 @@ public final class TokenStore {
                 revocations.getCount());
     }
 
+    /** Returns whether this node may have lost a revocation of the token. */
+    boolean mayBeRevoked(String tokenHash) {
+        return !recovery.isComplete() && initialTokenHashes.contains(tokenHash);
+    }
+
     @Nullable
     Permissions findPermissions(String tokenHash) {
         return permissionsByHash.get(tokenHash);
     }
 
-    void close() {
+    @Override
+    public void close() {
         executor.shutdown();
     }
 

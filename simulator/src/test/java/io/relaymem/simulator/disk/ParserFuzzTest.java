@@ -130,8 +130,8 @@ class ParserFuzzTest {
         StorageProcess source = fixture.process;
         SnapshotDescriptor snapshot = source.createSnapshot(1_000);
         BackupFile backup = new BackupFile(directory.resolve("backup"));
-        BackupHeader header =
-                new BackupHeader(new UUID(1, 2), 64, 1 << 20, snapshot, new BackupOwner("east 1", "0-9,20-29"));
+        BackupHeader header = new BackupHeader(
+                new UUID(1, 2), 64, 1 << 20, snapshot, new BackupOwner("east 1", "0-9,20-29"), List.of(-7L, 9L));
         backup.writeBackup(
                 header,
                 offset -> source.awaitResult(

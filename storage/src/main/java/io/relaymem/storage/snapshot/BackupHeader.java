@@ -6,7 +6,9 @@ import io.relaymem.storage.Buffers;
 import io.relaymem.storage.StorageException;
 import io.relaymem.storage.file.CorruptionException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,15 +17,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clusterId the cluster that the backup was taken from; it and the next two fields are that node's settings
  * @param owner null if the node was of release 0.1.0. Format version 1 has neither an owner nor the header's size.
+ * @param revokedTokens the fingerprints of the tokens that the node knew as revoked; none in format version 1
  */
 public record BackupHeader(
         UUID clusterId,
         int dimension,
         long maxMemoryBytes,
         SnapshotDescriptor snapshot,
-        @Nullable BackupOwner owner) {
-    /** Holds the longest possible list of slot ranges. */
-    static final int MAX_BYTES = 128 << 10;
+        @Nullable BackupOwner owner,
+        List<Long> revokedTokens) {
+    /** Holds the longest possible lists of slot ranges and revoked tokens. */
+    static final int MAX_BYTES = 640 << 10;
 
     /** "RMEMBACK" in ASCII. */
     private static final long MAGIC = 0x4b4341424d454d52L;
@@ -31,6 +35,10 @@ public record BackupHeader(
     private static final int FORMAT_VERSION = 2;
     private static final int VERSION_1_BYTES = 126;
     private static final int SIZE_OFFSET = Long.BYTES + Integer.BYTES;
+
+    public BackupHeader {
+        revokedTokens = List.copyOf(revokedTokens);
+    }
 
     /** Decodes the header at the start of {@code input}, and leaves its position after the header. */
     static BackupHeader decode(ByteBuffer input) throws CorruptionException {
@@ -50,6 +58,7 @@ public record BackupHeader(
                 || input.getInt(checksumOffset) != Buffers.computeChecksum(input, checksumOffset)) {
             throw new CorruptionException("its header has a wrong checksum");
         }
+        List<Long> revokedTokens = version == 1 ? List.of() : decodeRevokedTokens(input);
         BackupHeader header = new BackupHeader(
                 new UUID(input.getLong(), input.getLong()),
                 input.getInt(),
@@ -57,7 +66,8 @@ public record BackupHeader(
                 new SnapshotDescriptor(input.getLong(), input.getLong(), SnapshotMetadata.decode(input)),
                 input.position() == checksumOffset
                         ? null
-                        : BackupOwner.decode(input.duplicate().limit(checksumOffset)));
+                        : BackupOwner.decode(input.duplicate().limit(checksumOffset)),
+                revokedTokens);
         input.position(byteCount);
         return header;
     }
@@ -74,7 +84,9 @@ public record BackupHeader(
         ByteBuffer output = Buffers.allocate(MAX_BYTES)
                 .putLong(MAGIC)
                 .putInt(FORMAT_VERSION)
-                .putInt(0);
+                .putInt(0)
+                .putInt(revokedTokens.size());
+        revokedTokens.forEach(output::putLong);
         output.putLong(clusterId.getMostSignificantBits()).putLong(clusterId.getLeastSignificantBits());
         output.putInt(dimension).putLong(maxMemoryBytes).putLong(snapshot.id()).putLong(snapshot.byteCount());
         snapshot.metadata().encode(output);
@@ -83,5 +95,13 @@ public record BackupHeader(
         }
         output.putInt(SIZE_OFFSET, output.position() + Integer.BYTES);
         return output.putInt(Buffers.computeChecksum(output, output.position())).flip();
+    }
+
+    private static List<Long> decodeRevokedTokens(ByteBuffer input) throws CorruptionException {
+        int tokenCount = input.getInt();
+        if (tokenCount < 0 || tokenCount > input.remaining() / Long.BYTES) {
+            throw new CorruptionException("its header has an invalid count of revoked tokens: " + tokenCount);
+        }
+        return IntStream.range(0, tokenCount).mapToObj(_ -> input.getLong()).toList();
     }
 }

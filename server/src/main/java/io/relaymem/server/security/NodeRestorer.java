@@ -1,0 +1,18 @@
+package io.relaymem.server.security;
+
+import io.relaymem.storage.NodeStorage;
+import io.relaymem.storage.StorageConfig;
+import io.relaymem.storage.file.LocalDisk;
+import io.relaymem.storage.snapshot.BackupFile;
+
+/** Restores a node's data directory together with the revocations that protect that data. */
+public final class NodeRestorer {
+    private NodeRestorer() {}
+
+    public static void restoreBackup(StorageConfig config, BackupFile backup) {
+        RevocationFile file = new RevocationFile(config.dataDirectory());
+        Revocations restored = Revocations.ofFingerprints(backup.readHeader().revokedTokens().stream());
+        NodeStorage.restoreBackup(
+                new LocalDisk(), config, backup, () -> file.writeRevocations(restored.merge(file.readRevocations())));
+    }
+}

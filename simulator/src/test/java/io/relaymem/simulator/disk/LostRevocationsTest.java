@@ -1,0 +1,143 @@
+package io.relaymem.simulator.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.relaymem.consensus.port.SnapshotDescriptor;
+import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.server.security.ClientIdentity;
+import io.relaymem.server.security.NodeRestorer;
+import io.relaymem.server.security.RevocationFile;
+import io.relaymem.server.security.Revocations;
+import io.relaymem.server.security.TokenEntry;
+import io.relaymem.server.security.TokenFile;
+import io.relaymem.server.security.TokenStore;
+import io.relaymem.storage.NodeStorage;
+import io.relaymem.storage.StorageConfig;
+import io.relaymem.storage.StorageLimits;
+import io.relaymem.storage.file.LocalDisk;
+import io.relaymem.storage.snapshot.BackupFile;
+import io.relaymem.storage.snapshot.BackupHeader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node of five whose tokens file still lists a revoked token. Each token's text is its name. */
+class LostRevocationsTest {
+    private static final Revocations REVOCATIONS = Revocations.ofHashes(List.of(TokenEntry.hashToken("revoked")));
+    private static final String LOSS_MESSAGE = "has lost its list of revoked tokens";
+
+    @TempDir
+    private Path directory;
+
+    @BeforeEach
+    void writeOutdatedTokens() {
+        writeTokens("valid", "revoked");
+    }
+
+    @Test
+    void wipedNodeAcceptsNoTokenUntilTwoPeersHaveReported() {
+        try (TokenStore store = openStore()) {
+            store.getRecovery().onPeerReport(2);
+            store.getRecovery().onPeerReport(2);
+            assertThat(presentToken(store, "revoked")).hasMessageContaining(LOSS_MESSAGE);
+
+            store.addRevocations(REVOCATIONS).join();
+            store.getRecovery().onPeerReport(3);
+            assertOnlyValidTokenIsAccepted(store);
+        }
+    }
+
+    @Test
+    void nodeAcceptsNoTokenWhileItsDiskIsStale() {
+        NodeStorage.format(new LocalDisk(), createConfig());
+        try (TokenStore store = openStore()) {
+            assertThat(presentToken(store, "valid")).isNull();
+            store.getRecovery().onDiskStatus(DiskStatus.STALE);
+            assertThat(presentToken(store, "revoked")).hasMessageContaining(LOSS_MESSAGE);
+            store.getRecovery().onDiskStatus(DiskStatus.CURRENT);
+            assertThat(presentToken(store, "valid")).isNull();
+        }
+    }
+
+    @Test
+    void nodeWithADamagedRevocationFileAcceptsNoToken() throws IOException {
+        NodeStorage.format(new LocalDisk(), createConfig());
+        Files.writeString(new RevocationFile(createConfig().dataDirectory()).getPath(), "{");
+        try (TokenStore store = openStore()) {
+            assertThat(presentToken(store, "revoked")).hasMessageContaining(LOSS_MESSAGE);
+        }
+    }
+
+    @Test
+    @Timeout(60)
+    void wipedNodeAcceptsATokenThatIsAddedAfterItsStart() throws InterruptedException {
+        try (TokenStore store = openStore()) {
+            writeTokens("valid", "revoked", "added");
+            while (presentToken(store, "added") != null) {
+                Thread.sleep(20);
+            }
+            assertThat(presentToken(store, "revoked")).hasMessageContaining(LOSS_MESSAGE);
+        }
+    }
+
+    @Test
+    void restoredNodeRefusesTheRevokedTokensOfItsBackup() {
+        StorageProcess source = new StorageFixture(1).restartProcess();
+        SnapshotDescriptor snapshot = source.createSnapshot(100);
+        BackupFile backup = new BackupFile(directory.resolve("backup"));
+        backup.writeBackup(
+                new BackupHeader(
+                        new UUID(1, 2),
+                        64,
+                        1 << 20,
+                        snapshot,
+                        null,
+                        REVOCATIONS.fingerprints().asList()),
+                offset -> source.awaitResult(
+                        callback -> source.storage.getSnapshots().readChunk(snapshot.id(), offset, 300, callback)));
+
+        NodeRestorer.restoreBackup(createConfig(), backup);
+
+        try (TokenStore store = openStore()) {
+            assertOnlyValidTokenIsAccepted(store);
+        }
+    }
+
+    private static void assertOnlyValidTokenIsAccepted(TokenStore store) {
+        assertThat(presentToken(store, "valid")).isNull();
+        assertThat(presentToken(store, "revoked")).hasMessageContaining("was revoked");
+    }
+
+    /** Returns the refusal, or null. */
+    private static Throwable presentToken(TokenStore store, String token) {
+        return catchThrowable(() -> new ClientIdentity(store).presentToken(token));
+    }
+
+    private StorageConfig createConfig() {
+        return new StorageConfig(
+                directory.resolve("data"), directory.resolve("witness"), "test", 1, StorageLimits.DEFAULT);
+    }
+
+    private TokenStore openStore() {
+        return new TokenStore(
+                directory.resolve("tokens.json"),
+                new RevocationFile(createConfig().dataDirectory()),
+                5);
+    }
+
+    private void writeTokens(String... names) {
+        TokenFile.writeTokens(
+                directory.resolve("tokens.json"),
+                Stream.of(names)
+                        .map(name -> new TokenEntry(name, TokenEntry.hashToken(name), true, List.of(), List.of()))
+                        .toList());
+    }
+}
