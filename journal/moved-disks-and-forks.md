@@ -26,8 +26,8 @@ node takes another, and the entry no longer matches.
 
 A superseded node becomes `unverified`, not `stale`, because the higher generation may belong to a start that never rejoined.
 That can also demote a current node once, when the only peer that heard of such a start returns. Numbering generations by the
-index of a first `Rejoin`, followed by a second, would avoid it, but the two layers have no common index before the fence. The
-liveness check therefore counts a node with a pending demotion as unverified.
+index of a first `Rejoin`, followed by a second, would avoid it, but the two layers have no common index before the fence. If
+such a demotion decides whether a quorum qualifies, the liveness check first lets it take place.
 
 The witness also holds the generation. That recognizes a newer disk after compaction, with no list of ancestors.
 
@@ -48,6 +48,22 @@ would then stop the whole cluster when it resumes. A majority decides.
 
 The diverged node exits. A node that stayed up would need a guard on every endpoint, on compaction and on snapshots. The mark is
 a file, not a WAL record, so that an operator who prefers that history can remove it.
+
+## Why two kinds of fork stay unreported (reasoned)
+
+Both need disk faults beyond the tolerated ones. In both, the node adopts the cluster's history, so all nodes agree again.
+
+**Entries whose commit was not recorded.** A node applies an entry, and loses power before its next WAL batch has the commit index.
+Its disk equals that of a node which stored the entry and never saw it commit. The second node must truncate that entry
+for a new leader, which happens in ordinary elections, so the first cannot refuse. Only an fsync of the commit index before each
+reply separates them, and that adds a second fsync to every write. A commit index in the witness would cover a killed
+process, but not the power loss that usually comes with two old disks.
+
+**More than 1,024 elections.** A returning node names one hash. Whether it is of the cluster's history is a membership test over
+all earlier leaders, so the record must grow with their number. A longer list or a Bloom filter only moves the bound, and every
+snapshot offer carries the list. Treating an unknown hash as a conflict would stop every intact node after a long absence.
+Keeping the span at which each peer was last seen is bounded, but needs that position to be durable on nodes whose disks
+are the ones that were lost.
 
 ## Cost
 

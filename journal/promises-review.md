@@ -19,8 +19,8 @@ The failure was the model's: a replacement with no current peer address cannot j
 such a file. No invariant, timeout or fault was changed. But the new model was **slightly less strict** than the old one.
 Once all of a node's peers had been replaced, it gave one current generation to every machine that started, also to an
 original machine or a superseded one. No command edits those configurations, and the extra knowledge helps a node to reject
-old machines. Now only the latest replacement of a node id gets it. Seed 286748 is in `failed-seeds.csv`, and seeds 285,000
-to 287,499 pass.
+old machines. Now only the latest replacement of a node id gets it. `FalseAlarmTest#lastOfAllReplacementsReachesAPeer` has
+the scenario of seed 286748, and seeds 285,000 to 287,499 pass.
 
 ## Read without a finding
 

@@ -73,3 +73,22 @@ documented restore of one cluster was run on a fleet of six processes from `flee
 900,925 answers on that fleet. The simulator's first 1,200 seeds with restores pass, and its 16 mutations are caught. Its first
 runs found only faults of the harness: scripted prefixes that need the legacy phase, and a clock invariant that blamed the
 restored cluster for its backup's timestamps.
+
+## Why two restores at one clock reading can share indexes
+
+Two restores of one file at one clock reading have equal inputs and cannot reach each other, so only chance can separate them. If
+the first index is drawn from R values and each history has n entries, they overlap with a probability of about 2n / R. No
+distribution avoids a probability of about n / R. Indexes stay below 2^53, so it is never zero.
+
+R could be larger than its 10^6, but not without a loss. A restore that follows another by t seconds is certain to continue above
+it only if R + n is at most 2,000,000 t, and that rate already uses the range up by 2091.
+
+| R | Overlap at one clock reading, n = 10^6 | Right clocks order two restores that are apart by |
+|---|---|---|
+| 10^6, as now | Certain | 1 s |
+| 10^9 | 0.2% | 8 minutes |
+| 10^12 | 0.0002% | 6 days |
+
+A second attempt within minutes is ordinary, and its lost indexes must get `INDEX_LOST`. Equal readings need two clusters that
+elect their first leaders at the same time, or a clock that is reset to one plausible value. So R stays. A complete fix needs the
+history's identity beside every `if_version` and `min_index`, which released clients do not send.

@@ -72,3 +72,14 @@ A seed has about 8,700 events and 7 simulated seconds. The profile is flat: `Rep
 the calls to the observers 15%, the event queue 8%, and the codec with the network 8%. No single change promised more than a
 tenth, so nothing was tuned. A run of 100,000 seeds needed 11 ms of CPU for each, and the first 1,000 seeds
 need 60 ms each because of compilation.
+
+## Four checks had become too loose
+
+Each had gained an exception for a new fault that was wider than the fault.
+
+| Check | It accepted | Now |
+|---|---|---|
+| `CorrectDiskDiagnosis` | `stale` after any move of a node that ever had a disk fault; `unverified` for any old copy of the same generation | It reads the host's witness. `stale` needs a disk fault since that witness and no higher generation. `unverified` needs a higher generation, or one under which two copies ran. |
+| `LivenessCheck` | No quorum if a node had ever sent a higher disk generation, even one that no peer stored | If that decides the quorum, the messages in transit arrive first, and the real statuses count. |
+| `TruthfulMigrationOutcomes` | Every mismatch after one injected difference | Each digest of an event or an answer must be one that its node had at that index. |
+| `FreshExactRecalls` | Any existing memories on a page with a cursor | `CompleteOrderedPages` checks order, completeness, repeats and page size. Random runs still send no cursor. |

@@ -16,5 +16,25 @@ command succeeded, that node kept accepting the token, and `cluster status` show
 - `token revoke --file` on a file whose nodes are unknown now edits it and fails. This breaks scripts, but success has to mean
   that the token is refused.
 - A command cannot revoke its own token: the first node would pass the revocation on, and the others would refuse the command.
-- Backups do not hold the set. A restored cluster with an outdated tokens file accepts the token again, so status, a metric and an
-  alert name every outdated file.
+- Status, a metric and an alert name every outdated file.
+
+## Revocations that a node has lost
+
+With an outdated tokens file, a restored cluster accepted a token that was revoked before the backup, and so did a wiped node
+until a peer connected. That node serves no recall, but a revoked operator token could have declared it current.
+
+The backup's header now has the set, and a restore stores it before the snapshot. For a node that has lost its disk:
+
+| Option | Verdict |
+|---|---|
+| Wait for one peer | That peer may have lost its disk too. |
+| Wait for peers at every start | A node that reboots alone would show no status when the operator needs it most. |
+| Answer `UNAUTHENTICATED` meanwhile | Clients take it as final, although another node would serve them. |
+| **Answer `RECOVERING` until it and the peers that reported form a majority, or until it has rejoined** | Chosen, for an empty, damaged or detectably old disk, and for a damaged revocation file. |
+
+That alone would lock the operator out if only stale nodes survive, because replacing a machine needs a token. So a token that
+is added to the file after the start is accepted.
+
+Two cases cannot be fixed, because nothing that the node can read has the revocation: one made after the backup, and one that an
+old disk lacks when it starts without a witness or a peer. That disk equals an intact one after a reboot, so only the second
+option above would cover it.
