@@ -34,7 +34,7 @@ public final class ClientSession {
     final ReplyQueue replies;
     final NamespaceOrder order = new NamespaceOrder();
     final PipelineCredit credit;
-    final RecallQueue.Share share = new RecallQueue.Share();
+    final RecallQueue.Share share = new RecallQueue.Share(RecallQueue.CONNECTION_BASE_NANOS);
 
     // The state of RequestAdmission.
     int inFlightCount;

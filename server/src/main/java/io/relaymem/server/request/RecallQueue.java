@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecallQueue {
     /** A share is this time plus a quarter of the round so far, which the busiest of many users stays below. */
-    static final long BASE_SHARE_NANOS = 250_000;
+    private static final long NAMESPACE_BASE_NANOS = 250_000;
+
+    /** Larger, so that a busy namespace is postponed before the other users of its connection are. */
+    static final long CONNECTION_BASE_NANOS = 2 * NAMESPACE_BASE_NANOS;
 
     private static final int NAMESPACE_BUCKET_COUNT = 1_024;
 
@@ -22,11 +25,16 @@ final class RecallQueue {
 
     /** The time that a connection, or the namespaces of one hash bucket, used in the current round. */
     static final class Share implements Entry {
+        private final long baseNanos;
         private long round;
         private long usedNanos;
 
         /** Not empty while the share is an entry of the queue, and otherwise null. */
         private @Nullable ArrayDeque<PendingRecall> backlog;
+
+        Share(long baseNanos) {
+            this.baseNanos = baseNanos;
+        }
     }
 
     private final ArrayDeque<Entry> entries = new ArrayDeque<>();
@@ -43,7 +51,7 @@ final class RecallQueue {
     private long backlogQueuedNanos;
 
     RecallQueue() {
-        Arrays.setAll(namespaceShares, _ -> new Share());
+        Arrays.setAll(namespaceShares, _ -> new Share(NAMESPACE_BASE_NANOS));
     }
 
     boolean isEmpty() {
@@ -100,7 +108,7 @@ final class RecallQueue {
     private @Nullable PendingRecall pollRecall() {
         PendingRecall recall = (PendingRecall) removeEntry();
         chargesConnection = true;
-        return tryPostpone(recall, recall.session.share) || tryPostpone(recall, getNamespaceShare(recall))
+        return tryPostpone(recall, getNamespaceShare(recall)) || tryPostpone(recall, recall.session.share)
                 ? null
                 : recall;
     }
@@ -145,7 +153,7 @@ final class RecallQueue {
     }
 
     private boolean isExhausted(Share share) {
-        return share.round == round && share.usedNanos > BASE_SHARE_NANOS + roundNanos / 4;
+        return share.round == round && share.usedNanos > share.baseNanos + roundNanos / 4;
     }
 
     private void chargeShare(Share share, long elapsedNanos) {
