@@ -163,6 +163,7 @@ final class SimulatedLoop implements ReplicaPort {
             tasks.remove().run();
         }
         scheduler.flushSubmissions();
+        scheduler.flushCompletions();
         scheduler.executeRequests(TIME_SLICE_NANOS);
         List.copyOf(connections).forEach(SimulatedConnection::flushAndResume);
         long waitNanos = scheduler.endIteration(NO_WAKE_UP);

@@ -1,0 +1,108 @@
+package io.relaymem.simulator.request;
+
+import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
+import static io.relaymem.simulator.event.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Which waits count towards a request's timeout. Each connection checks the 2 s bound of the calls that are not exempt. */
+class DeadlineTest extends RequestScenario {
+    private final SimulatedConnection connection = server.openConnection(Protocol.RESP_ORDERED);
+
+    @Test
+    void pipelineBeyondTheConnectionLimitGetsNoError() {
+        setMeanNetworkDelay(MILLISECOND);
+        List<Call> calls = sendCalls(connection, 10_000, this::createChainCall);
+        connection.exemptOpenCalls();
+
+        assertAllServed(calls);
+    }
+
+    @Test
+    void slowPipelineGetsNoErrorBesideOtherTraffic() {
+        setMeanNetworkDelay(10 * MILLISECOND);
+        SimulatedConnection otherConnection = server.openConnection(Protocol.RESP_ORDERED);
+        List<Call> calls = sendCalls(connection, 200, this::createChainCall);
+        for (int count = 0; !calls.getLast().isAnswered(); count++) {
+            (count % 100 == 0 ? connection : otherConnection).sendCall(createRecall("b"));
+            connection.exemptOpenCalls();
+            script.runFor(10 * MILLISECOND);
+        }
+
+        assertAllServed(calls);
+        assertThat(calls.getLast().getLatencyNanos()).isGreaterThan(3 * SECOND);
+    }
+
+    @Test
+    void pipelineOfSlowRecallsOnManyNamespacesGetsNoError() {
+        List<Call> calls =
+                sendCalls(connection, 1_000, index -> createRecall("n" + index).withExecutionTime(5 * MILLISECOND));
+        connection.exemptOpenCalls();
+
+        assertAllServed(calls);
+    }
+
+    @Test
+    void shortPipelineOfSlowStepsIsRefusedInTime() {
+        setMeanNetworkDelay(40 * MILLISECOND);
+
+        assertPartlyServed(sendCalls(connection, 63, this::createChainCall));
+    }
+
+    @Test
+    void streamThatOutrunsTheNodeIsRefusedInTime() {
+        setMeanNetworkDelay(10 * MILLISECOND);
+        List<Call> calls = new ArrayList<>();
+        while (calls.size() < 3_000) {
+            if (connection.getOpenCallCount() < 512) {
+                calls.add(connection.sendCall(createChainCall(calls.size())));
+            }
+            script.runFor(MILLISECOND);
+        }
+        connection.exemptOpenCalls();
+
+        assertPartlyServed(calls);
+    }
+
+    @Test
+    void longPipelineWithoutAQuorumIsRefusedInTime() {
+        script.getNetwork().isolateNodes(LEADER_ID);
+        List<Call> calls = sendCalls(connection, 10_000, this::createChainCall);
+        server.runUntilIdle();
+
+        assertThat(countServed(calls)).isZero();
+    }
+
+    @Test
+    void recallsThatWaitForAWorkerAreRefusedInTime() {
+        assertAllServed(List.of(connection.sendCall(createWrite("a"))));
+        server.setMeanWorkerNanos(20 * SECOND);
+        SimulatedConnection occupyingConnection = server.openConnection(Protocol.RESP_UNORDERED);
+        sendCalls(occupyingConnection, 2, _ -> createRecall("a").withLargeReply());
+        occupyingConnection.exemptOpenCalls();
+        script.runFor(10 * MILLISECOND);
+        Call call = connection.sendCall(createRecall("a").withLargeReply());
+        server.runUntilIdle();
+
+        assertThat(call.getReply()).isInstanceOf(Call.Failed.class);
+    }
+
+    @Test
+    void timeInWhichTheClientDoesNotReadDoesNotCount() {
+        List<Call> calls = sendCalls(connection, 10, this::createChainCall);
+        script.runUntil("the first write is answered", calls.getFirst()::isAnswered);
+        connection.setReadsReplies(false);
+        script.runFor(5 * SECOND);
+        connection.setReadsReplies(true);
+
+        assertAllServed(calls);
+    }
+
+    private void assertPartlyServed(List<Call> calls) {
+        server.runUntilIdle();
+        assertThat(countServed(calls)).isStrictlyBetween(0L, (long) calls.size());
+    }
+}
