@@ -36,6 +36,7 @@ public final class RequestScheduler {
     final RecallScheduler recalls;
 
     private final GatedRecalls gatedRecalls;
+    private final LargeWriteThrottle largeWrites;
     private final ReplyBuffer replyBuffer = new ReplyBuffer();
     private final RequestCounters counters = new RequestCounters();
     private final ArrayDeque<PendingRequest> unblockedRequests = new ArrayDeque<>();
@@ -54,6 +55,7 @@ public final class RequestScheduler {
         completions = new BatchQueue<>(ports.loop(), this::handleCompletions);
         recalls = new RecallScheduler(this);
         gatedRecalls = new GatedRecalls(this);
+        largeWrites = new LargeWriteThrottle(nowNanos);
     }
 
     public RequestCounters getCounters() {
@@ -82,6 +84,7 @@ public final class RequestScheduler {
             case RecallRequest recall -> new PendingRecall(context, recall, /* gate= */ null);
         };
         admission.addRequest(pending);
+        largeWrites.recordRequest(pending);
         if (!pending.ordered || pending.session.order.addRequest(pending)) {
             startRequest(pending);
         }
@@ -95,6 +98,7 @@ public final class RequestScheduler {
         Preconditions.checkArgument(!context.format().isOrdered(), "a local recall needs an unordered format");
         PendingRecall pending = new PendingRecall(context, recall, gate);
         admission.addRequest(pending);
+        largeWrites.recordRequest(pending);
         gatedRecalls.pollGate(pending);
     }
 
@@ -120,6 +124,7 @@ public final class RequestScheduler {
     public void executeRequests(long timeSliceNanos) {
         refreshTime();
         gatedRecalls.pollGates();
+        largeWrites.sendDueReplies(nowNanos);
         recalls.executeRecalls(timeSliceNanos);
         startUnblockedRequests();
     }
@@ -287,12 +292,18 @@ public final class RequestScheduler {
             write.session.order.recordWriteIndex(applied.index());
         }
         WriteStatus status = WriteStatus.fromCode(applied.status());
-        if (status == WriteStatus.OK) {
-            write.format.encodeWriteResult(beginReply(), applied.epoch(), applied.index(), applied.count());
-            sendEncodedReply(write);
-        } else {
+        if (status != WriteStatus.OK) {
             failRequest(write, status.toException(write.request, applied.count()));
+        } else if (LargeWriteThrottle.isLargeWrite(write)) {
+            largeWrites.addReply(write, () -> sendWriteResult(write, applied), nowNanos);
+        } else {
+            sendWriteResult(write, applied);
         }
+    }
+
+    private void sendWriteResult(PendingWrite write, WriteOutcome.Applied applied) {
+        write.format.encodeWriteResult(beginReply(), applied.epoch(), applied.index(), applied.count());
+        sendEncodedReply(write);
     }
 
     private void handleRefusal(PendingRequest request, Refusal refusal) {
