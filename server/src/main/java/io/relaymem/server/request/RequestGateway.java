@@ -3,6 +3,7 @@ package io.relaymem.server.request;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.loop.IoLoop;
+import io.relaymem.server.probe.NodeReports;
 
 /** A {@link ReplicaPort} that runs on an event loop. */
 public interface RequestGateway extends ReplicaPort {
@@ -11,6 +12,9 @@ public interface RequestGateway extends ReplicaPort {
 
     /** Returns the configuration with the latest address of each node. Any thread may call it. */
     NodeConfig getConfig();
+
+    /** Any thread may call it, also during loading. */
+    NodeReports getProbeReports();
 
     @Override
     default NodeAddress getNodeAddress(int nodeId) {

@@ -7,6 +7,7 @@ import io.relaymem.api.RequestException;
 import io.relaymem.api.parse.RequestKind;
 import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.loop.IoLoop;
+import io.relaymem.server.probe.NodeReports;
 import io.relaymem.server.reply.ReplyFormat;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
@@ -29,12 +30,14 @@ public final class RequestProcessor {
     final Executor parseExecutor = MoreExecutors.newSequentialExecutor(ForkJoinPool.commonPool());
 
     private final IoLoop loop;
+    private final NodeReports probeReports;
     private boolean parsingTimed;
     private long parsingStartNanos;
 
     public RequestProcessor(IoLoop loop, RequestGateway replica, ClientBudget budget, RecallWorkers workers) {
         this.loop = loop;
         this.budget = budget;
+        probeReports = replica.getProbeReports();
         RequestPorts ports = new RequestPorts(
                 MonotonicClock::getNanos,
                 createExecutor(loop),
@@ -48,6 +51,10 @@ public final class RequestProcessor {
 
     public IoLoop getLoop() {
         return loop;
+    }
+
+    public NodeReports getProbeReports() {
+        return probeReports;
     }
 
     public RequestCounters getCounters() {

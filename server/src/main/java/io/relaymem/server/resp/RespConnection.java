@@ -28,6 +28,9 @@ public final class RespConnection extends ClientConnection {
     /** Clients without a token must not use up the buffers that all clients share. */
     private static final int MAX_ANONYMOUS_INPUT_BYTES = 4 << 10;
 
+    /** Probes bypass admission, so a flood of them must yield to other connections as one of PINGs does. */
+    private static final int PROBE_BYTES_PER_IMMEDIATE_REPLY = 2 << 10;
+
     private final RequestProcessor processor;
     private final StatusSource statusSource;
     private final @Nullable FleetRouter fleet;
@@ -36,6 +39,7 @@ public final class RespConnection extends ClientConnection {
     private final RespSession session;
 
     private boolean refreshingShards;
+    private int uncountedProbeBytes;
 
     private RespConnection(
             SocketChannel channel,
@@ -114,9 +118,7 @@ public final class RespConnection extends ClientConnection {
                 Mode mode = ProbeCommands.removePrefix(arguments, format);
                 executeDataCommand(ProbeCommands.getRecallKind(arguments), mode, arguments, format, wireBytes);
             } else if (arguments.matchesKeyword(0, ProbeCommands.PROBE)) {
-                var encoder = ProbeCommands.prepareReport(
-                        arguments, session.identity, statusSource.getProbeReports(), format);
-                completeReply(reserveReply(format), encoder);
+                answerProbe(arguments, format, wireBytes);
             } else if (isHttpRequest(arguments)) {
                 // A web page can post to this port, and the lines of its body would be inline commands.
                 failConnection(
@@ -126,6 +128,17 @@ public final class RespConnection extends ClientConnection {
             }
         } catch (RequestException e) {
             sendError(format, e);
+        }
+    }
+
+    private void answerProbe(RespArguments arguments, RespFormat format, int wireBytes) {
+        var encoder = ProbeCommands.prepareReport(arguments, session.identity, processor.getProbeReports(), format);
+        completeReply(reserveReply(format), encoder);
+        uncountedProbeBytes += wireBytes;
+        for (;
+                uncountedProbeBytes >= PROBE_BYTES_PER_IMMEDIATE_REPLY;
+                uncountedProbeBytes -= PROBE_BYTES_PER_IMMEDIATE_REPLY) {
+            countImmediateReply();
         }
     }
 
@@ -163,7 +176,7 @@ public final class RespConnection extends ClientConnection {
     private void acceptRequest(RequestKind kind, Mode mode, Request request, RespFormat format, int wireBytes) {
         if (mode != Mode.NOT_PROBED && request instanceof RecallRequest recall) {
             ProbedRecall probed = new ProbedRecall(
-                    statusSource.getProbeReports(), recall, mode == Mode.REPEAT, MonotonicClock.getNanos());
+                    processor.getProbeReports(), recall, mode == Mode.REPEAT, MonotonicClock.getNanos());
             processor.acceptLocalRecall(this, kind, recall, new ProbedFormat(format, probed), wireBytes, probed);
         } else {
             processor.acceptRequest(this, kind, request, format, wireBytes);

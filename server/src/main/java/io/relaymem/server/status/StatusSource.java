@@ -2,7 +2,6 @@ package io.relaymem.server.status;
 
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.server.config.NodeConfig;
-import io.relaymem.server.probe.NodeReports;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -12,9 +11,6 @@ public interface StatusSource {
 
     /** Returns the view as of now. */
     ClusterView getView();
-
-    /** Returns the source of the replies to probes. */
-    NodeReports getProbeReports();
 
     /** Reads a report on the replica's thread, and passes it to {@code callback} on {@code executor}. */
     void collectReport(Executor executor, Consumer<NodeReport> callback);

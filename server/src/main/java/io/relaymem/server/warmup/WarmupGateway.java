@@ -1,11 +1,15 @@
 package io.relaymem.server.warmup;
 
+import io.relaymem.consensus.numbering.ClientNumbering;
 import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.request.WriteSubmission;
+import io.relaymem.consensus.view.LastWriteTable;
+import io.relaymem.consensus.view.ReportView;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.core.EngineStateMachine;
 import io.relaymem.server.loop.IoLoop;
+import io.relaymem.server.probe.NodeReports;
 import io.relaymem.server.request.RequestGateway;
 import java.nio.ByteBuffer;
 
@@ -30,6 +34,13 @@ final class WarmupGateway implements RequestGateway {
     @Override
     public NodeConfig getConfig() {
         return config;
+    }
+
+    @Override
+    public NodeReports getProbeReports() {
+        LastWriteTable noWrites = new LastWriteTable(1);
+        ReportView view = new ReportView(0, /* leader= */ false, 0, 0, ClientNumbering.INITIAL, noWrites, noWrites);
+        return new NodeReports(config.clusterId(), 1, 1, () -> view, this::getEngine);
     }
 
     @Override

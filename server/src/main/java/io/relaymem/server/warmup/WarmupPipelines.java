@@ -26,9 +26,9 @@ final class WarmupPipelines {
     }
 
     String formatRespPipeline() {
-        String order = roundCount / ROUNDS_PER_PIPELINE % 3 == 0 ? "OFF" : "ON";
-        return formatCommand("CLIENT", "UNORDERED", order)
-                + formatRounds(this::formatRespRound)
+        boolean ordered = roundCount / ROUNDS_PER_PIPELINE % 3 == 0;
+        return formatCommand("CLIENT", "UNORDERED", ordered ? "OFF" : "ON")
+                + formatRounds(round -> formatRespRound(round) + (ordered ? "" : formatProbes(round)))
                 + formatCommand("QUIT");
     }
 
@@ -78,6 +78,11 @@ final class WarmupPipelines {
                 + formatCommand("MEM.GET", "n", id)
                 + formatCommand("MEM.LIST", "n", "TAG", formatTag(round), "LIMIT", "10")
                 + formatCommand("MEM.SEARCH", "n", "VECTOR", data.getBinaryVector(2 * round), "K", "10");
+    }
+
+    private static String formatProbes(int round) {
+        return formatCommand("MEM.PROBE", "n", "m")
+                + formatCommand("MEM.PROBED", "ONCE", "MEM.GET", "n", formatMemoryId(round));
     }
 
     private String formatHttpRound(int round) {

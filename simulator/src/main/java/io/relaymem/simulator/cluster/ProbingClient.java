@@ -96,6 +96,10 @@ public final class ProbingClient {
         return request;
     }
 
+    public List<Reply> getReplies() {
+        return replies;
+    }
+
     public boolean isConfirmed() {
         return confirmed;
     }

@@ -3,6 +3,7 @@ package io.relaymem.simulator.random;
 import io.relaymem.simulator.cluster.SimulatedCluster;
 import io.relaymem.simulator.coverage.Coverage;
 import io.relaymem.simulator.coverage.CoverageRecorder;
+import io.relaymem.simulator.coverage.ProbeCoverage;
 import io.relaymem.simulator.coverage.RareState;
 import io.relaymem.simulator.coverage.RequestIdCoverage;
 import io.relaymem.simulator.event.EventQueue;
@@ -46,6 +47,7 @@ public final class RandomRun {
             cluster.addObserver(traceHash);
             cluster.addObserver(new CoverageRecorder(cluster, coverage));
             cluster.addObserver(new RequestIdCoverage(coverage));
+            cluster.addObserver(new ProbeCoverage(coverage));
             Throwable failure = null;
             try {
                 ClockFaults clockFaults = new ClockFaults(cluster, seed);
