@@ -35,21 +35,23 @@ final class ExpiryCheck extends PromiseCheck {
         return Objects.requireNonNull(namespace.getCommittedWrites().get(memory.ttlIndex()));
     }
 
-    /** A reply that shows the state at {@code index}, received at {@code end}. */
-    private record Observation(long index, long end, NamespaceHistory.Compared<?> source) {}
+    /**
+     * A reply received at {@code end}. It shows memories present at {@code presentIndex}, and absent at {@code absentIndex}. The two
+     * differ for a write, whose own entry expires its namespace before its operations run.
+     */
+    private record Observation(long presentIndex, long absentIndex, long end, NamespaceHistory.Compared<?> source) {}
 
     @Override
     void checkNamespace(NamespaceHistory namespace) {
         List<Observation> observations = new ArrayList<>();
         for (NamespaceHistory.Compared<CommittedWrite> write : namespace.getComparedWrites()) {
-            observations.add(new Observation(
-                    write.subject().getIndex() - 1, write.subject().end(), write));
+            long index = write.subject().getIndex();
+            observations.add(new Observation(index - 1, index, write.subject().end(), write));
         }
         for (NamespaceHistory.Compared<Recall> recall : namespace.getComparedRecalls()) {
-            observations.add(new Observation(
-                    recall.subject().result().index(),
-                    recall.subject().attempt().end(),
-                    recall));
+            long index = recall.subject().result().index();
+            observations.add(
+                    new Observation(index, index, recall.subject().attempt().end(), recall));
             recall.comparison().present().forEach(memory -> checkNotOverdue(namespace, memory, recall.subject()));
         }
         checkPresentMemories(observations, checkExpiredMemories(namespace, observations));
@@ -60,7 +62,7 @@ final class ExpiryCheck extends PromiseCheck {
         Map<StoredMemory, Long> expiryIndexes = new HashMap<>();
         for (Observation observation : observations) {
             for (StoredMemory memory : observation.source().comparison().expired()) {
-                expiryIndexes.merge(memory, observation.index(), Math::min);
+                expiryIndexes.merge(memory, observation.absentIndex(), Math::min);
                 if (!mayHaveExpired(namespace, memory, observation.end())) {
                     reportViolation(
                             memory + " is absent more than 1 s before its TTL ends",
@@ -77,7 +79,7 @@ final class ExpiryCheck extends PromiseCheck {
         for (Observation observation : observations) {
             for (StoredMemory memory : observation.source().comparison().present()) {
                 seen.add(memory);
-                if (observation.index() >= expiryIndexes.getOrDefault(memory, Long.MAX_VALUE)) {
+                if (observation.presentIndex() >= expiryIndexes.getOrDefault(memory, Long.MAX_VALUE)) {
                     reportViolation(
                             memory + " was absent at index " + expiryIndexes.get(memory) + ", but is present in",
                             observation.source().subject());

@@ -202,6 +202,26 @@ class RecallPromisesTest extends CheckerTestBase {
     }
 
     @Test
+    void allowsAWriteToExpireAMemoryAtItsOwnIndex() {
+        history.addWrite(10, REMEMBER_WITH_TTL);
+        history.advanceMs(2000);
+        history.addGet("a", 11, A);
+        history.addAttempt(createWrite("forget", Mutation.createForget("a", null)), new Reply.Acknowledged(1, 12, 0));
+        assertViolationCount(Promise.EXPIRY, 0);
+        history.addGet("a", 12, A);
+        assertViolationCount(Promise.EXACT_RECALLS, 1);
+    }
+
+    @Test
+    void detectsWriteThatFindsAnExpiredMemory() {
+        history.addWrite(10, REMEMBER_WITH_TTL);
+        history.advanceMs(2000);
+        history.addGet("a", 11);
+        history.addWrite(12, Mutation.createForget("a", null));
+        assertViolationCount(Promise.EXPIRY, 1);
+    }
+
+    @Test
     void detectsLateExpiryOnlyWhileThereIsALeader() {
         history.addWrite(10, REMEMBER_WITH_TTL);
         history.advanceMs(5000);
