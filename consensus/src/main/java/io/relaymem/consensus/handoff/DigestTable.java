@@ -137,10 +137,11 @@ public final class DigestTable {
                 .toList();
     }
 
-    /** Compares every node's digest at {@code index} with this node's. */
+    /** Compares every node's digest at {@code index} with a majority's or, if no majority agrees, with this node's. */
     MigrationOutcome.Checked compareAt(long index) {
         Map<Integer, Long> digests = digestsByIndex.getOrDefault(index, Map.of());
         Long ownDigest = digests.get(context.getNodeId());
+        Optional<Long> majorityDigest = findMajorityDigest(digests);
         List<MigrationOutcome.NodeDigest> nodes = new ArrayList<>();
         for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
             Long digest = digests.get(nodeId);
@@ -149,13 +150,20 @@ public final class DigestTable {
             } else {
                 nodes.add(new MigrationOutcome.NodeDigest(
                         nodeId,
-                        digest.equals(ownDigest)
+                        digest.equals(majorityDigest.orElse(ownDigest))
                                 ? MigrationOutcome.Comparison.EQUAL
                                 : MigrationOutcome.Comparison.DIFFERENT,
                         digest));
             }
         }
         return new MigrationOutcome.Checked(index, nodes, listUnresolvedNodes());
+    }
+
+    private Optional<Long> findMajorityDigest(Map<Integer, Long> digests) {
+        return digests.values().stream()
+                .filter(digest -> Collections.frequency(digests.values(), digest)
+                        >= context.config().getMajority())
+                .findFirst();
     }
 
     /** A replacement of the machine ends its difference, even before the new one has started. */
@@ -166,10 +174,7 @@ public final class DigestTable {
 
     /** A node that did not report keeps its verdict, and equal digests of a minority prove nothing. */
     private void deriveVerdicts(long index, Map<Integer, Long> digests) {
-        Optional<Long> majorityDigest = digests.values().stream()
-                .filter(digest -> Collections.frequency(digests.values(), digest)
-                        >= context.config().getMajority())
-                .findFirst();
+        Optional<Long> majorityDigest = findMajorityDigest(digests);
         if (majorityDigest.isPresent() || hasDifference(digests)) {
             digests.forEach((nodeId, digest) -> {
                 Result result = majorityDigest

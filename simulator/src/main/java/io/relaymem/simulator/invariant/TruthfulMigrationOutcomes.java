@@ -8,7 +8,9 @@ import io.relaymem.simulator.cluster.Attempt;
 import io.relaymem.simulator.cluster.MigrationAttempt;
 import io.relaymem.simulator.cluster.SimulatedCluster;
 import io.relaymem.simulator.cluster.SimulatedNode;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -100,11 +102,19 @@ final class TruthfulMigrationOutcomes extends Invariant {
     }
 
     private void checkDigests(int answeringNodeId, MigrationOutcome.Checked result) {
-        long ownDigest = result.nodes().get(answeringNodeId - 1).digest();
+        List<Long> reportedDigests = result.nodes().stream()
+                .filter(node -> node.comparison() != MigrationOutcome.Comparison.UNVERIFIED)
+                .map(MigrationOutcome.NodeDigest::digest)
+                .toList();
+        long expectedDigest = reportedDigests.stream()
+                .filter(digest -> 2 * Collections.frequency(reportedDigests, digest)
+                        > result.nodes().size())
+                .findFirst()
+                .orElse(result.nodes().get(answeringNodeId - 1).digest());
         for (MigrationOutcome.NodeDigest node : result.nodes()) {
             if (node.comparison() != MigrationOutcome.Comparison.UNVERIFIED) {
                 requireDigest(result.index(), node.nodeId(), node.digest());
-                if ((node.comparison() == MigrationOutcome.Comparison.EQUAL) != (node.digest() == ownDigest)) {
+                if ((node.comparison() == MigrationOutcome.Comparison.EQUAL) != (node.digest() == expectedDigest)) {
                     throw createViolation("node " + answeringNodeId + " compared the digests wrongly: " + result);
                 }
             }

@@ -38,6 +38,20 @@ class DigestCheckTest extends Scenario {
     }
 
     @Test
+    void differingNodeReportsItselfAsDifferent() {
+        script.enterShadowPhase(C, A);
+
+        MigrationOutcome outcome = script.waitForAnswer(script.getCluster().submitMigration(E, null))
+                .getOutcome();
+
+        assertThat(((MigrationOutcome.Checked) outcome).nodes())
+                .filteredOn(node -> node.comparison() == MigrationOutcome.Comparison.DIFFERENT)
+                .map(MigrationOutcome.NodeDigest::nodeId)
+                .containsExactly(E);
+        resolveAndHandOff();
+    }
+
+    @Test
     void differenceSurvivesSnapshotsRestartsWipedDisksAndAnAbort() {
         findDifferenceInShadow();
         commitWrites(C, 40);
