@@ -3,6 +3,7 @@ package io.relaymem.cli.maintenance;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.cli.output.ReportOutput;
+import io.relaymem.cluster.admin.BackupSource;
 import io.relaymem.cluster.admin.DigestReport;
 import io.relaymem.cluster.admin.StorageClient;
 import io.relaymem.consensus.port.SnapshotMetadata;
@@ -14,7 +15,7 @@ import java.util.HexFormat;
 
 /** What a command did to a backup file, and what the file holds, as JSON or text. */
 public record BackupReport(String action, BackupFile file, BackupHeader header) {
-    public static BackupReport createBackup(StorageClient source, BackupFile file, ReportOutput output) {
+    public static BackupReport createBackup(BackupSource source, BackupFile file, ReportOutput output) {
         StorageClient.Backup backup = source.createBackup(file);
         DigestReport digests = backup.digests();
         if (digests == null) {

@@ -3,6 +3,7 @@ package io.relaymem.cli.maintenance;
 import io.relaymem.cli.option.TargetOptions;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.admin.AdminClient;
+import io.relaymem.cluster.admin.BackupSource;
 import io.relaymem.cluster.admin.MigrationTarget;
 import io.relaymem.cluster.admin.StorageClient;
 import io.relaymem.cluster.security.CredentialOptions;
@@ -37,10 +38,11 @@ final class StorageOptions {
     }
 
     /** Returns the node of an endpoint, or the best source of a backup in a directory. */
-    StorageClient openOneNode() {
+    BackupSource openOneNode() {
         MigrationTarget opened = target.openTarget(credentials);
-        return new StorageClient(
-                opened instanceof LocalCluster cluster ? selectNode(cluster) : (AdminClient) opened, local);
+        return opened instanceof LocalCluster cluster
+                ? BackupSource.withFallback(new StorageClient(selectNode(cluster), local), cluster::getAdmin)
+                : new StorageClient((AdminClient) opened, local);
     }
 
     private static AdminClient selectNode(LocalCluster cluster) {

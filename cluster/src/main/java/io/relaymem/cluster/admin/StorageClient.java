@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param local whether the node uses the state that it has, without first catching up through a quorum
  */
-public record StorageClient(AdminClient admin, boolean local) {
+public record StorageClient(AdminClient admin, boolean local) implements BackupSource {
     /** Covers a compaction in progress and the requested one, on a large node with a slow disk. */
     private static final Duration COMPACTION_TIMEOUT = Duration.ofHours(1);
 
@@ -44,9 +44,14 @@ public record StorageClient(AdminClient admin, boolean local) {
         return parseSnapshot(runCommand("/v1/compact"));
     }
 
+    @Override
     public Backup createBackup(BackupFile file) {
         file.requireWritable();
         JsonNode result = runCommand("/v1/backup/begin");
+        DigestReport digests = result.has("digests") ? new DigestReport(result.get("digests")) : null;
+        if (digests != null) {
+            requireUndisputedSource(result.path("node").asInt(), digests);
+        }
         BackupHeader header = new BackupHeader(
                 UUID.fromString(result.path("cluster_id").asText()),
                 result.path("dimension").asInt(),
@@ -59,7 +64,7 @@ public record StorageClient(AdminClient admin, boolean local) {
                         : null,
                 parseRevocations(result).fingerprints().asList());
         file.writeBackup(header, offset -> readChunk(header.snapshot().id(), offset));
-        return new Backup(header, result.has("digests") ? new DigestReport(result.get("digests")) : null);
+        return new Backup(header, digests);
     }
 
     private JsonNode runCommand(String path) {
@@ -77,6 +82,14 @@ public record StorageClient(AdminClient admin, boolean local) {
     private static Revocations parseRevocations(JsonNode result) {
         return Revocations.decode(ByteBuffer.wrap(
                 Base64.getDecoder().decode(result.path("revoked_tokens").asText())));
+    }
+
+    /** If all nodes that reported are unresolved, none is a better source, so any is accepted. */
+    private static void requireUndisputedSource(int nodeId, DigestReport digests) {
+        Optional<Integer> alternativeNodeId = digests.findUndisputedNode();
+        if (digests.isUnresolved(nodeId) && alternativeNodeId.isPresent()) {
+            throw new DifferingSourceException(nodeId, alternativeNodeId.get());
+        }
     }
 
     private static SnapshotDescriptor parseSnapshot(JsonNode result) {

@@ -4,6 +4,7 @@ import io.relaymem.api.Credentials;
 import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.admin.AdminClient;
 import io.relaymem.cluster.admin.AdminException;
+import io.relaymem.cluster.admin.BackupSource;
 import io.relaymem.cluster.admin.DigestReport;
 import io.relaymem.cluster.admin.MigrationTarget;
 import io.relaymem.cluster.admin.NodeStatus;
@@ -82,8 +83,10 @@ public record ClusterAdmin(FleetCluster cluster, Credentials credentials) implem
         return clients;
     }
 
-    public StorageClient selectBackupSource() {
-        return new StorageClient(selectNode(health -> StorageClient.findBackupSource(health.statuses())), false);
+    public BackupSource selectBackupSource() {
+        AdminClient preferred = selectNode(health -> StorageClient.findBackupSource(health.statuses()));
+        return BackupSource.withFallback(
+                new StorageClient(preferred, false), nodeId -> createClient(cluster.getNode(nodeId)));
     }
 
     private Optional<NodeStatus> queryNode(FleetNode node, Consumer<String> errorHandler) {
