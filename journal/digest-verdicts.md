@@ -22,3 +22,13 @@ digest. `migrate check` reported it; after nodes 1 to 4 had restarted in turn, `
 
 1,500 seeds with an injected difference (26, 76, ... 74,976) passed. A handoff was blocked in 1,486, and in 1,232 on a node whose
 snapshot covered the check.
+
+## What else used the differing node
+
+Node 1 of three processes got a substituted class that drops one namespace's writes.
+
+- `migrate check` asked node 1, which listed itself as `equal` and both intact nodes as `different`. Only `unresolved_nodes` was right.
+  The simulator's invariant required that comparison. Both now compare with the majority's digest, if there is one.
+- `backup create` chose node 1, warned, and exited with 0. The restored cluster lacked the acknowledged write. The command now
+  refuses an unresolved source if another reporting node is not unresolved, and takes that one. Refusing every backup during a
+  difference was dropped: an operator wants one most before replacing a disk.

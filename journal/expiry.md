@@ -78,3 +78,10 @@ arrived in 300 batches take 44.0 MB in both versions, because a tree has one nod
 A list or search skips expired records one by one until they are freed: 0.19 and 0.29 s for a million, on a worker thread.
 At that rate, some 7 to 10 million in one namespace would make its lists miss the 2 s deadline for a while. A latest expiry
 time in each page of the version index would fix that for lists.
+
+## A given time that has passed
+
+A `remember` with a past `expires_at_ms` was stored until the entry's timestamp plus 1 ms, because the store takes no expired
+record. On three processes, an update with a TTL revived it, both from the same batch and from the next pipelined command. The
+engine's reference model had copied that rule, so `ModelTest` agreed. The transaction now stages such a memory as absent: it
+replaces a stored one, counts 1, and needs no `Expire` entry.
