@@ -8,6 +8,7 @@ import io.relaymem.consensus.election.Election;
 import io.relaymem.consensus.election.LeadershipTransfers;
 import io.relaymem.consensus.election.LegacyFetch;
 import io.relaymem.consensus.election.QuorumRound;
+import io.relaymem.consensus.election.StepDuration;
 import io.relaymem.consensus.handoff.DigestTable;
 import io.relaymem.consensus.handoff.Handoff;
 import io.relaymem.consensus.handoff.MigrationRequests;
@@ -100,10 +101,14 @@ public final class Replica {
         snapshots = new Snapshots(state, peers, recovered.getSnapshot(), writes::onSnapshotInstalled);
         legacyLeader = new Leader(state, peers, Layer.LEGACY, snapshots::getLatest);
         raftLeader = new Leader(state, peers, Layer.RAFT, snapshots::getLatest);
-        legacyElection = new Election(state, new LeaseRules(state), legacyLeader);
-        raftElection = new Election(state, new VoteRules(state), raftLeader);
+        StepDuration stepDuration = new StepDuration(
+                peers.getRoundTrips(),
+                state.getSyncQueue(),
+                context.getTimeouts().electionNanos());
+        legacyElection = new Election(state, new LeaseRules(state), legacyLeader, stepDuration);
+        raftElection = new Election(state, new VoteRules(state), raftLeader, stepDuration);
         follower = new Follower(state, layer -> getElection(layer).onLeaderContact());
-        handoff = new Handoff(state, raftLeader);
+        handoff = new Handoff(state, raftLeader, stepDuration);
 
         controlRequests = new ControlRequests(state, this::getLeader, this::isHandoffReady);
         digests = new DigestTable(state, controlRequests);

@@ -26,12 +26,13 @@ public final class Election {
     private final ElectionRules rules;
     private final Layer layer;
     private final QuorumRound round;
+    private final StepDuration stepDuration;
+    private final FailureDetector failureDetector;
 
     /** The leader or candidate that this node supports until {@link #supportEndNanos}. */
     private int supportedId = ClusterView.NO_NODE;
 
     private long supportEndNanos;
-    private long leaderContactNanos;
     private long campaignNanos;
 
     /** Separates the campaigns of different nodes. It is drawn once for each campaign. */
@@ -45,16 +46,21 @@ public final class Election {
     /** The extra time that the next candidate gets, after its pre-vote, to make its own vote durable. */
     private long backoffNanos;
 
+    /** That time is given once, or a node that never receives the replies would postpone all campaigns for ever. */
+    private boolean hasAwaitedCandidate;
+
     private long preVoteId;
     private @Nullable Quorum preVotes;
 
-    public Election(ReplicaState state, ElectionRules rules, Leader leader) {
+    public Election(ReplicaState state, ElectionRules rules, Leader leader, StepDuration stepDuration) {
         this.state = state;
         this.context = state.getContext();
         this.timeouts = context.getTimeouts();
         this.rules = rules;
         this.layer = rules.getKind().getLayer();
-        this.round = new QuorumRound(state, rules.getKind(), _ -> {
+        this.stepDuration = stepDuration;
+        this.failureDetector = new FailureDetector(timeouts);
+        this.round = new QuorumRound(state, rules.getKind(), stepDuration, _ -> {
             resetBackoff();
             leader.start();
         });
@@ -68,11 +74,13 @@ public final class Election {
 
     public void onLeaderContact() {
         resetBackoff();
-        leaderContactNanos = context.getNowNanos();
-        supportNode(state.getLayer(layer).getLeaderId(), rules.getSupportNanos());
+        failureDetector.recordContact(state.getEpoch(layer), context.getNowNanos());
+        int leaderId = state.getLayer(layer).getLeaderId();
+        supportNode(leaderId, rules.getSupportNanos(failureDetector.getTimeoutNanos()));
+        campaignNanos = supportEndNanos + computeSuccessionDelayNanos(leaderId);
     }
 
-    /** Reacts to the loss of the leader's connection. The nodes campaign in turn, so that they do not split the vote. */
+    /** Reacts to the loss of the leader's connection. */
     public void onPeerDisconnected(int nodeId) {
         if (state.getLayer(layer).getLeaderId() != nodeId) {
             return;
@@ -80,9 +88,7 @@ public final class Election {
         state.clearLeader(layer, "its connection closed");
         if (rules.endsSupportOnDisconnect()) {
             supportedId = ClusterView.NO_NODE;
-            int rank = Math.floorMod(context.getNodeId() - nodeId, context.getNodeCount());
-            campaignNanos =
-                    context.getNowNanos() + rules.getCampaignDelayNanos() + rank * timeouts.heartbeatNanos() / 12;
+            campaignNanos = context.getNowNanos() + computeSuccessionDelayNanos(nodeId);
         }
     }
 
@@ -106,7 +112,8 @@ public final class Election {
     public long poll(long nowNanos) {
         if (state.getLayer(layer).getLeaderId() != ClusterView.NO_NODE
                 && !state.isLeader(layer)
-                && nowNanos - leaderContactNanos > timeouts.electionNanos()) {
+                && failureDetector.isLeaderSilent(nowNanos)) {
+            failureDetector.recordTimeout();
             state.clearLeader(layer, "it is silent");
         }
         if (electionCount > 0 && state.isLeader(layer)) {
@@ -118,7 +125,7 @@ public final class Election {
                     campaignNanos, nowNanos + rules.getCampaignDelayNanos() + timeouts.heartbeatNanos() + jitterNanos);
         } else if (nowNanos - campaignNanos >= 0) {
             drawJitter();
-            campaignNanos = nowNanos + timeouts.heartbeatNanos() + jitterNanos;
+            campaignNanos = nowNanos + timeouts.heartbeatNanos() + jitterNanos + 2 * stepDuration.getRoundTripNanos();
             if (!round.isProgressing(nowNanos)) {
                 startPreVote();
             }
@@ -156,9 +163,9 @@ public final class Election {
         // Of two nodes that ask at the same time, the higher id yields, so that they do not split the vote.
         if (granted && (preVotes == null || candidateId < context.getNodeId())) {
             preVotes = null;
-            campaignNanos = Math.max(campaignNanos, nowNanos + timeouts.heartbeatNanos() / 2 + backoffNanos);
-            // Only once, or a node that never receives the replies would postpone all campaigns for ever.
-            backoffNanos = 0;
+            long extraNanos = hasAwaitedCandidate ? 0 : backoffNanos + 3 * stepDuration.getDurableRoundTripNanos();
+            campaignNanos = Math.max(campaignNanos, nowNanos + timeouts.heartbeatNanos() / 2 + extraNanos);
+            hasAwaitedCandidate = true;
         }
         context.send(
                 candidateId,
@@ -228,7 +235,11 @@ public final class Election {
         int backoffShift = Math.clamp(electionCount - ELECTIONS_WITHOUT_BACKOFF, 0, MAX_BACKOFF_SHIFT);
         long baseNanos = timeouts.electionNanos() / 2 + jitterNanos;
         backoffNanos = (baseNanos << backoffShift) - baseNanos;
-        supportNode(nodeId, durationNanos + backoffNanos);
+        supportNode(
+                nodeId,
+                durationNanos
+                        + backoffNanos
+                        + QuorumRound.TIMEOUT_STEP_COUNT * stepDuration.getDurableRoundTripNanos());
     }
 
     /** A winner that a late rival deposes at once does not show that the nodes wait long enough. */
@@ -244,6 +255,14 @@ public final class Election {
         supportEndNanos = context.getNowNanos() + durationNanos;
         campaignNanos = supportEndNanos + rules.getCampaignDelayNanos() + jitterNanos;
         preVotes = null;
+        hasAwaitedCandidate = false;
+    }
+
+    /** The nodes campaign in the order of their ids after {@code leaderId}, so that they do not split the vote. */
+    private long computeSuccessionDelayNanos(int leaderId) {
+        int rank = Math.floorMod(context.getNodeId() - leaderId, context.getNodeCount());
+        return rules.getCampaignDelayNanos()
+                + rank * (timeouts.heartbeatNanos() / 60 + stepDuration.getRoundTripNanos());
     }
 
     private void drawJitter() {

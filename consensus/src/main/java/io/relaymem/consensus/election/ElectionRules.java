@@ -11,7 +11,7 @@ public interface ElectionRules {
     boolean canCampaign();
 
     /** Returns how long a leader's message keeps this node from supporting another candidate. */
-    long getSupportNanos();
+    long getSupportNanos(long silenceTimeoutNanos);
 
     /** Returns whether a closed connection ends the support for a leader early. */
     boolean endsSupportOnDisconnect();

@@ -18,6 +18,9 @@ import java.util.function.Consumer;
  * grants and seals, fetches the highest legacy log reported. A lost message ends in a timeout and a new round.
  */
 public final class QuorumRound {
+    /** A round needs two fsyncs and two round trips. Its timeout allows twice that. */
+    static final int TIMEOUT_STEP_COUNT = 4;
+
     private static final int MAX_BACKOFF_SHIFT = 3;
 
     /** The result of a completed round: the highest log end and the highest epoch among the replies. */
@@ -35,6 +38,7 @@ public final class QuorumRound {
     private final ReplicaState state;
     private final ReplicaContext context;
     private final RoundKind kind;
+    private final StepDuration stepDuration;
 
     /** The layer in which the round depends on this node's role: a seal round needs Raft leadership. */
     private final LayerState roleLayer;
@@ -50,10 +54,12 @@ public final class QuorumRound {
     private long progressNanos;
     private int unfinishedCount;
 
-    public QuorumRound(ReplicaState state, RoundKind kind, Consumer<Outcome> completionListener) {
+    public QuorumRound(
+            ReplicaState state, RoundKind kind, StepDuration stepDuration, Consumer<Outcome> completionListener) {
         this.state = state;
         this.context = state.getContext();
         this.kind = kind;
+        this.stepDuration = stepDuration;
         this.roleLayer = state.getLayer(kind == RoundKind.GRANT ? Layer.LEGACY : Layer.RAFT);
         this.completionListener = completionListener;
         this.fetch = new LegacyFetch(state, kind);
@@ -100,9 +106,9 @@ public final class QuorumRound {
 
     /** Returns whether a round is active and has not timed out. The timeout doubles, so slow disks can finish. */
     public boolean isProgressing(long nowNanos) {
+        long baseNanos = (context.getTimeouts().electionNanos() / 2) << Math.min(unfinishedCount, MAX_BACKOFF_SHIFT);
         return isActive()
-                && nowNanos - progressNanos
-                        < (context.getTimeouts().electionNanos() / 2) << Math.min(unfinishedCount, MAX_BACKOFF_SHIFT);
+                && nowNanos - progressNanos < baseNanos + TIMEOUT_STEP_COUNT * stepDuration.getDurableRoundTripNanos();
     }
 
     /** Repeats an unanswered fetch, as is necessary while a snapshot is in transfer. */

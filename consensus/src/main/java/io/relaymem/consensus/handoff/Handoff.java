@@ -1,6 +1,7 @@
 package io.relaymem.consensus.handoff;
 
 import io.relaymem.consensus.election.QuorumRound;
+import io.relaymem.consensus.election.StepDuration;
 import io.relaymem.consensus.log.EntryFormat;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Layer;
@@ -17,10 +18,10 @@ public final class Handoff {
     private final Leader raftLeader;
     private final QuorumRound sealRound;
 
-    public Handoff(ReplicaState state, Leader raftLeader) {
+    public Handoff(ReplicaState state, Leader raftLeader, StepDuration stepDuration) {
         this.state = state;
         this.raftLeader = raftLeader;
-        this.sealRound = new QuorumRound(state, RoundKind.SEAL, this::appendFence);
+        this.sealRound = new QuorumRound(state, RoundKind.SEAL, stepDuration, this::appendFence);
     }
 
     public QuorumRound getSealRound() {

@@ -26,9 +26,9 @@ public final class LeaseRules implements ElectionRules {
     }
 
     @Override
-    public long getSupportNanos() {
+    public long getSupportNanos(long silenceTimeoutNanos) {
         Timeouts timeouts = state.getContext().getTimeouts();
-        return Math.max(timeouts.leaseNanos(), timeouts.electionNanos());
+        return Math.max(timeouts.leaseNanos(), silenceTimeoutNanos);
     }
 
     @Override

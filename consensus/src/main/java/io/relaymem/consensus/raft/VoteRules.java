@@ -27,8 +27,8 @@ public final class VoteRules implements ElectionRules {
     }
 
     @Override
-    public long getSupportNanos() {
-        return state.getContext().getTimeouts().electionNanos();
+    public long getSupportNanos(long silenceTimeoutNanos) {
+        return silenceTimeoutNanos;
     }
 
     @Override
@@ -39,7 +39,7 @@ public final class VoteRules implements ElectionRules {
     /** The lease holder campaigns last, so that one failure does not remove the leaders of both layers. */
     @Override
     public long getCampaignDelayNanos() {
-        return state.isLeader(Layer.LEGACY) ? getSupportNanos() : 0;
+        return state.isLeader(Layer.LEGACY) ? state.getContext().getTimeouts().electionNanos() : 0;
     }
 
     @Override

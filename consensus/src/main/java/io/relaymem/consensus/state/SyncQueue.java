@@ -14,6 +14,7 @@ public final class SyncQueue {
     private List<Runnable> nextActions = new ArrayList<>();
     private boolean hasUnrequestedRecords;
     private long lastSyncId;
+    private long syncDurationNanos;
 
     public SyncQueue(ReplicaContext context) {
         this.context = context;
@@ -32,8 +33,18 @@ public final class SyncQueue {
 
     public void onDurable(long syncId) {
         while (!requestedSyncs.isEmpty() && requestedSyncs.getFirst().id <= syncId) {
-            requestedSyncs.removeFirst().actions.forEach(Runnable::run);
+            Sync sync = requestedSyncs.removeFirst();
+            long durationNanos = Math.min(
+                    context.getNowNanos() - sync.requestedNanos,
+                    context.getTimeouts().getContactNanos());
+            syncDurationNanos += (durationNanos - syncDurationNanos) / 4;
+            sync.actions.forEach(Runnable::run);
         }
+    }
+
+    /** Returns a moving average of the time from a sync's request to its completion. */
+    public long getSyncDurationNanos() {
+        return syncDurationNanos;
     }
 
     /** Returns whether an fsync has been outstanding for so long that this node should not lead. */
