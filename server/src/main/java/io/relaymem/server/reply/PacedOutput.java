@@ -11,32 +11,35 @@ import java.util.ArrayDeque;
  * copy up to 16 socket buffers of it, before the loop serves another client.
  */
 public final class PacedOutput implements ReplyOutput {
-    /** A flush ends with the buffer that reaches this size. */
+    /** What a flush takes of the held replies and those of workers, rounded up to a whole buffer. */
     static final int FLUSH_BYTES = 256 << 10;
 
     private final Channel channel;
     private final ChannelOutput output;
     private final ArrayDeque<ByteBuf> backlog = new ArrayDeque<>(0);
     private long backlogBytes;
-    private long unflushedBytes;
+    private long allowanceBytes = FLUSH_BYTES;
 
     public PacedOutput(Channel channel) {
         this.channel = channel;
         output = new ChannelOutput(channel);
     }
 
+    /** The time slice already bounds the replies that the loop encodes, so they do not use the allowance. */
     @Override
     public void appendReply(ReplyBuffer buffer) {
-        if (tryAddToFlush(buffer.getByteCount())) {
+        if (backlog.isEmpty()) {
             buffer.transferTo(output);
         } else {
+            allowanceBytes += buffer.getByteCount();
             appendToBacklog(buffer.detachContent());
         }
     }
 
     @Override
     public void appendReply(ByteBuf reply) {
-        if (tryAddToFlush(reply.readableBytes())) {
+        if (backlog.isEmpty() && reply.readableBytes() <= allowanceBytes) {
+            allowanceBytes -= reply.readableBytes();
             output.appendBuffer(reply);
         } else {
             appendToBacklog(reply);
@@ -59,15 +62,16 @@ public final class PacedOutput implements ReplyOutput {
     }
 
     public void flush() {
-        while (hasBacklog() && unflushedBytes < FLUSH_BYTES && (unflushedBytes > 0 || channel.isWritable())) {
+        boolean wasWritable = hasBacklog() && channel.isWritable();
+        while (wasWritable && hasBacklog() && allowanceBytes > 0) {
             int byteCount = backlog.element().readableBytes();
             // If this fails to allocate, the buffer keeps its position.
             output.appendBuffer(backlog.element());
             backlog.remove();
             backlogBytes -= byteCount;
-            unflushedBytes += byteCount;
+            allowanceBytes -= byteCount;
         }
-        unflushedBytes = 0;
+        allowanceBytes = FLUSH_BYTES;
         output.flush();
     }
 
@@ -75,14 +79,6 @@ public final class PacedOutput implements ReplyOutput {
         backlog.forEach(ByteBuf::release);
         backlog.clear();
         backlogBytes = 0;
-    }
-
-    private boolean tryAddToFlush(int byteCount) {
-        boolean fits = backlog.isEmpty() && unflushedBytes + byteCount <= FLUSH_BYTES;
-        if (fits) {
-            unflushedBytes += byteCount;
-        }
-        return fits;
     }
 
     /** Splits a large reply into its chunks, so that each is freed once it is sent. */

@@ -47,7 +47,11 @@ class PacedOutputTest {
         expectedBytes.writeBytes(reply);
         ReplyBuffer buffer = new ReplyBuffer();
         buffer.write(reply);
-        output.appendReply(buffer);
+        if (byteCount < PacedOutput.FLUSH_BYTES) {
+            output.appendReply(buffer);
+        } else {
+            output.appendReply(buffer.detachContent());
+        }
     }
 
     private int flushOutput() {
