@@ -125,3 +125,11 @@
     - in: server.request.GatedRecalls
       from: "return index >= awaitedIndex;"
       to: "return false;"
+
+- name: leader_reports_no_leader
+  rule: A write that times out before the leader's next batch gets OVERLOADED
+  test: request.DeadlineTest#leaderReportsATimeoutBeforeItsNextBatchAsOverload
+  edits:
+    - in: consensus.write.WriteRouter
+      from: "view.acceptsWrites() ? Refusal.OVERLOADED : unavailability"
+      to: "unavailability"

@@ -143,7 +143,9 @@ public final class WriteRouter {
     }
 
     public void expireWrites(ClusterView view, long nowNanos) {
-        Refusal refusal = view.quorumProblem() == null ? Refusal.NO_LEADER : Refusal.NO_QUORUM;
+        Refusal unavailability = view.quorumProblem() == null ? Refusal.NO_LEADER : Refusal.NO_QUORUM;
+        // A node that accepts writes holds them only until its next batch.
+        Refusal refusal = view.acceptsWrites() ? Refusal.OVERLOADED : unavailability;
         held.removeIf(write -> write.refuseIfHeldTooLong(nowNanos, refusal));
         appended.removeIf(write -> write.abandonIfPastDeadline(nowNanos));
         forwarder.expireWrites(nowNanos);

@@ -4,6 +4,9 @@ import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
 import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.consensus.request.Refusal;
+import io.relaymem.consensus.request.WriteOutcome;
+import io.relaymem.simulator.cluster.WriteAttempt;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -99,6 +102,21 @@ class DeadlineTest extends RequestScenario {
         connection.setReadsReplies(true);
 
         assertAllServed(calls);
+    }
+
+    @Test
+    void leaderReportsATimeoutBeforeItsNextBatchAsOverload() {
+        List<WriteAttempt> writes = new ArrayList<>();
+        while (writes.size() < 900) {
+            writes.add(script.submitWrite(LEADER_ID));
+            writes.getLast().setDeadline(script.getNode(LEADER_ID).getClock().getMonotonicNanos());
+            script.runFor(MILLISECOND / 2);
+        }
+
+        assertThat(writes)
+                .map(WriteAttempt::getOutcome)
+                .contains(new WriteOutcome.Refused(Refusal.OVERLOADED))
+                .doesNotContain(new WriteOutcome.Refused(Refusal.NO_LEADER));
     }
 
     private void assertPartlyServed(List<Call> calls) {
