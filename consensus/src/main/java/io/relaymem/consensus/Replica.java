@@ -5,6 +5,7 @@ import io.relaymem.consensus.apply.BackgroundFreeing;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.election.Election;
+import io.relaymem.consensus.election.HandoffPreparation;
 import io.relaymem.consensus.election.LeadershipTransfers;
 import io.relaymem.consensus.election.LegacyFetch;
 import io.relaymem.consensus.election.QuorumRound;
@@ -60,9 +61,6 @@ import org.jspecify.annotations.Nullable;
  * and {@link #getReportView} may be called from others.
  */
 public final class Replica {
-    /** The time that a host allows for {@link #prepareHandoff}. The handoff is correct under any leader. */
-    public static final long HANDOFF_PREPARATION_MS = 100;
-
     private final ReplicaContext context;
     private final ReplicaState state;
     private final PeerTable peers;
@@ -88,6 +86,7 @@ public final class Replica {
     private final DiskGenerationTracker diskGenerations;
     private final ForkDetector forks;
     private final LeadershipTransfers transfers;
+    private final HandoffPreparation handoffPreparation;
     private long nextTimersNanos;
     private long appliedIndexAtTimers;
 
@@ -123,6 +122,7 @@ public final class Replica {
         views = new ViewPublisher(state, peers, this::getLeader, snapshots);
         replacements = new Replacements(state, peers, this::onPeerReplaced);
         transfers = new LeadershipTransfers(state, peers, this::transferLeadership);
+        handoffPreparation = new HandoffPreparation(context, transfers, stepDuration);
         nextTimersNanos = context.getNowNanos();
     }
 
@@ -228,12 +228,21 @@ public final class Replica {
     }
 
     public void requestMigration(MigrationStep step, Consumer<MigrationOutcome> callback) {
-        migrationRequests.submit(step, callback);
+        migrationRequests.submit(step, _ -> true, callback);
+    }
+
+    /** Like {@link #requestMigration}, but a handoff follows a {@link HandoffPreparation}. */
+    public void requestPreparedMigration(MigrationStep step, Consumer<MigrationOutcome> callback) {
+        if (step == MigrationStep.HANDOFF && mayPrepareHandoff()) {
+            migrationRequests.submit(step, handoffPreparation.startMove(views.getView()), callback);
+        } else {
+            requestMigration(step, callback);
+        }
     }
 
     /** Compares all nodes' state digests at one index. */
     public void checkDigests(Consumer<MigrationOutcome> callback) {
-        migrationRequests.submit(null, callback);
+        migrationRequests.submit(null, _ -> true, callback);
     }
 
     /** Appends {@code jump} to the history if this node accepts writes. It takes effect where it is applied. */
@@ -271,11 +280,6 @@ public final class Replica {
     /** While its client ports are closed, a node votes and replicates but does not campaign: redirects to it would fail. */
     public void setAcceptsClients(boolean acceptsClients) {
         state.setAcceptsClients(acceptsClients);
-    }
-
-    /** Tries to make the lease holder Raft's leader, so that a handoff redirects no client. Returns false if that is not needed. */
-    public boolean prepareHandoff() {
-        return mayPrepareHandoff() && transfers.moveRaftToLeaseHolder(views.getView());
     }
 
     /** Resigns both layers for the rest of this process. {@code callback} runs once another node leads or none can. */
@@ -318,6 +322,7 @@ public final class Replica {
                 nextTimersNanos - nowNanos, Math.min(legacyElection.poll(nowNanos), raftElection.poll(nowNanos)));
         handoff.poll(nowNanos);
         ClusterView view = views.publishView(nowNanos);
+        migrationRequests.startRequests(view);
         migrationRequests.completeRequests(view, nowNanos);
         transfers.completeCommands(view, nowNanos);
         wallOffsets.proposeOffset(view);

@@ -239,12 +239,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
 
     @Override
     public void requestMigration(MigrationStep step, Consumer<MigrationOutcome> callback) {
-        Runnable request = () -> getReplica().requestMigration(step, callback);
-        if (step == MigrationStep.HANDOFF && getReplica().prepareHandoff()) {
-            loop.scheduleOnce(request, Replica.HANDOFF_PREPARATION_MS);
-        } else {
-            request.run();
-        }
+        getReplica().requestPreparedMigration(step, callback);
     }
 
     @Override

@@ -3,7 +3,6 @@ package io.relaymem.verification;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.support.Polling;
-import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.view.Phase;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -14,7 +13,8 @@ import java.util.random.RandomGenerator;
 public final class HandoffTiming {
     private static final long SEAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private static final long PREPARATION_NANOS = TimeUnit.MILLISECONDS.toNanos(Replica.HANDOFF_PREPARATION_MS);
+    /** The usual time from the request to the fence, including the move of Raft's leadership. */
+    private static final long HANDOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
     private HandoffTiming() {}
 
@@ -31,12 +31,12 @@ public final class HandoffTiming {
     }
 
     /**
-     * Called right after a handoff was requested. Returns up to 20 ms after it starts, or up to 3 ms after the Raft
+     * Called right after a handoff was requested. Returns up to 40 ms later, or up to 3 ms after the Raft
      * leader has left the phase shadow, depending on {@code random}. The result is the phase that it last reported.
      */
     public static Phase waitForRandomStep(LocalCluster cluster, int raftLeaderId, RandomGenerator random) {
         if (random.nextInt(3) == 0) {
-            LockSupport.parkNanos(PREPARATION_NANOS + random.nextLong(20_000_000));
+            LockSupport.parkNanos(random.nextLong(HANDOFF_NANOS));
             return Phase.SHADOW;
         }
         long deadlineNanos = System.nanoTime() + SEAL_TIMEOUT_NANOS;

@@ -9,7 +9,6 @@ import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.ClusterView;
-import io.relaymem.consensus.view.Phase;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -105,15 +104,8 @@ public final class LeadershipTransfers {
         requestTransfer(layer, pending.getFirst().targetId);
     }
 
-    /** In the phase shadow, makes one attempt to move Raft's leadership to the lease holder. Returns whether it did. */
-    public boolean moveRaftToLeaseHolder(ClusterView view) {
-        boolean isNeeded = view.phase() == Phase.SHADOW
-                && view.leader() != ClusterView.NO_NODE
-                && view.leader() != view.layers().raftLeader();
-        if (isNeeded) {
-            requestTransfer(Layer.RAFT, view.leader());
-        }
-        return isNeeded;
+    void requestRaftTransfer(int targetId) {
+        requestTransfer(Layer.RAFT, targetId);
     }
 
     private void requestTransfer(Layer layer, int targetId) {

@@ -18,6 +18,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,10 @@ public final class MigrationRequests {
         /** The phase just after the request's entry, or null until that is applied. */
         @Nullable
         Phase appliedPhase;
+
+        /** Null once it was met. */
+        @Nullable
+        Predicate<ClusterView> precondition;
 
         long appliedIndex;
         long appliedNanos;
@@ -68,16 +73,27 @@ public final class MigrationRequests {
         this.digests = digests;
     }
 
-    /** Starts {@code step}, or a digest check if it is null. */
-    public void submit(@Nullable MigrationStep step, Consumer<MigrationOutcome> callback) {
+    /** Starts {@code step}, or a digest check if it is null, once a view meets {@code precondition}. */
+    public void submit(
+            @Nullable MigrationStep step, Predicate<ClusterView> precondition, Consumer<MigrationOutcome> callback) {
         if (pending.size() >= MAX_PENDING_COUNT) {
             callback.accept(new MigrationOutcome.Unavailable(
                     Refusal.OVERLOADED, MAX_PENDING_COUNT + " migration commands are in progress"));
             return;
         }
         Request request = new Request(step, context.ports().random().nextLong(), context.getNowNanos(), callback);
+        request.precondition = precondition;
         pending.add(request);
-        requestEntry(request);
+    }
+
+    public void startRequests(ClusterView view) {
+        for (int index = 0; index < pending.size(); index++) {
+            Request request = pending.get(index);
+            if (request.precondition != null && request.precondition.test(view)) {
+                request.precondition = null;
+                requestEntry(request);
+            }
+        }
     }
 
     public void requestEntries() {
@@ -115,7 +131,9 @@ public final class MigrationRequests {
 
     private void requestEntry(Request request) {
         EntryType type = getEntryType(request);
-        if (request.appliedPhase != null || (type == EntryType.HANDOFF_INTENT && digests.hasUnrecordedVerdict())) {
+        if (request.precondition != null
+                || request.appliedPhase != null
+                || (type == EntryType.HANDOFF_INTENT && digests.hasUnrecordedVerdict())) {
             return;
         }
         switch (type) {

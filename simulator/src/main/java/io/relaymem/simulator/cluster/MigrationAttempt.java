@@ -8,9 +8,11 @@ import org.jspecify.annotations.Nullable;
 /** One operator command: a migration step or a digest check. */
 public final class MigrationAttempt extends Attempt<MigrationOutcome> {
     private final @Nullable MigrationStep step;
+    private final boolean isPrepared;
 
-    MigrationAttempt(int id, SimulatedNode node, @Nullable MigrationStep step) {
+    MigrationAttempt(int id, SimulatedNode node, @Nullable MigrationStep step, boolean isPrepared) {
         super(id, node);
+        this.isPrepared = isPrepared;
         this.step = step;
     }
 
@@ -37,6 +39,8 @@ public final class MigrationAttempt extends Attempt<MigrationOutcome> {
     void passToReplica(Replica replica) {
         if (step == null) {
             replica.checkDigests(this::recordOutcome);
+        } else if (isPrepared) {
+            replica.requestPreparedMigration(step, this::recordOutcome);
         } else {
             replica.requestMigration(step, this::recordOutcome);
         }

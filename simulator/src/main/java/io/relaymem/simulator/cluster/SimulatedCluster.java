@@ -184,7 +184,12 @@ public final class SimulatedCluster implements AutoCloseable {
 
     /** Sends {@code step} to a node, or a digest check if it is null. */
     public MigrationAttempt submitMigration(int nodeId, @Nullable MigrationStep step) {
-        return sendAttempt(new MigrationAttempt(attempts.size(), getNode(nodeId), step));
+        return sendAttempt(new MigrationAttempt(attempts.size(), getNode(nodeId), step, false));
+    }
+
+    /** Sends {@code step} as a server does, so that a handoff first moves Raft's leadership to the lease holder. */
+    public MigrationAttempt submitPreparedMigration(int nodeId, MigrationStep step) {
+        return sendAttempt(new MigrationAttempt(attempts.size(), getNode(nodeId), step, true));
     }
 
     public void reportAction(String description) {

@@ -64,7 +64,12 @@ final class Workload {
         } else if (random.drawEvent(targetPhase == Phase.LEGACY ? 30 : 200)) {
             cluster.submitMigration(node.getId(), random.drawElement(List.of(MigrationStep.values())));
         } else if (phase.compareTo(targetPhase) < 0) {
-            cluster.submitMigration(node.getId(), getNextStep(phase));
+            // Without the preparation, which can fail, the layers usually have different leaders.
+            if (node.getId() % 2 == 0) {
+                cluster.submitPreparedMigration(node.getId(), getNextStep(phase));
+            } else {
+                cluster.submitMigration(node.getId(), getNextStep(phase));
+            }
             if (random.drawEvent(150)) {
                 cluster.submitMigration(schedule.drawNode().getId(), MigrationStep.ABORT);
             }

@@ -3,7 +3,6 @@ package io.relaymem.simulator.scenario;
 import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.config.Generation;
 import io.relaymem.consensus.config.SnapshotLimits;
 import io.relaymem.consensus.log.Layer;
@@ -147,7 +146,7 @@ class DigestCheckTest extends Scenario {
         getNode(B).resumeProcess();
 
         for (int nodeId : List.of(B, A, C)) {
-            getNode(nodeId).callReplica(Replica::prepareHandoff);
+            script.getCluster().submitPreparedMigration(nodeId, MigrationStep.HANDOFF);
             exchangeMessages();
             assertThat(getNode(A).isLeader(Layer.RAFT)).isTrue();
         }

@@ -7,12 +7,16 @@ import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.WriteRequest;
+import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.message.RoundKind;
+import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.simulator.cluster.CrashKind;
+import io.relaymem.simulator.cluster.MigrationAttempt;
 import io.relaymem.simulator.cluster.WriteAttempt;
 import io.relaymem.simulator.model.Requests;
 import io.relaymem.simulator.network.Interceptor;
+import io.relaymem.simulator.network.MessageFilter;
 import io.relaymem.simulator.script.Script;
 import org.junit.jupiter.api.Test;
 
@@ -120,12 +124,28 @@ class LeadershipTest extends Scenario {
     void preparedHandoffKeepsTheWritesOnTheLeaseHolder() {
         script.enterShadowPhase(A, B);
 
-        getNode(C).callReplica(replica -> assertThat(replica.prepareHandoff()).isTrue());
-        script.runFor(100 * MILLISECOND);
+        MigrationAttempt handoff = script.getCluster().submitPreparedMigration(C, MigrationStep.HANDOFF);
+        script.runFor(40 * MILLISECOND);
 
+        assertThat(handoff.isDone()).isTrue();
         assertThat(getNode(A).isLeader(RAFT)).isTrue();
         assertThat(getNode(A).getView().acceptsWrites()).isTrue();
-        getNode(C).callReplica(replica -> assertThat(replica.prepareHandoff()).isFalse());
+    }
+
+    @Test
+    void preparedHandoffProceedsWithoutAPausedLeaseHolder() {
+        useSettings(LONG_LEASE);
+        script.enterShadowPhase(A, B);
+        getNode(A).pauseProcess();
+        holdMessages(MessageFilter.ofType(Message.TransferRequest.class, _ -> true));
+
+        MigrationAttempt handoff = script.getCluster().submitPreparedMigration(C, MigrationStep.HANDOFF);
+        script.runFor(50 * MILLISECOND);
+        assertThat(getState(B).getFence()).isNull();
+        script.runFor(120 * MILLISECOND);
+
+        assertThat(handoff.isDone()).isTrue();
+        assertThat(getNode(B).getView().acceptsWrites()).isTrue();
     }
 
     @Test
