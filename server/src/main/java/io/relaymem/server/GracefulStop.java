@@ -2,8 +2,8 @@ package io.relaymem.server;
 
 import io.netty.channel.Channel;
 import io.relaymem.server.clock.MonotonicClock;
+import io.relaymem.server.connection.RequestProcessor;
 import io.relaymem.server.request.ClientBudget;
-import io.relaymem.server.request.RequestProcessor;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;

@@ -26,6 +26,7 @@ class ArchitectureTest {
                         "..server.status..",
                         "..server.http..",
                         "..server.resp..",
+                        "..server.connection..",
                         "..server.request..",
                         "..server.reply..")
                 .should()
@@ -33,6 +34,23 @@ class ArchitectureTest {
                         .and(not(resideInAnyPackage("..consensus.view", "..consensus.request")))
                         .or(resideInAnyPackage(
                                 "io.relaymem.server", "..server.core..", "..server.peer..", "io.relaymem.storage..")))
+                .check(CLASSES);
+    }
+
+    @Test
+    void requestSchedulingUsesNoThreadsSocketsOrClock() {
+        noClasses()
+                .that()
+                .resideInAPackage("..server.request..")
+                .and()
+                .haveSimpleNameNotEndingWith("Gateway")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(
+                        "io.netty.channel..", "..server.connection..", "..server.loop..", "..server.clock..")
+                .orShould()
+                .dependOnClassesThat()
+                .belongToAnyOf(Thread.class, System.class)
                 .check(CLASSES);
     }
 

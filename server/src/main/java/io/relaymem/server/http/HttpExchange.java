@@ -1,9 +1,9 @@
 package io.relaymem.server.http;
 
 import io.relaymem.api.RequestException;
+import io.relaymem.server.connection.ClientConnection;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.reply.ReplyQueue;
-import io.relaymem.server.request.ClientConnection;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 

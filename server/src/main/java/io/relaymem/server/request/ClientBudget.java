@@ -48,24 +48,24 @@ public final class ClientBudget {
     }
 
     /** Counts a new connection, and returns whether it is within {@code max_connections}. */
-    boolean addConnection() {
+    public boolean addConnection() {
         return connectionCount.incrementAndGet() <= maxConnections;
     }
 
     /** Returns whether a refused connection may stay open for its reply, without taking the reserved descriptors. */
-    boolean allowsLingeringRefusal() {
+    public boolean allowsLingeringRefusal() {
         return connectionCount.get() - MAX_LINGERING_REFUSALS <= maxConnections;
     }
 
-    void removeConnection() {
+    public void removeConnection() {
         connectionCount.decrementAndGet();
     }
 
-    void addBufferedBytes(long byteCount) {
+    public void addBufferedBytes(long byteCount) {
         bufferedBytes.addAndGet(byteCount);
     }
 
-    long getExcessBufferedBytes() {
+    public long getExcessBufferedBytes() {
         return bufferedBytes.get() - budgetBytes;
     }
 

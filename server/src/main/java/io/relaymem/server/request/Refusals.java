@@ -13,7 +13,7 @@ public final class Refusals {
     public static final RequestException LOADING =
             new RequestException(ErrorCode.RECOVERING, "this node is loading its data; use another node");
 
-    static final RequestException OVERLOADED =
+    public static final RequestException OVERLOADED =
             new RequestException(ErrorCode.OVERLOADED, "this node has too many requests queued");
     static final RequestException NO_REPLY_MEMORY = new RequestException(
             ErrorCode.OVERLOADED,

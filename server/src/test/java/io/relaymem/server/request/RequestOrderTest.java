@@ -11,6 +11,8 @@ import io.relaymem.consensus.request.WriteSubmission;
 import io.relaymem.engine.EngineOptions;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.connection.RecallWorkers;
+import io.relaymem.server.connection.RequestProcessor;
 import io.relaymem.server.http.HttpConnection;
 import io.relaymem.server.http.OperatorEndpoints;
 import io.relaymem.server.loop.IoLoop;

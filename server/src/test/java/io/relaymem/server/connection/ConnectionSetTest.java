@@ -1,4 +1,4 @@
-package io.relaymem.server.request;
+package io.relaymem.server.connection;
 
 import static io.relaymem.server.testing.Conditions.takeNext;
 import static io.relaymem.server.testing.Conditions.waitUntil;
@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.loop.Sockets;
+import io.relaymem.server.request.ClientBudget;
+import io.relaymem.server.request.ReplicaGateway;
 import io.relaymem.server.resp.RespConnection;
 import io.relaymem.server.security.ClientSecurity;
 import io.relaymem.server.status.StatusSource;

@@ -1,6 +1,7 @@
-package io.relaymem.server.request;
+package io.relaymem.server.connection;
 
 import io.relaymem.server.clock.MonotonicClock;
+import io.relaymem.server.request.ClientBudget;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashSet;

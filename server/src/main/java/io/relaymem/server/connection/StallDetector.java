@@ -1,4 +1,4 @@
-package io.relaymem.server.request;
+package io.relaymem.server.connection;
 
 import java.util.concurrent.TimeUnit;
 

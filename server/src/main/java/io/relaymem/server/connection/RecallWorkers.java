@@ -1,6 +1,7 @@
-package io.relaymem.server.request;
+package io.relaymem.server.connection;
 
 import io.relaymem.server.loop.WorkerPool;
+import io.relaymem.server.request.WorkerQueue;
 import java.util.function.Consumer;
 
 /** The threads for recalls that would block an event loop: long scans and large replies. */

@@ -1,4 +1,4 @@
-package io.relaymem.server.request;
+package io.relaymem.server.connection;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import io.relaymem.api.RecallRequest;
@@ -9,6 +9,13 @@ import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.probe.NodeReports;
 import io.relaymem.server.reply.ReplyFormat;
+import io.relaymem.server.request.ClientBudget;
+import io.relaymem.server.request.RecallGate;
+import io.relaymem.server.request.RequestContext;
+import io.relaymem.server.request.RequestCounters;
+import io.relaymem.server.request.RequestGateway;
+import io.relaymem.server.request.RequestPorts;
+import io.relaymem.server.request.RequestScheduler;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;

@@ -1,4 +1,4 @@
-package io.relaymem.server.request;
+package io.relaymem.server.connection;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -19,6 +19,7 @@ import io.relaymem.server.reply.PacedOutput;
 import io.relaymem.server.reply.ReplyBuffer;
 import io.relaymem.server.reply.ReplyFormat;
 import io.relaymem.server.reply.ReplyQueue;
+import io.relaymem.server.request.ClientSession;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

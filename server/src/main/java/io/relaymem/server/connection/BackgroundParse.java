@@ -1,10 +1,11 @@
-package io.relaymem.server.request;
+package io.relaymem.server.connection;
 
 import io.relaymem.api.Request;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.engine.WriteCodec;
 import io.relaymem.server.clock.MonotonicClock;
+import io.relaymem.server.request.Refusals;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
