@@ -19,6 +19,8 @@ public final class RandomRun {
     /** Prime, so that the seeds with restores include those of every other kind. */
     private static final int RESTORE_SEED_INTERVAL = 23;
 
+    private static final int CONNECTION_SEED_INTERVAL = 199;
+
     /** What a run did. {@code failure} is null if it passed. */
     public record Result(
             long seed,
@@ -68,6 +70,14 @@ public final class RandomRun {
                                     restored ->
                                             runSchedule(restored, new ClockFaults(restored.getCluster(), seed), seed))
                             .runRestores(script);
+                }
+                if (Math.floorMod(seed, CONNECTION_SEED_INTERVAL) == 0) {
+                    RandomConnections.runSeed(seed, served -> {
+                        if (traceOutput != null) {
+                            served.addObserver(new TracePrinter(served, traceOutput));
+                        }
+                        served.addObserver(traceHash);
+                    });
                 }
             } catch (RuntimeException | AssertionError error) {
                 failure = error;

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class RandomConnectionsTest {
     @Test
     void fixedSeedsPass() {
-        LongStream.rangeClosed(1, Long.getLong("connections.seeds", 30))
+        LongStream.rangeClosed(1, Long.getLong("connections.seeds", 10))
                 .forEach(seed -> assertThatCode(() -> RandomConnections.runSeed(seed, _ -> {}))
                         .as("seed %d", seed)
                         .doesNotThrowAnyException());
