@@ -1,7 +1,9 @@
 """RESP servers with scripted replies, for failures that real nodes do not produce on demand."""
 
+import itertools
 import socketserver
 import threading
+import time
 
 ACKNOWLEDGEMENT = b"*3\r\n:1\r\n:7\r\n:1\r\n"
 EMPTY_RECALL = b"*3\r\n:7\r\n$-1\r\n*0\r\n"
@@ -9,23 +11,35 @@ NO_REPLY = b""
 DISCONNECT = None
 
 
+def wait_until(condition):
+    deadline = time.monotonic() + 60
+    while not condition():
+        assert time.monotonic() < deadline, "the condition did not hold within 60 s"
+        time.sleep(0.001)
+
+
 def encode_error(text):
     return f"-{text}\r\n".encode()
 
 
+def encode_bulk(content):
+    return b"$%d\r\n%b\r\n" % (len(content), content)
+
+
 class ScriptedCluster:
-    """Three nodes, of which node 0 is announced as the leader.
+    """Nodes without probes, of which node 0 is announced as the leader.
 
     Data commands consume `replies` in order on whichever node they arrive, and the last reply repeats.
     """
 
-    def __init__(self):
+    def __init__(self, node_count=3):
         self.token = None
+        self.host = b"127.0.0.1"
         self.replies = []
         self.node_indexes = []
         self.commands = []
         # The client tries nodes in the order of their addresses.
-        self.nodes = sorted((ScriptedNode(self) for _ in range(3)), key=lambda node: node.server_address)
+        self.nodes = sorted((ScriptedNode(self) for _ in range(node_count)), key=lambda node: node.server_address)
 
     def encode_redirect(self, node_index):
         return encode_error(f"MOVED 1 {self.nodes[node_index].address}")
@@ -34,8 +48,10 @@ class ScriptedCluster:
         if command[0] == b"AUTH" and command[1] != self.token:
             return encode_error("ERR UNAUTHENTICATED the token is not valid")
         if command[0] == b"CLUSTER":
-            rows = (b"*2\r\n$9\r\n127.0.0.1\r\n:%d\r\n" % node.server_address[1] for node in self.nodes)
-            return b"*1\r\n*5\r\n:0\r\n:16383\r\n" + b"".join(rows)
+            rows = [b"*2\r\n%b:%d\r\n" % (encode_bulk(self.host), node.server_address[1]) for node in self.nodes]
+            return b"*1\r\n*%d\r\n:0\r\n:16383\r\n" % (2 + len(rows)) + b"".join(rows)
+        if command[0] == b"MEM.PROBE":
+            return encode_error("ERR INVALID_ARGUMENT unknown command")
         if not command[0].startswith(b"MEM."):
             return b"+OK\r\n"
         self.node_indexes.append(self.nodes.index(receiver))
@@ -49,26 +65,34 @@ class ScriptedCluster:
 
 class ScriptedNode(socketserver.ThreadingTCPServer):
     daemon_threads = True
+    is_stopped = False
 
-    def __init__(self, cluster):
-        super().__init__(("127.0.0.1", 0), CommandHandler)
+    def __init__(self, cluster, address=("127.0.0.1", 0)):
+        super().__init__(address, CommandHandler)
         self.cluster = cluster
         self.address = f"127.0.0.1:{self.server_address[1]}"
         threading.Thread(target=self.serve_forever, kwargs={"poll_interval": 0.005}, daemon=True).start()
 
     def stop(self):
+        self.is_stopped = True
         self.shutdown()
         self.server_close()
 
 
 class CommandHandler(socketserver.StreamRequestHandler):
+    disable_nagle_algorithm = True
+
     def handle(self):
-        while header := self.rfile.readline():
+        sequences = None
+        while (header := self.rfile.readline()) and not self.server.is_stopped:
             command = [self.read_argument() for _ in range(int(header[1:]))]
             reply = self.server.cluster.create_reply(self.server, command)
             if reply is DISCONNECT:
                 return
-            self.wfile.write(reply)
+            prefix = b"*2\r\n:%d\r\n" % next(sequences) if sequences else b""
+            self.wfile.write(reply and prefix + reply)
+            if b"UNORDERED" in command:
+                sequences = itertools.count()
 
     def read_argument(self):
         length = int(self.rfile.readline()[1:])

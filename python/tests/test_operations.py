@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from relaymem import Client, Forget, Memory, Remember, RequestError, Update, generate_request_id
+from relaymem import Client, Forget, Memory, Remember, RequestError, Update, _node, generate_request_id
 
 
 def create_vector(*first_components):
@@ -168,3 +168,20 @@ def test_times_are_stored_as_given(client, namespace):
     for memory_id in ("m1", "m2"):
         memory = client.get(namespace, memory_id, with_all_fields=True)
         assert {name: getattr(memory, name) for name in times} == times
+
+
+def test_recall_that_probes_confirm_includes_the_preceding_write(client, namespace, monkeypatch):
+    plain_commands = []
+    execute_command = _node.Node.execute_command
+
+    def record_command(node, arguments, timeout_s):
+        plain_commands.append(arguments[0])
+        return execute_command(node, arguments, timeout_s)
+
+    monkeypatch.setattr(_node.Node, "execute_command", record_command)
+
+    for number in range(100):
+        saved = client.remember(f"{namespace} {number % 10}", "m1", "text")
+        assert client.get(f"{namespace} {number % 10}", "m1").version == saved.index
+
+    assert plain_commands.count("MEM.GET") < 100

@@ -37,17 +37,20 @@ class Client:
         token: str | None = None,
         token_file: FilePath | None = None,
         ca_file: FilePath | None = None,
+        probes: bool = True,
     ) -> None:
         """Discover all nodes through the first of `addresses`, each the `HOST:PORT` of a RESP port, that answers.
 
         `timeout_s` bounds a request with all its retries. `ca_file` turns on TLS. The credentials default to the
-        environment variables `RELAYMEM_TOKEN`, `RELAYMEM_TOKEN_FILE` and `RELAYMEM_CA_FILE`.
+        environment variables `RELAYMEM_TOKEN`, `RELAYMEM_TOKEN_FILE` and `RELAYMEM_CA_FILE`. With `probes`, the client
+        confirms a linearizable recall itself, which takes one network round trip instead of two.
         """
         if not addresses:
             raise ValueError("addresses must contain at least one HOST:PORT")
         if not 0 < timeout_s <= _MAX_TIMEOUT_S:
             raise ValueError(f"timeout_s must be positive and at most {_MAX_TIMEOUT_S}, got {timeout_s}")
         self._timeout_s = timeout_s
+        self._probes = probes
         seeds = [Address.parse(address) for address in addresses]
         self._topology = Topology(seeds, read_credentials(token, token_file, ca_file))
 
@@ -158,7 +161,7 @@ class Client:
     ) -> Memory | None:
         """Return a memory, or None if it is absent. `with_all_fields` adds its vector and its timestamps."""
         options = encode_options(with_all_fields=with_all_fields, min_index=min_index)
-        memories = decode_recall(self._execute_call(["MEM.GET", namespace, id, *options])).memories
+        memories = decode_recall(self._execute_recall(["MEM.GET", namespace, id, *options], min_index)).memories
         return memories[0] if memories else None
 
     def list_memories(
@@ -176,7 +179,7 @@ class Client:
         options = encode_options(
             tags=tags, where=where, limit=limit, cursor=cursor, with_all_fields=with_all_fields, min_index=min_index
         )
-        return decode_recall(self._execute_call(["MEM.LIST", namespace, *options]))
+        return decode_recall(self._execute_recall(["MEM.LIST", namespace, *options], min_index))
 
     def search(
         self,
@@ -200,14 +203,14 @@ class Client:
             with_all_fields=with_all_fields,
             min_index=min_index,
         )
-        return decode_recall(self._execute_call(["MEM.SEARCH", namespace, *options]))
+        return decode_recall(self._execute_recall(["MEM.SEARCH", namespace, *options], min_index))
 
     def count_memories(
         self, namespace: str, *, tags: Tags | None = None, where: Filter | None = None, min_index: int | None = None
     ) -> int:
         """Return the number of memories that have all `tags` and match `where`."""
         options = encode_options(tags=tags, where=where, min_index=min_index)
-        _, memory_count = self._execute_call(["MEM.COUNT", namespace, *options])
+        _, memory_count = self._execute_recall(["MEM.COUNT", namespace, *options], min_index)
         return int(memory_count)
 
     def list_namespaces(self, prefix: str = "", *, page_size: int = _MAX_PAGE_SIZE) -> Iterator[str]:
@@ -229,11 +232,21 @@ class Client:
         request_id = _resolve_request_id(request_id)
         return WriteResult(*self._execute_call(encode_change(namespace, request_id, change), request_id))
 
-    def _execute_call(self, arguments: Arguments, request_id: str | None = None, cluster: Cluster | None = None) -> Any:
+    def _execute_recall(self, arguments: Arguments, min_index: int | None) -> Any:
+        return self._execute_call(arguments, uses_probes=self._probes and min_index is None)
+
+    def _execute_call(
+        self,
+        arguments: Arguments,
+        request_id: str | None = None,
+        cluster: Cluster | None = None,
+        *,
+        uses_probes: bool = False,
+    ) -> Any:
         """Send `arguments` to `cluster`, by default the owner of the namespace in `arguments[1]`."""
         slot = key_slot(str(arguments[1]).encode(errors="replace"))
         cluster = cluster or self._topology.get_cluster(slot)
-        call = Call(arguments, request_id, slot, cluster, self._topology)
+        call = Call(arguments, request_id, slot, cluster, self._topology, uses_probes)
         return call.execute_attempts(self._timeout_s)
 
 

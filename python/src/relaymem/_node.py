@@ -8,6 +8,7 @@ import redis
 
 from ._encoding import Arguments
 from ._errors import ErrorCode
+from ._probe_pool import ProbePool
 
 _SOCKET_TIMEOUT_S = 1.0
 """Bounds each step of connecting, and each stall within a command or a reply."""
@@ -78,7 +79,7 @@ class Node:
 
     def __init__(self, address: Address, credentials: dict[str, Any]) -> None:
         self.address = address
-        self._pool = redis.ConnectionPool(
+        self._pool = pool = redis.ConnectionPool(
             host=address.host,
             port=address.port,
             protocol=2,
@@ -87,6 +88,7 @@ class Node:
             max_connections=_MAX_CONNECTION_COUNT,
             **credentials,
         )
+        self.probe_pool = ProbePool(lambda: pool.connection_class(**pool.connection_kwargs))
         self._failure_time = 0.0
         self._exclusion_s = 0.0
 
@@ -95,13 +97,11 @@ class Node:
         try:
             connection = self._pool.get_connection()
         except redis.RedisError as error:
-            raise self._translate_error(error, may_commit=False) from None
+            raise self.translate_error(error, may_commit=False) from None
         try:
             return self._exchange_messages(connection, arguments, timeout_s)
-        except (redis.DataError, UnicodeEncodeError) as error:
-            raise RefusalError(ErrorCode.INVALID_ARGUMENT, f"an argument cannot be encoded: {error}") from None
-        except redis.RedisError as error:
-            raise self._translate_error(error, may_commit=True) from None
+        except (redis.RedisError, UnicodeEncodeError) as error:
+            raise self.translate_error(error, may_commit=True) from None
         finally:
             self._pool.release(connection)
 
@@ -121,6 +121,7 @@ class Node:
 
     def close(self) -> None:
         self._pool.disconnect()
+        self.probe_pool.close_connections()
 
     def _exchange_messages(self, connection: redis.Connection, arguments: Arguments, timeout_s: float) -> Any:
         try:
@@ -135,7 +136,9 @@ class Node:
             connection.disconnect()
             raise
 
-    def _translate_error(self, error: redis.RedisError, *, may_commit: bool) -> AttemptError:
+    def translate_error(self, error: redis.RedisError | UnicodeEncodeError, *, may_commit: bool) -> AttemptError:
+        if isinstance(error, redis.DataError | UnicodeEncodeError):
+            return RefusalError(ErrorCode.INVALID_ARGUMENT, f"an argument cannot be encoded: {error}")
         if not isinstance(error, redis.ResponseError):
             return DisconnectedError(f"{self.address}: {error}", may_commit=may_commit)
         # redis-py has replaced the first word of the reply by the exception's type.

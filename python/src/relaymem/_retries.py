@@ -7,7 +7,8 @@ from typing import Any
 
 from ._encoding import Arguments
 from ._errors import ErrorCode, RequestError
-from ._node import AttemptError, AttemptTimeoutError, Node, RedirectError, RefusalError
+from ._node import AttemptError, AttemptTimeoutError, DisconnectedError, Node, RedirectError, RefusalError
+from ._probed_recall import UnconfirmedError, execute_probed_recall
 from ._routing import Cluster, Topology
 
 _IMMEDIATE_RETRY_COUNT = 3
@@ -31,6 +32,8 @@ class Call:
     slot: int
     cluster: Cluster
     topology: Topology
+    uses_probes: bool
+    _is_repeat: bool = False
     _timeout_count: int = 0
     _retry_count: int = 0
     _may_commit: bool = False
@@ -42,12 +45,12 @@ class Call:
 
     def execute_attempts(self, timeout_s: float) -> Any:
         """Return the reply, or raise `RequestError`."""
+        self.topology.refresher.start_thread()
         self.cluster.budget.record_request()
         deadline = time.monotonic() + timeout_s
         remaining_s = timeout_s
-        node = None
+        node = self.cluster.select_node(self.slot, None, is_write=self.is_write)
         while True:
-            node = self.cluster.select_node(self.slot, node, is_write=self.is_write)
             try:
                 return self._execute_attempt(node, remaining_s)
             except AttemptError as error:
@@ -57,10 +60,27 @@ class Call:
                 remaining_s = deadline - time.monotonic()
                 if remaining_s <= 0:
                     raise self._create_error(f"no result within timeout_s={timeout_s}; last error: {error}") from None
+                node = self._prepare_retry(node, error)
+
+    def _prepare_retry(self, previous: Node, error: AttemptError) -> Node:
+        """Return the next node. An unconfirmed recall is repeated once on the leader, and then through a barrier."""
+        if isinstance(error, UnconfirmedError):
+            leader = None if self._is_repeat else self.cluster.find_reporting_leader()
+            self._is_repeat = True
+            if leader is not None:
+                return leader
+            self.uses_probes = False
+        return self.cluster.select_node(self.slot, previous, is_write=self.is_write)
 
     def _execute_attempt(self, node: Node, remaining_s: float) -> Any:
         timeout_s = min(_FIRST_ATTEMPT_TIMEOUT_S * 2**self._timeout_count, _MAX_ATTEMPT_TIMEOUT_S, remaining_s)
-        reply = node.execute_command(self.arguments, timeout_s)
+        reply = None
+        if self.uses_probes:
+            reply = execute_probed_recall(
+                self.cluster.nodes, node, self.arguments, timeout_s, is_repeat=self._is_repeat
+            )
+        if reply is None:
+            reply = node.execute_command(self.arguments, timeout_s)
         node.record_success()
         if self.is_write:
             self.cluster.leader = node
@@ -77,11 +97,10 @@ class Call:
                 # Excluding an overloaded node would move a hot namespace's load from node to node.
                 if error.retryable and error.code is not ErrorCode.OVERLOADED:
                     node.record_failure()
-            case AttemptTimeoutError():
-                self._timeout_count += 1
+            case AttemptTimeoutError() | DisconnectedError():
+                self._timeout_count += isinstance(error, AttemptTimeoutError)
                 node.record_failure()
-            case _:
-                node.record_failure()
+                self.topology.refresher.request_refresh()
 
     def _require_retry(self, error: AttemptError) -> None:
         """Redirects and closed connections use no budget, so that a leader failure causes no errors."""

@@ -1,5 +1,6 @@
 """Finds the cluster of a namespace, and the node for each attempt."""
 
+import random
 from collections.abc import Sequence
 from typing import Any
 
@@ -8,8 +9,11 @@ from redis.crc import REDIS_CLUSTER_HASH_SLOTS
 from ._budget import RetryBudget
 from ._errors import ErrorCode, RequestError
 from ._node import Address, AttemptError, Node, RefusalError
+from ._refresher import Refresher
 
 _DISCOVERY_TIMEOUT_S = 3.0
+
+_SlotRanges = tuple[tuple[int, int], ...]
 
 
 class Cluster:
@@ -30,58 +34,85 @@ class Cluster:
         candidates = nodes[start_index:] + nodes[:start_index]
         return next((node for node in candidates if not node.is_excluded(is_write=False)), candidates[0])
 
+    def find_reporting_leader(self) -> Node | None:
+        for node in self.nodes:
+            if (reporter := node.probe_pool.reporter) and reporter.last_report.is_leader:
+                return node
+        return None
+
 
 class Topology:
     """All clusters of a fleet, learnt from the first of `seeds` that answers. Connections open on first use."""
 
     def __init__(self, seeds: Sequence[Address], credentials: dict[str, Any]) -> None:
         self._credentials = credentials
-        self.clusters: list[Cluster] = []
-        self._members: dict[Address, tuple[Cluster, Node]] = {}
-        slot_ranges = [
-            (first_slot, last_slot, self._add_cluster([Address(host.decode(), port) for host, port, *_ in nodes]))
-            for first_slot, last_slot, *nodes in self._fetch_slot_ranges(seeds)
-        ]
+        self._seeds = seeds
+        self._clusters_by_ranges = {
+            ranges: self._create_cluster(addresses) for ranges, addresses in self._fetch_layout(seeds).items()
+        }
+        self.clusters = list(self._clusters_by_ranges.values())
         # The owner of an unlisted slot is learnt from the first cluster's redirect.
         self._clusters_by_slot = [self.clusters[0]] * REDIS_CLUSTER_HASH_SLOTS
-        for first_slot, last_slot, cluster in slot_ranges:
-            self._clusters_by_slot[first_slot : last_slot + 1] = [cluster] * (last_slot + 1 - first_slot)
+        for ranges, cluster in self._clusters_by_ranges.items():
+            for first_slot, last_slot in ranges:
+                self._clusters_by_slot[first_slot : last_slot + 1] = [cluster] * (last_slot + 1 - first_slot)
+        self._index_members()
+        self.refresher = Refresher(self._refresh_nodes)
+        self.refresher.start_thread()
 
     def get_cluster(self, slot: int) -> Cluster:
         return self._clusters_by_slot[slot]
 
     def record_redirect(self, slot: int, source: Cluster, target: Address) -> Cluster:
         """Return the cluster of `target`. An unknown address is a replacement machine in `source`."""
-        if target not in self._members:
+        members = self._members
+        if target not in members:
             node = Node(target, self._credentials)
             source.nodes = [*source.nodes, node]
-            self._members[target] = source, node
-        cluster, leader = self._members[target]
+            members[target] = source, node
+        cluster, leader = members[target]
         cluster.leader = leader
         self._clusters_by_slot[slot] = cluster
         return cluster
 
     def close(self) -> None:
+        self.refresher.stop_thread()
         for cluster in self.clusters:
             for node in cluster.nodes:
                 node.close()
 
-    def _add_cluster(self, addresses: list[Address]) -> Cluster:
-        """`addresses` starts with the leader. A cluster with several slot ranges is added once."""
-        if addresses[0] not in self._members:
-            nodes = [Node(address, self._credentials) for address in addresses]
-            # All clients then prefer the same node for a slot, whichever node led when they started.
-            cluster = Cluster(nodes[0], sorted(nodes, key=lambda node: node.address))
-            self.clusters.append(cluster)
-            self._members.update({node.address: (cluster, node) for node in nodes})
-        return self._members[addresses[0]][0]
+    def _create_cluster(self, addresses: Sequence[Address]) -> Cluster:
+        """`addresses` starts with the leader."""
+        nodes = [Node(address, self._credentials) for address in addresses]
+        # All clients then prefer the same node for a slot, whichever node led when they started.
+        return Cluster(nodes[0], sorted(nodes, key=lambda node: node.address))
 
-    def _fetch_slot_ranges(self, seeds: Sequence[Address]) -> Any:
+    def _index_members(self) -> None:
+        self._members = {node.address: (cluster, node) for cluster in self.clusters for node in cluster.nodes}
+
+    def _refresh_nodes(self) -> None:
+        """Adopt the current addresses of each cluster. A removed node's connections close when it is collected."""
+        known_addresses = list(self._members)
+        random.shuffle(known_addresses)
+        try:
+            layout = self._fetch_layout([*known_addresses, *self._seeds])
+        except RequestError:
+            # The requests themselves report that no node answers.
+            return
+        for ranges, addresses in layout.items():
+            if cluster := self._clusters_by_ranges.get(ranges):
+                old_nodes = {node.address: node for node in cluster.nodes}
+                nodes = {address: old_nodes.get(address) or Node(address, self._credentials) for address in addresses}
+                cluster.nodes = [nodes[address] for address in sorted(nodes)]
+                cluster.leader = nodes.get(cluster.leader.address, nodes[addresses[0]])
+        self._index_members()
+
+    def _fetch_layout(self, seeds: Sequence[Address]) -> dict[_SlotRanges, Sequence[Address]]:
         failures = []
         for seed in seeds:
             node = Node(seed, self._credentials)
             try:
-                return node.execute_command(["CLUSTER", "SLOTS"], _DISCOVERY_TIMEOUT_S)
+                return _group_slot_ranges(node.execute_command(["CLUSTER", "SLOTS"], _DISCOVERY_TIMEOUT_S))
             except AttemptError as error:
                 if isinstance(error, RefusalError) and error.code is ErrorCode.UNAUTHENTICATED:
                     raise RequestError(error.code, str(error)) from None
@@ -90,3 +121,12 @@ class Topology:
                 node.close()
         hint = "ca_file must be given if and only if the nodes use TLS"
         raise RequestError(ErrorCode.NO_QUORUM, f"no relaymem RESP port answered: {'; '.join(failures)} ({hint})")
+
+
+def _group_slot_ranges(reply: Any) -> dict[_SlotRanges, Sequence[Address]]:
+    """Return the addresses of each cluster, the leader first, from the `reply` to `CLUSTER SLOTS`."""
+    ranges_by_addresses: dict[Sequence[Address], list[tuple[int, int]]] = {}
+    for first_slot, last_slot, *nodes in reply:
+        addresses = tuple(Address(host.decode(), port) for host, port, *_ in nodes)
+        ranges_by_addresses.setdefault(addresses, []).append((first_slot, last_slot))
+    return {tuple(ranges): addresses for addresses, ranges in ranges_by_addresses.items()}
