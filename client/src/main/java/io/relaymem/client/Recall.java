@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param cursor selects the next page of a list; null on the last page
  */
 public record Recall(long index, @Nullable String cursor, List<Memory> memories) {
-    static Recall copyOf(RecallReply reply) {
+    /** Copies an answer that is valid only during a callback. */
+    public static Recall copyOf(RecallReply reply) {
         return new Recall(
                 reply.getIndex(),
                 reply.getCursor(),

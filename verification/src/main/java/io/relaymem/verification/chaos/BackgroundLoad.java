@@ -42,11 +42,14 @@ final class BackgroundLoad {
     }
 
     /** Offers {@code rate} requests per second while {@code faults} runs, and records the check of their answers. */
-    static void runBeside(Runnable faults, LocalCluster cluster, CheckedRun run, int rate, long seed) {
+    static void runBeside(Runnable faults, LocalCluster cluster, CheckedRun run, int rate, long seed, boolean probes) {
         int namespaceCount = Math.clamp(rate / RATE_PER_NAMESPACE, 1, MAX_NAMESPACE_COUNT);
         String namespaces = "[{\"count\":" + namespaceCount + ",\"memories\":1000,\"traffic_weight\":1}]";
         Dataset dataset = Dataset.create(
-                Workloads.loadWorkload("steady", Map.of("namespaces", namespaces), null), seed, "background-");
+                Workloads.loadWorkload(
+                        "steady", Map.of("namespaces", namespaces, "probes", Boolean.toString(probes)), null),
+                seed,
+                "background-");
         try (EndpointTarget target = new EndpointTarget(
                         cluster.getNodes().stream()
                                 .map(ClusterNode::getRespAddress)

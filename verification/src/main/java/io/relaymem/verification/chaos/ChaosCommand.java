@@ -64,6 +64,11 @@ public final class ChaosCommand implements Callable<Integer> {
     private int backgroundRate;
 
     @Option(
+            names = "--no-probes",
+            description = "Omits the probing clients and their partitions; all recalls take the nodes' barrier.")
+    private boolean noProbes;
+
+    @Option(
             names = "--dir",
             paramLabel = "D",
             description =
@@ -108,7 +113,7 @@ public final class ChaosCommand implements Callable<Integer> {
         HtmlReport.writeReport(
                 report,
                 "chaos --seed " + seed + " --duration " + durationSeconds + " --rate " + rate + " --background-rate "
-                        + backgroundRate
+                        + backgroundRate + (noProbes ? " --no-probes" : "")
                         + (roundTrip.isEnabled() ? " --round-trip-ms " + roundTrip.getRoundTripMs() : ""),
                 result,
                 timeline);
@@ -140,7 +145,9 @@ public final class ChaosCommand implements Callable<Integer> {
         Backups backups = new Backups(runner.getHistoryFile().resolveSibling("backups"));
         return runner.runScenario(
                 options,
-                WorkloadOptions.atRate(rate).withSeed(seed),
+                WorkloadOptions.atRate(rate)
+                        .withSeed(seed)
+                        .withProbingClients(noProbes ? 0 : ClientPartitions.CLIENT_COUNT),
                 createScenario(plan, backups, progress),
                 timeline::addRecord);
     }
@@ -166,7 +173,7 @@ public final class ChaosCommand implements Callable<Integer> {
                 if (backgroundRate == 0) {
                     faults.run();
                 } else {
-                    BackgroundLoad.runBeside(faults, cluster, run, backgroundRate, seed);
+                    BackgroundLoad.runBeside(faults, cluster, run, backgroundRate, seed, !noProbes);
                 }
             }
 

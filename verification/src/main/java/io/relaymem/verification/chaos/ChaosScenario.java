@@ -22,6 +22,7 @@ final class ChaosScenario {
     private final LocalCluster cluster;
     private final CheckedRun run;
     private final FaultInjector faults;
+    private final ClientPartitions clientPartitions;
     private final DiskFaults disks;
     private final MaintenanceActions maintenance;
 
@@ -29,6 +30,7 @@ final class ChaosScenario {
         this.cluster = cluster;
         this.run = run;
         faults = new FaultInjector(cluster, run);
+        clientPartitions = new ClientPartitions(cluster.getNodeIds(), run);
         disks = new DiskFaults(cluster, run);
         maintenance = new MaintenanceActions(cluster, run, disks, backups);
     }
@@ -89,11 +91,15 @@ final class ChaosScenario {
             if (targetsHandoff) {
                 HandoffTiming.waitForRandomStep(cluster, raftLeader, random);
             }
-            Runnable repair = injectFault(episode.fault(), targets, random.nextInt(1, 3), random);
+            int minorityCount = random.nextInt(1, 3);
+            List<Integer> firstTargets = targets.stream().limit(minorityCount).toList();
+            Runnable repair = injectFault(episode.fault(), targets, minorityCount, random);
             if (!episode.migratesFirst()) {
                 migration.start();
             }
+            Runnable reconnectClients = clientPartitions.separateClients(firstTargets, episode.seed());
             holdAndRepair(episode, repair, targets, random);
+            reconnectClients.run();
             migration.waitUntilDone();
             overlappingMaintenance.waitUntilDone();
         }

@@ -25,7 +25,7 @@ final class AnswerBoundCheck extends PromiseCheck {
                 reportViolation("invalid reply", attempt);
             } else if (cluster.faults().wasInterrupted(attempt)) {
                 exemptAttempts.increment();
-            } else {
+            } else if (!attempt.protocol().isClient()) {
                 checkDuration(attempt);
             }
         }

@@ -90,6 +90,7 @@ public final class HistoryChecker {
             case MACHINE_REPLACEMENTS -> new ReplacementCheck(cluster);
             case COMPACTIONS -> new CompactionCheck(cluster);
             case BACKUPS -> new BackupCheck(cluster);
+            case CLIENT_PARTITIONS -> new ClientPartitionCheck(cluster);
             case BACKGROUND_ANSWERS -> new BackgroundLoadCheck(cluster);
         };
     }

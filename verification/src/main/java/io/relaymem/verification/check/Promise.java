@@ -28,6 +28,7 @@ public enum Promise {
     MACHINE_REPLACEMENTS("A replaced machine serves nothing and exits"),
     COMPACTIONS("A compaction erases forgotten text from the node's files"),
     BACKUPS("A backup is fresh, and restores the state at its index"),
+    CLIENT_PARTITIONS("A probing client gets no result from an isolated minority"),
     BACKGROUND_ANSWERS("The Java client's answers in the background load are right");
 
     private final String title;

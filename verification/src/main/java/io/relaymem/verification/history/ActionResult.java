@@ -22,6 +22,9 @@ public sealed interface ActionResult extends HistoryRecord {
     /** A recall from a new cluster that was restored from the backup at {@code backupIndex}. */
     record RestoredRecall(long backupIndex, Attempt attempt) implements ActionResult {}
 
+    /** An interval in which the probing client number {@code client} reached only {@code reachableNodes}. */
+    record ClientPartition(long start, long end, int client, List<Integer> reachableNodes) implements ActionResult {}
+
     /** The load generator's own check of its answers. The rates are successes per second. */
     record BackgroundLoad(long answerCount, long medianRate, long meanRate, long wrongCount, List<String> wrongExamples)
             implements ActionResult {}

@@ -16,6 +16,8 @@ public enum EventKind {
     ISOLATE,
     /** After links were cut without isolating a minority. */
     CUT_LINKS,
+    /** After a probing client has lost some nodes. */
+    CUT_OFF,
     /** Before all links are restored. */
     HEAL,
     /** After the disk or witness of a stopped node was changed. */

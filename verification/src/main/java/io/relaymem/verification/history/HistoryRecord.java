@@ -18,6 +18,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(value = ActionResult.Compaction.class, name = "compaction"),
     @JsonSubTypes.Type(value = ActionResult.Backup.class, name = "backup"),
     @JsonSubTypes.Type(value = ActionResult.RestoredRecall.class, name = "restored"),
+    @JsonSubTypes.Type(value = ActionResult.ClientPartition.class, name = "client-partition"),
     @JsonSubTypes.Type(value = ActionResult.BackgroundLoad.class, name = "background")
 })
 public sealed interface HistoryRecord

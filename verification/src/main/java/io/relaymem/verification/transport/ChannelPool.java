@@ -9,6 +9,9 @@ import java.util.stream.Stream;
 
 /** One channel for each protocol to each node. Node ids are 1 to the node count. */
 public final class ChannelPool implements AutoCloseable {
+    public static final List<Protocol> PROTOCOLS =
+            List.of(Protocol.HTTP, Protocol.RESP_ORDERED, Protocol.RESP_UNORDERED);
+
     private final List<HttpChannel> httpChannels = new ArrayList<>();
     private final List<NodeChannel> orderedChannels = new ArrayList<>();
     private final List<NodeChannel> unorderedChannels = new ArrayList<>();
@@ -35,6 +38,8 @@ public final class ChannelPool implements AutoCloseable {
             case HTTP -> getHttpChannel(nodeId);
             case RESP_ORDERED -> orderedChannels.get(nodeId - 1);
             case RESP_UNORDERED -> unorderedChannels.get(nodeId - 1);
+            case CLIENT, CLIENT_PROBES ->
+                throw new IllegalArgumentException("protocol " + protocol + " has no channel to one node");
         };
     }
 

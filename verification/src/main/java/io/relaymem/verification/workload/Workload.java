@@ -9,6 +9,7 @@ import io.relaymem.verification.history.Protocol;
 import io.relaymem.verification.history.RecallCall;
 import io.relaymem.verification.history.Reply;
 import io.relaymem.verification.history.WriteCall;
+import io.relaymem.verification.probing.ProbingClients;
 import io.relaymem.verification.transport.ChannelPool;
 import io.relaymem.verification.transport.NodeChannel;
 import java.time.Duration;
@@ -29,7 +30,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Sends a recorded mix of all operations to all nodes, over HTTP and both kinds of RESP connection. */
+/** Sends a recorded mix of all operations to all nodes, over HTTP, both kinds of RESP connection and probing clients. */
 public final class Workload implements AutoCloseable {
     private static final Duration COMPLETION_TIMEOUT = Duration.ofSeconds(60);
     private static final long IDLE_NANOS = 1_000_000;
@@ -44,6 +45,7 @@ public final class Workload implements AutoCloseable {
     private final int rate;
     private final double httpFraction;
     private final ChannelPool channels;
+    private final ProbingClients probingClients;
     private final ClusterMonitor monitor;
     private final CallGenerator generator;
     private final RetryPool retries = new RetryPool();
@@ -56,12 +58,17 @@ public final class Workload implements AutoCloseable {
         rate = options.rate();
         httpFraction = rate == 0 ? 0.005 : Math.min(0.2, HTTP_REQUESTS_PER_SECOND / rate);
         channels = new ChannelPool(nodes, history);
+        probingClients = new ProbingClients(nodes, options.probingClientCount(), history);
         monitor = new ClusterMonitor(channels, history);
         generator = new CallGenerator(options);
     }
 
     public WorkloadCounters getCounters() {
         return counters;
+    }
+
+    public ProbingClients getProbingClients() {
+        return probingClients;
     }
 
     public int getLeaderId() {
@@ -102,7 +109,8 @@ public final class Workload implements AutoCloseable {
     public synchronized void sendProbes(int nodeId, int count) {
         for (int i = 0; i < count; i++) {
             ActiveNamespace namespace = generator.drawNamespace();
-            NodeChannel channel = channels.getChannel(nodeId, Protocol.values()[i % Protocol.values().length]);
+            NodeChannel channel =
+                    channels.getChannel(nodeId, ChannelPool.PROTOCOLS.get(i % ChannelPool.PROTOCOLS.size()));
             sendNewCall(channel, namespace, generator.drawCall(namespace, counters.getHighestIndex()));
         }
     }
@@ -128,7 +136,8 @@ public final class Workload implements AutoCloseable {
     }
 
     private void waitUntilIdle() {
-        Polling.waitUntil("the replies to all requests", COMPLETION_TIMEOUT, channels::isIdle);
+        Polling.waitUntil(
+                "the replies to all requests", COMPLETION_TIMEOUT, () -> probingClients.isIdle() && channels.isIdle());
     }
 
     private void completeCalls(List<? extends Call> calls, IntSupplier target) {
@@ -223,6 +232,25 @@ public final class Workload implements AutoCloseable {
                 trySend(false, next -> sendNewCall(next, namespace, followUp));
             }
         });
+        if (call instanceof RecallCall recall) {
+            copyToProbingClient(recall);
+        }
+    }
+
+    /** A copy follows half of the linearizable recalls. Some results are followed by a recall that must not be older. */
+    private void copyToProbingClient(RecallCall recall) {
+        int clientCount = probingClients.getClientCount();
+        if (clientCount == 0
+                || !recall.isLinearizable()
+                || !load.isRunning()
+                || ThreadLocalRandom.current().nextBoolean()) {
+            return;
+        }
+        probingClients.sendRecall(ThreadLocalRandom.current().nextInt(clientCount), recall, reply -> {
+            if (reply instanceof Reply.Recalled && ThreadLocalRandom.current().nextInt(4) == 0) {
+                copyToProbingClient(recall);
+            }
+        });
     }
 
     private void sendCall(NodeChannel channel, Call call, Consumer<Reply> callback) {
@@ -242,7 +270,8 @@ public final class Workload implements AutoCloseable {
 
     @Override
     public void close() {
-        try (channels;
+        try (probingClients;
+                channels;
                 monitor) {
             load.close();
         }

@@ -1,7 +1,10 @@
 package io.relaymem.verification.workload;
 
-/** The load: {@code rate} requests per second (0: as many as the cluster answers), of which a fraction are writes. */
-public record WorkloadOptions(int rate, long seed, double writeFraction) {
+/**
+ * The load: {@code rate} requests per second (0: as many as the cluster answers), of which a fraction are writes. The
+ * recalls of {@code probingClientCount} Java clients come on top.
+ */
+public record WorkloadOptions(int rate, long seed, double writeFraction, int probingClientCount) {
     private static final int REQUESTS_PER_SECOND_PER_NAMESPACE = 50;
     private static final int MAX_ACTIVE_NAMESPACES = 2048;
 
@@ -12,7 +15,7 @@ public record WorkloadOptions(int rate, long seed, double writeFraction) {
     }
 
     public static WorkloadOptions atRate(int rate) {
-        return new WorkloadOptions(rate, 1, 0.35);
+        return new WorkloadOptions(rate, 1, 0.35, 0);
     }
 
     public static WorkloadOptions unthrottled() {
@@ -20,11 +23,15 @@ public record WorkloadOptions(int rate, long seed, double writeFraction) {
     }
 
     public WorkloadOptions withSeed(long newSeed) {
-        return new WorkloadOptions(rate, newSeed, writeFraction);
+        return new WorkloadOptions(rate, newSeed, writeFraction, probingClientCount);
     }
 
     public WorkloadOptions withWriteFraction(double fraction) {
-        return new WorkloadOptions(rate, seed, fraction);
+        return new WorkloadOptions(rate, seed, fraction, probingClientCount);
+    }
+
+    public WorkloadOptions withProbingClients(int clientCount) {
+        return new WorkloadOptions(rate, seed, writeFraction, clientCount);
     }
 
     /** Grows with the rate, so that memories in rarely used namespaces expire before they are overwritten. */

@@ -6,6 +6,8 @@ import static io.relaymem.verification.check.HistoryBuilder.createRemember;
 import static io.relaymem.verification.check.HistoryBuilder.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.verification.history.ActionResult;
+import io.relaymem.verification.history.Attempt;
 import io.relaymem.verification.history.EventKind;
 import io.relaymem.verification.history.FailureCode;
 import io.relaymem.verification.history.Protocol;
@@ -13,6 +15,7 @@ import io.relaymem.verification.history.Reply;
 import io.relaymem.verification.history.ViewSample;
 import io.relaymem.verification.history.WriteCall;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +23,22 @@ import org.junit.jupiter.api.Test;
 class ClusterPromisesTest extends CheckerTestBase {
     private static final WriteCall WRITE = createWrite("first", createRemember("a", 1));
     private static final Reply NO_QUORUM = new Reply.Failed(FailureCode.NO_QUORUM);
+
+    @Test
+    void probingClientGetsNoResultFromAnIsolatedMinority() {
+        history.addEvent(EventKind.ISOLATE);
+        history.useNode(Attempt.ANY_NODE);
+        history.useProtocol(Protocol.CLIENT_PROBES);
+        long start = history.getTime();
+        history.addGet("a", 1);
+        history.addResult(new ActionResult.ClientPartition(start, history.getTime(), 0, List.of(1, 2, 3)));
+        history.addResult(new ActionResult.ClientPartition(start, history.getTime(), 1, List.of(1)));
+        history.addResult(new ActionResult.ClientPartition(history.getTime(), Long.MAX_VALUE, 0, List.of(1)));
+        assertViolationCount(Promise.CLIENT_PARTITIONS, 0);
+
+        history.addGet("a", 1);
+        assertViolationCount(Promise.CLIENT_PARTITIONS, 1);
+    }
 
     @Test
     void emptyHistoryPassesNoPromise() {

@@ -1,0 +1,125 @@
+package io.relaymem.verification.probing;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.relaymem.api.ErrorCode;
+import io.relaymem.api.RecallRequest;
+import io.relaymem.api.WriteResult;
+import io.relaymem.client.ClientOptions;
+import io.relaymem.client.core.Callback;
+import io.relaymem.client.core.ClientCore;
+import io.relaymem.client.core.ClusterLayout;
+import io.relaymem.client.core.RecallReply;
+import io.relaymem.client.core.RespProtocol;
+import io.relaymem.cluster.ClusterNode;
+import io.relaymem.verification.history.Attempt;
+import io.relaymem.verification.history.HistoryClock;
+import io.relaymem.verification.history.HistoryWriter;
+import io.relaymem.verification.history.Protocol;
+import io.relaymem.verification.history.RecallCall;
+import io.relaymem.verification.history.Reply;
+import io.relaymem.verification.transport.ClientCodec;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Instances of the Java client, numbered from 0, whose recalls are recorded and whose links can be cut. Thread-safe. */
+public final class ProbingClients implements AutoCloseable {
+    /** The short timeout lets recalls both start and end within one partition. */
+    private static final ClientOptions OPTIONS =
+            ClientOptions.DEFAULTS.withTimeout(Duration.ofMillis(1500)).withMaxPendingRequests(512);
+
+    private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory("probing-clients", true), NioIoHandler.newFactory());
+    private final EventLoop loop = group.next();
+    private final List<ClusterNode> nodes;
+    private final HistoryWriter history;
+    private final List<ClientLinks> links;
+    private final List<ClientCore> clients;
+    private final AtomicInteger inFlightCount = new AtomicInteger();
+
+    public ProbingClients(List<ClusterNode> nodes, int clientCount, HistoryWriter history) {
+        this.nodes = nodes;
+        this.history = history;
+        List<ClusterLayout> layout = List.of(ClusterLayout.ofAllSlots(
+                nodes.stream().map(ClusterNode::getRespAddress).toList()));
+        links = Stream.generate(ClientLinks::new).limit(clientCount).toList();
+        clients = links.stream()
+                .map(channels -> new ClientCore(loop, channels, new RespProtocol(OPTIONS), layout, OPTIONS))
+                .toList();
+    }
+
+    public int getClientCount() {
+        return clients.size();
+    }
+
+    /** Sends {@code call} without blocking; {@code callback} runs once, on another thread. */
+    public void sendRecall(int client, RecallCall call, Consumer<Reply> callback) {
+        RecallRequest request = ClientCodec.createRequest(call);
+        inFlightCount.incrementAndGet();
+        loop.execute(() -> clients.get(client).submitRequest(request, new Recorder(client, call, callback)));
+    }
+
+    /** Returns once the links between {@code client} and the nodes {@code nodeIds} have {@code state}. */
+    public void setLinks(int client, Collection<Integer> nodeIds, LinkState state) {
+        var _ = loop.submit(() -> nodes.stream()
+                        .filter(node -> nodeIds.contains(node.id()))
+                        .forEach(node -> links.get(client).setState(node.getRespAddress(), state)))
+                .syncUninterruptibly();
+    }
+
+    public boolean isIdle() {
+        return inFlightCount.get() == 0;
+    }
+
+    @Override
+    public void close() {
+        var _ = loop.submit(() -> clients.forEach(ClientCore::close)).syncUninterruptibly();
+        var _ = group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    /** Records one recall, with all the client's retries, as one attempt. */
+    private final class Recorder implements Callback {
+        private final long start = HistoryClock.getMicros();
+        private final int client;
+        private final RecallCall call;
+        private final Consumer<Reply> callback;
+
+        Recorder(int client, RecallCall call, Consumer<Reply> callback) {
+            this.client = client;
+            this.call = call;
+            this.callback = callback;
+        }
+
+        @Override
+        public void onRecalled(RecallReply reply) {
+            recordAttempt(
+                    reply.getPath().usesProbes() ? Protocol.CLIENT_PROBES : Protocol.CLIENT,
+                    ClientCodec.convertResult(call, reply));
+        }
+
+        @Override
+        public void onFailed(ErrorCode code, String message) {
+            recordAttempt(Protocol.CLIENT, ClientCodec.convertFailure(code, message));
+        }
+
+        @Override
+        public void onWritten(WriteResult result) {
+            recordAttempt(Protocol.CLIENT, new Reply.Malformed("a recall returned " + result));
+        }
+
+        private void recordAttempt(Protocol protocol, Reply reply) {
+            history.append(
+                    new Attempt(Attempt.ANY_NODE, protocol, client, 0, start, HistoryClock.getMicros(), call, reply));
+            callback.accept(reply);
+            inFlightCount.decrementAndGet();
+        }
+    }
+}
