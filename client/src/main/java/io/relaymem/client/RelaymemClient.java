@@ -49,13 +49,25 @@ public final class RelaymemClient implements AutoCloseable {
     private final EventLoop loop = group.next();
     private final ClientCore core;
     private final List<ClusterLayout> clusters;
+    private final LayoutRefresher refresher;
     private final ClientOptions options;
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    private RelaymemClient(List<ClusterLayout> clusters, ClientOptions options) {
+    private RelaymemClient(List<InetSocketAddress> seeds, List<ClusterLayout> clusters, ClientOptions options) {
         this.clusters = clusters;
         this.options = options;
         core = new ClientCore(loop, NioSocketChannel::new, new RespProtocol(options), clusters, options);
+        refresher = new LayoutRefresher(seeds, clusters, options, this::updateNodes);
+        core.setDisconnectListener(refresher::requestRefresh);
+        refresher.startThread();
+    }
+
+    private void updateNodes(List<ClusterLayout> currentClusters) {
+        try {
+            loop.execute(() -> core.updateNodes(currentClusters));
+        } catch (RejectedExecutionException _) {
+            // The client was closed during the discovery.
+        }
     }
 
     /** Discovers all nodes from the first of {@code addresses} ({@code host:port} of a RESP port) that answers. */
@@ -66,13 +78,12 @@ public final class RelaymemClient implements AutoCloseable {
     public static RelaymemClient connect(ClientOptions options, String... addresses) {
         List<InetSocketAddress> seeds =
                 Stream.of(addresses).map(Addresses::parseAddress).toList();
-        return new RelaymemClient(Discovery.discoverClusters(seeds, options), options);
+        return new RelaymemClient(seeds, Discovery.discoverClusters(seeds, options), options);
     }
 
     /** Asks a node for the length that vectors must have. */
     public int fetchDimension() {
-        return Discovery.fetchDimension(
-                clusters.stream().flatMap(cluster -> cluster.nodes().stream()).toList(), options);
+        return Discovery.fetchDimension(refresher.listAddresses(), options);
     }
 
     /** Applies {@code changes} atomically, exactly once, under a new UUIDv7 request id. */
@@ -191,6 +202,7 @@ public final class RelaymemClient implements AutoCloseable {
     @Override
     public void close() {
         if (closed.compareAndSet(false, true)) {
+            refresher.stopThread();
             loop.execute(core::close);
             var _ = group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         }

@@ -30,14 +30,24 @@ final class ScriptedNode implements AutoCloseable {
     volatile Function<List<String>, String> probeReplies = _ -> "-ERR INVALID_ARGUMENT unknown command\r\n";
     volatile String nodeTable = "";
 
-    private final ServerSocket listener = new ServerSocket(0, 64, InetAddress.getLoopbackAddress());
+    private final ServerSocket listener;
+    private final Deque<Socket> sockets = new ConcurrentLinkedDeque<>();
 
     ScriptedNode() throws IOException {
+        this(InetAddress.getLoopbackAddress(), 0);
+    }
+
+    ScriptedNode(InetAddress host, int port) throws IOException {
+        listener = new ServerSocket(port, 64, host);
         Thread.startVirtualThread(this::serveConnection);
     }
 
     String getAddress() {
         return listener.getInetAddress().getHostAddress() + ":" + listener.getLocalPort();
+    }
+
+    int getPort() {
+        return listener.getLocalPort();
     }
 
     void setReply(String reply) {
@@ -51,6 +61,7 @@ final class ScriptedNode implements AutoCloseable {
     private void serveConnection() {
         try (Socket socket = listener.accept()) {
             Thread.startVirtualThread(this::serveConnection);
+            sockets.add(socket);
             socket.setTcpNoDelay(true);
             BufferedReader input = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
             boolean unordered = false;
@@ -103,6 +114,13 @@ final class ScriptedNode implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        stopServer();
+    }
+
+    void stopServer() throws IOException {
         listener.close();
+        for (Socket socket : sockets) {
+            socket.close();
+        }
     }
 }

@@ -10,6 +10,7 @@ import io.relaymem.api.ErrorCode;
 import io.relaymem.api.HashSlots;
 import io.relaymem.api.Request;
 import io.relaymem.client.ClientOptions;
+import io.relaymem.client.core.ClusterLayout.SlotRange;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +44,10 @@ public final class ClientCore {
     private final String queueFullMessage;
     private final ClusterRouter[] routersBySlot = new ClusterRouter[HashSlots.SLOT_COUNT];
     private final Map<InetSocketAddress, Node> nodesByAddress = new HashMap<>();
+    private final Map<List<SlotRange>, ClusterRouter> routersByRanges = new HashMap<>();
+
+    /** A former leader redirects all its held writes at once, and parsing an address may need DNS. */
+    private final Map<String, InetSocketAddress> redirectAddresses = new HashMap<>();
 
     /** The clusters that have had a request. The client connects to no others. */
     private final Set<ClusterRouter> activeRouters = new LinkedHashSet<>();
@@ -49,6 +55,7 @@ public final class ClientCore {
     private final PendingCalls pendingCalls = new PendingCalls();
     private final RetryScheduler retries = new RetryScheduler(this::routeCall);
     private @Nullable ClusterRouter lastRouter;
+    private Runnable disconnectListener = () -> {};
     private long nowNanos;
     private boolean flushScheduled;
     private boolean timerScheduled;
@@ -78,8 +85,34 @@ public final class ClientCore {
             // The owner of an unlisted slot is learnt from this cluster's redirect.
             Arrays.fill(routersBySlot, router);
         }
-        cluster.nodes().forEach(address -> nodesByAddress.put(address, router.addNode(address, nowNanos)));
+        routersByRanges.put(cluster.slots(), router);
+        cluster.nodes().forEach(address -> findOrAddNode(address, router));
         cluster.slots().forEach(range -> Arrays.fill(routersBySlot, range.first(), range.last() + 1, router));
+    }
+
+    private Node findOrAddNode(InetSocketAddress address, ClusterRouter router) {
+        return nodesByAddress.computeIfAbsent(address, _ -> router.addNode(address, nowNanos));
+    }
+
+    /** Sets, before the first request, what runs whenever a connection has closed or could not be opened. */
+    public void setDisconnectListener(Runnable listener) {
+        disconnectListener = listener;
+    }
+
+    /** Adopts the current addresses of the known {@code clusters}. A node that still answers stays: the list may be old. */
+    public void updateNodes(List<ClusterLayout> clusters) {
+        Map<ClusterRouter, List<InetSocketAddress>> addressesByRouter = clusters.stream()
+                .filter(cluster -> routersByRanges.containsKey(cluster.slots()))
+                .collect(Collectors.toMap(cluster -> routersByRanges.get(cluster.slots()), ClusterLayout::nodes));
+        for (Node node : List.copyOf(nodesByAddress.values())) {
+            List<InetSocketAddress> addresses = addressesByRouter.get(node.getRouter());
+            if (addresses != null && !addresses.contains(node.getAddress()) && !node.isResponsive()) {
+                nodesByAddress.remove(node.getAddress());
+                node.getRouter().removeNode(node);
+            }
+        }
+        addressesByRouter.forEach((router, addresses) -> addresses.forEach(address -> findOrAddNode(address, router)));
+        redirectAddresses.clear();
     }
 
     /** Starts {@code request}, whose arrays must not change until {@code callback} has been called. */
@@ -179,9 +212,16 @@ public final class ClientCore {
         return pendingCalls.finishCall(call);
     }
 
+    InetSocketAddress resolveRedirect(String target) {
+        return redirectAddresses.computeIfAbsent(target, Addresses::parseAddress);
+    }
+
+    void onDisconnected() {
+        disconnectListener.run();
+    }
+
     void onRedirected(Call call, Node source, InetSocketAddress address) {
-        Node target =
-                nodesByAddress.computeIfAbsent(address, _ -> source.getRouter().addNode(address, getNowNanos()));
+        Node target = findOrAddNode(address, source.getRouter());
         routersBySlot[call.routingSlot] = target.getRouter();
         target.getRouter().onRedirected(source, target);
         retryLatestAttempt(call, source);

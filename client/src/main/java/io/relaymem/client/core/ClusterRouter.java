@@ -52,6 +52,13 @@ final class ClusterRouter {
         return node;
     }
 
+    /** The attempts on {@code node} are retried when its connections have closed. */
+    void removeNode(Node node) {
+        nodes.remove(node);
+        throughputs.remove(node.getThroughput());
+        node.closeConnections();
+    }
+
     ClusterQuota getQuota() {
         return quota;
     }
@@ -67,6 +74,9 @@ final class ClusterRouter {
 
     /** Sends the queued calls for which a node has capacity. */
     void flushCalls(long nowNanos) {
+        if (nodes.isEmpty()) {
+            return;
+        }
         drainQueue(leaderQueue, call -> selectWriteNode(call, nowNanos), nowNanos);
         if (!anyNodeQueue.isEmpty()) {
             probePolicy.updateReachability();

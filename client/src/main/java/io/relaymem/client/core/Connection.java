@@ -9,11 +9,9 @@ import io.relaymem.api.ErrorCode;
 import io.relaymem.api.WriteResult;
 import io.relaymem.api.probe.ReportHeader;
 import java.net.InetSocketAddress;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** One TCP connection: matches replies to attempts and reports each outcome to the core. It is never reopened. */
 final class Connection extends ChannelInboundHandlerAdapter implements Protocol.ReplyListener {
@@ -29,9 +27,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     private int attemptCount;
     private boolean ready;
     private String closeReason = "closed";
-
-    /** A former leader redirects all its held writes at once, and parsing an address may need DNS. */
-    private Map.@Nullable Entry<String, InetSocketAddress> lastRedirect;
 
     Connection(ClientCore core, Node node, Channel channel, long nowNanos) {
         this.core = core;
@@ -109,6 +104,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     /** Called once, after the channel has closed or has failed to connect. */
     void onClosed() {
         node.onConnectionClosed(this, ready);
+        core.onDisconnected();
         Refusal refusal = new Refusal(ErrorCode.NO_QUORUM, "the connection to " + node + " " + closeReason, 0);
         while (window.getCount() > 0) {
             SentCommand command = window.getCommand(window.getOldestSequence());
@@ -168,10 +164,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
 
     @Override
     public void onRedirected(long sequence, String target) {
-        if (lastRedirect == null || !lastRedirect.getKey().equals(target)) {
-            lastRedirect = Map.entry(target, Addresses.parseAddress(target));
-        }
-        core.onRedirected(endAttempt(sequence).call(), node, lastRedirect.getValue());
+        InetSocketAddress address = core.resolveRedirect(target);
+        core.onRedirected(endAttempt(sequence).call(), node, address);
     }
 
     @Override

@@ -59,7 +59,8 @@ public final class Discovery {
         RespEncoder.encodeCommand(commands, command);
         RespEncoder.encodeCommand(commands, "QUIT");
         try (Socket socket = new Socket()) {
-            socket.connect(seed, SOCKET_TIMEOUT_MS);
+            // The name may have a new address by now.
+            socket.connect(new InetSocketAddress(seed.getHostString(), seed.getPort()), SOCKET_TIMEOUT_MS);
             socket.setSoTimeout(SOCKET_TIMEOUT_MS);
             try (Socket stream = ClientTls.wrapSocket(socket, seed, credentials)) {
                 stream.getOutputStream().write(commands.getArray(), 0, commands.getLength());
