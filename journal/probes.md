@@ -58,7 +58,7 @@ Provisional answers cost 9 to 25% more executions.
 
 - `ReportsConfirmNoStaleState` asks all machines after every commit and every change of a report, in every scenario and seed. It needs no lucky schedule of a client.
 - The random probing clients run from the observer's callbacks and schedule no event, so the existing seeds kept their schedules.
-- `mutations/probes.yaml` has 25 mutations. The origin and the node count in the hash have none: the leaders' hash already separates such nodes in every schedule
-  that was considered. Neither has the `Expire` entry without slots, which only release 0.1.0 writes.
+- `mutations/probes.yaml` has 26 mutations. The origin and the node count in the hash have none: the leaders' hash already separates such nodes in every schedule
+  that was considered.
 - The simulator is single-threaded, so it does not check the memory ordering of the tables. Only `chaos` exercises that.
 - The first 1,500 seeds had 15 failures, all in the simulated client, which did not expect the engine's refusal during a snapshot load.

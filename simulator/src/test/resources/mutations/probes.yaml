@@ -202,3 +202,11 @@
     - in: server.probe.ProbedRecall
       from: "view.hasLostIndexes()"
       to: "false"
+
+- name: probe_released_expiry_not_covered
+  rule: An expiry entry without slots counts as a write to every namespace
+  test: scenario.ReportTest#reportCoversAReleasedExpiryEntryWithoutSlots
+  edits:
+    - in: consensus.state.ReportPublisher
+      from: "slots.length == 0"
+      to: "false"

@@ -10,6 +10,7 @@ import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.numbering.IndexJump;
 import io.relaymem.consensus.request.MigrationStep;
+import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.AppliedEntry;
 import io.relaymem.simulator.cluster.CrashKind;
@@ -79,6 +80,26 @@ class ReportTest extends Scenario {
                         Requests.createWrite(Script.NAMESPACE, "r1", Requests.createRemember("m1", "text", 500)),
                         false);
         script.runFor(SECOND);
+
+        assertReportCovers(B, EntryType.EXPIRE);
+    }
+
+    @Test
+    void reportCoversAReleasedExpiryEntryWithoutSlots() {
+        script.enterRaftPhase(A);
+        getNode(A).callReplica(replica -> {
+            ReplicaState state = replica.getState();
+            long previousIndex = state.getLog(RAFT).getLastIndex();
+            state.getLog(RAFT)
+                    .append(
+                            EntryType.EXPIRE,
+                            state.getEpoch(RAFT),
+                            state.getApplied().getTimestampMs(),
+                            0,
+                            new byte[0]);
+            state.recordLogChange(RAFT, previousIndex);
+        });
+        script.replicateLogs();
 
         assertReportCovers(B, EntryType.EXPIRE);
     }
