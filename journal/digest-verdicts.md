@@ -32,3 +32,5 @@ Node 1 of three processes got a substituted class that drops one namespace's wri
 - `backup create` chose node 1, warned, and exited with 0. The restored cluster lacked the acknowledged write. The command now
   refuses an unresolved source if another reporting node is not unresolved, and takes that one. Refusing every backup during a
   difference was dropped: an operator wants one most before replacing a disk.
+- Not fixed: after a transfer to node 1 and a compaction, a wiped node 2 got node 1's state. The next check cleared node 1 and named
+  the intact node 3. A node with the verdict `DIFFERENT` would have to neither lead nor send snapshots.
