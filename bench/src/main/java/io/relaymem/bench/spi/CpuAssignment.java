@@ -10,12 +10,12 @@ public record CpuAssignment(List<CpuSet> nodes, CpuSet generator, CpuSet forward
     public static final CpuAssignment SHARED = new CpuAssignment(List.of(), CpuSet.UNRESTRICTED, CpuSet.UNRESTRICTED);
 
     private static final int NODE_COUNT = 5;
-    private static final int REMAINING_CPUS_PER_FORWARDER = 3;
-    private static final int MAX_FORWARDER_COUNT = 2;
+    private static final int MIN_GENERATOR_CPU_COUNT = 2;
+    private static final int MAX_FORWARDER_COUNT = 4;
 
     /**
      * Gives each node {@code cpusPerNode} CPUs, by default a sixth of {@code available}, and the generator the rest. If
-     * the network is {@code delayed}, its forwarder gets a third of that rest. With 0 CPUs per node, all are shared.
+     * the network is {@code delayed}, its forwarder gets up to four of those. With 0 CPUs per node, all are shared.
      */
     public static CpuAssignment divideCpus(CpuSet available, @Nullable Integer cpusPerNode, boolean delayed) {
         int totalCount = available.getCpuCount();
@@ -25,7 +25,7 @@ public record CpuAssignment(List<CpuSet> nodes, CpuSet generator, CpuSet forward
         }
         int generatorStart = NODE_COUNT * nodeCpuCount;
         int forwarderCount = delayed
-                ? Math.min((totalCount - generatorStart) / REMAINING_CPUS_PER_FORWARDER, MAX_FORWARDER_COUNT)
+                ? Math.clamp(totalCount - generatorStart - (long) MIN_GENERATOR_CPU_COUNT, 0, MAX_FORWARDER_COUNT)
                 : 0;
         return new CpuAssignment(
                 IntStream.range(0, NODE_COUNT)
