@@ -35,6 +35,11 @@ public final class ProbingClient {
                     new ProbedRecall(reports, request, repeats, node.getClock().getMonotonicNanos());
         }
 
+        /** Returns the gate, for a caller that runs the recall on a simulated loop instead of {@link #pollReply}. */
+        public ProbedRecall getGate() {
+            return gate;
+        }
+
         /** Returns whether the last reply was sent, or the process has ended. */
         @SuppressWarnings("ReferenceEquality")
         public boolean isFinished() {

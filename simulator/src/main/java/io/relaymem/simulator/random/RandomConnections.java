@@ -6,10 +6,14 @@ import static io.relaymem.simulator.event.EventQueue.SECOND;
 
 import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
+import io.relaymem.server.probe.ProbedRecall;
 import io.relaymem.simulator.cluster.ClusterSettings;
+import io.relaymem.simulator.cluster.ProbingClient;
+import io.relaymem.simulator.cluster.RecallAttempt;
 import io.relaymem.simulator.cluster.SimulatedCluster;
 import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.simulator.event.SeededRandom;
+import io.relaymem.simulator.model.Memory;
 import io.relaymem.simulator.model.Requests;
 import io.relaymem.simulator.request.Call;
 import io.relaymem.simulator.request.Protocol;
@@ -21,7 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Streams and long pipelines through the production request path, on a cluster with production timeouts and timed faults. */
+/** Streams, long pipelines and probed recalls through the production request path, on a cluster with production timeouts and timed faults. */
 public final class RandomConnections {
     private static final long DURATION_NANOS = 6 * SECOND;
     private static final int CLIENT_COUNT = 8;
@@ -32,6 +36,7 @@ public final class RandomConnections {
     private final SeededRandom random;
     private final Schedule schedule;
     private final Map<SimulatedNode, SimulatedServer> servers = new LinkedHashMap<>();
+    private final Map<SimulatedServer, SimulatedConnection> probingConnections = new LinkedHashMap<>();
     private final int namespaceCount;
     private final long meanExecutionNanos;
 
@@ -65,6 +70,7 @@ public final class RandomConnections {
         for (long delayNanos = SECOND; delayNanos < DURATION_NANOS; delayNanos += SECOND) {
             scheduleEvent(delayNanos, () -> drawServer().stallLoop(random.nextLong(200 * MILLISECOND)));
         }
+        schedule.runRepeatedly(20 * MILLISECOND, this::sendProbedRecall);
         activity.runTimedFaults(DURATION_NANOS);
         activity.checkLiveness();
         servers.values().forEach(SimulatedServer::runUntilIdle);
@@ -107,6 +113,29 @@ public final class RandomConnections {
                 () -> continueStream(connection, meanIntervalNanos, endNanos, openCount));
     }
 
+    /** The nodes report at once; {@link RandomProbes} covers their other orders. */
+    private void sendProbedRecall() {
+        SimulatedNode node = schedule.drawNode();
+        RecallRequest request = Requests.createList(drawNamespace(), RecallRequest.LINEARIZABLE);
+        ProbingClient client = new ProbingClient(cluster, request);
+        ProbingClient.Execution execution = client.startExecution(node, random.nextBoolean());
+        if (execution == null) {
+            return;
+        }
+        cluster.getMachines()
+                .forEach(machine -> client.receiveReply(ProbingClient.readReport(machine, request.namespace())));
+        ProbedRecall gate = execution.getGate();
+        Call call = createRecall(request).withGate(gate, reply -> {
+            if (reply instanceof Call.Served(long index, List<Memory> memories)) {
+                RecallAttempt.Served result = new RecallAttempt.Served(index, memories, List.of());
+                client.receiveReply(new ProbingClient.Reply(gate.getHeader(), gate.getReportedIndex(), result));
+            }
+        });
+        probingConnections
+                .computeIfAbsent(getOrStartServer(node), server -> server.openConnection(Protocol.RESP_UNORDERED))
+                .sendCall(call);
+    }
+
     private void sendCalls(SimulatedConnection connection, int callCount) {
         for (int count = 0; count < callCount; count++) {
             connection.sendCall(drawCall());
@@ -114,7 +143,7 @@ public final class RandomConnections {
     }
 
     private Call drawCall() {
-        String namespace = "c" + random.nextInt(namespaceCount);
+        String namespace = drawNamespace();
         if (random.drawEvent(300)) {
             String requestId = cluster.generateRequestId();
             return new Call(Requests.createWrite(
@@ -124,14 +153,25 @@ public final class RandomConnections {
         if (random.drawEvent(20)) {
             return new Call(Requests.createNamespaceListing(minIndex));
         }
-        Call call = new Call(Requests.createList(namespace, minIndex));
+        return createRecall(Requests.createList(namespace, minIndex));
+    }
+
+    private String drawNamespace() {
+        return "c" + random.nextInt(namespaceCount);
+    }
+
+    private Call createRecall(RecallRequest request) {
+        Call call = new Call(request);
         return random.drawEvent(30)
                 ? call.withLargeReply()
                 : call.withExecutionTime(random.drawDuration(meanExecutionNanos));
     }
 
     private SimulatedServer drawServer() {
-        SimulatedNode node = random.nextBoolean() ? schedule.drawWriteAuthority() : schedule.drawNode();
+        return getOrStartServer(random.nextBoolean() ? schedule.drawWriteAuthority() : schedule.drawNode());
+    }
+
+    private SimulatedServer getOrStartServer(SimulatedNode node) {
         SimulatedServer server = servers.get(node);
         if (server == null || !server.isRunning()) {
             server = SimulatedServer.start(cluster, node, random.drawChoice(1, 2), random);
