@@ -83,3 +83,7 @@ Each had gained an exception for a new fault that was wider than the fault.
 | `LivenessCheck` | No quorum if a node had ever sent a higher disk generation, even one that no peer stored | If that decides the quorum, the messages in transit arrive first, and the real statuses count. |
 | `TruthfulMigrationOutcomes` | Every mismatch after one injected difference | Each digest of an event or an answer must be one that its node had at that index. |
 | `FreshExactRecalls` | Any existing memories on a page with a cursor | `CompleteOrderedPages` checks order, completeness, repeats and page size. Random runs still send no cursor. |
+
+With these, one of 100,000 seeds failed on 57705f7, as a false alarm. In seed 62997, an undetected old copy adopted its node's
+generation from the peers and wrote the witness. A second, later copy of that generation then rightly started `unverified`. The
+check had recorded only the generation with which the first copy started.

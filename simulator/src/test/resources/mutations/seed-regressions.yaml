@@ -63,3 +63,11 @@
     - in: consensus.election.Election
       from: "if (revealsRival)"
       to: "if (false)"
+
+- name: old_copy_keeps_its_generation
+  rule: The diagnosis check allows for a generation that an undetected old copy adopts from its peers
+  test: scenario.FalseAlarmTest#oldCopyMayBeNewerThanTheWitnessOfAnUndetectedOlderCopy
+  edits:
+    - in: simulator.invariant.CorrectDiskDiagnosis
+      from: "branchedNodes.add(node);"
+      to: ""

@@ -1,6 +1,7 @@
 package io.relaymem.simulator.invariant;
 
 import io.relaymem.consensus.port.HardState;
+import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.NodeDisk;
 import io.relaymem.simulator.cluster.SimulatedNode;
@@ -20,12 +21,29 @@ final class CorrectDiskDiagnosis extends Invariant {
     /** The generations under which an undetected old copy ran. Of two disks with one of them, neither need be the older. */
     private final Set<NodeGeneration> branchedGenerations = new HashSet<>();
 
+    /** The nodes whose disk is an undetected old copy that has not rejoined. */
+    private final Set<SimulatedNode> branchedNodes = new HashSet<>();
+
     private record NodeGeneration(SimulatedNode node, long generation) {}
 
     @Override
     public void onPolled(SimulatedNode node) {
         if (!unwitnessedNodes.isEmpty() && node.getState().getDurableLegacyStatus() != DiskStatus.STALE) {
             unwitnessedNodes.remove(node);
+        }
+        // Such a copy also adopts the generation of the disk that it replaced. One that it takes ends in its
+        // incarnation.
+        if (branchedNodes.contains(node)
+                && (int) node.getDiskGeneration()
+                        != (int) node.getState().getContext().incarnation()) {
+            branchedGenerations.add(new NodeGeneration(node, node.getDiskGeneration()));
+        }
+    }
+
+    @Override
+    public void onReplicaEvent(SimulatedNode node, ReplicaListener.Event event, String detail) {
+        if (event == ReplicaListener.Event.REJOINED) {
+            branchedNodes.remove(node);
         }
     }
 
@@ -57,6 +75,7 @@ final class CorrectDiskDiagnosis extends Invariant {
         if (hardState.getHighestStatus() == DiskStatus.STALE) {
             unwitnessedNodes.add(node);
         } else if (disk.isAltered() && (diagnosis.detectedStatus() == DiskStatus.UNVERIFIED || disk.hasOtherHosts())) {
+            branchedNodes.add(node);
             branchedGenerations.add(new NodeGeneration(node, generation));
         }
     }

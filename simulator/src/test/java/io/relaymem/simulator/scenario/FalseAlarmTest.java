@@ -12,6 +12,7 @@ import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.SimulatedNode;
+import io.relaymem.simulator.disk.DiskImage;
 import io.relaymem.simulator.network.Interceptor;
 import io.relaymem.simulator.network.MessageFilter;
 import io.relaymem.simulator.script.LivenessCheck;
@@ -21,6 +22,26 @@ import org.junit.jupiter.api.Test;
 
 /** Correct runs that the simulator's own checks or its model once failed. */
 class FalseAlarmTest extends Scenario {
+    @Test
+    void oldCopyMayBeNewerThanTheWitnessOfAnUndetectedOlderCopy() {
+        useSettings(FREQUENT_SNAPSHOTS);
+        script.enterRaftPhase(A);
+        DiskImage olderCopy = getNode(E).getDisk().copyImage();
+        getNode(E).restartProcess(CrashKind.REBOOT);
+        waitUntilCurrent(E, RAFT);
+        commitWrites(A, 60);
+        getNode(E).restartProcess(CrashKind.REBOOT);
+        DiskImage newerCopy = getNode(E).getDisk().copyImage();
+        holdMessages(selectAppends(RAFT).to(E));
+        rebootWithOldDisk(E, olderCopy);
+        script.runFor(SECOND);
+
+        getNode(E).getDisk().restoreImage(newerCopy);
+        getNode(E).startProcess();
+
+        assertThat(getNode(E).getLowestStatus()).isEqualTo(DiskStatus.UNVERIFIED);
+    }
+
     @Test
     void lateLeaderMayLackAnOldEntryThatALaterTermCommitted() {
         script.enterRaftPhase(A);
