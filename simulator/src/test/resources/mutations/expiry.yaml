@@ -34,9 +34,9 @@
   rule: A forget by filter updates when its namespace expires
   test: scenario.ExpiryTest#namespaceExpiresOnceAFilterHasForgottenItsPermanentMemory
   edits:
-    - in: engine.Transaction
-      from: "record)); memories.finishChanges(namespace);"
-      to: "record));"
+    - in: engine.query.FilteredDeletion
+      from: "memories.finishChanges(namespace);"
+      to: ""
 
 - name: count_includes_expired
   rule: Counts omit expired records

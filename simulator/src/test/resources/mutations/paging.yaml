@@ -44,6 +44,6 @@
   rule: A forget-all with a filter deletes only its matches
   test: scenario.PagingTest#forgetAllWithAFilterDeletesItsMatchesOnceAcrossLeaders
   edits:
-    - in: engine.Transaction
-      from: "matches == null || matches.size() == count"
-      to: "matches == null || !matches.isEmpty()"
+    - in: engine.query.FilteredDeletion
+      from: "matches.size() == memoryCount"
+      to: "!matches.isEmpty()"

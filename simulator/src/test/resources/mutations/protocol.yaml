@@ -545,7 +545,7 @@
   rule: A repeated request id returns its first result
   test: scenario.WriteOutcomeTest#retryReturnsTheFirstResultAfterAHandoffASnapshotAndARestart
   edits:
-    - in: engine.WriteApplier
+    - in: engine.WriteTask
       from: "status != WriteStatus.MEMORY_FULL"
       to: "false"
 

@@ -59,15 +59,15 @@
   test: scenario.LateRetryTest#fingerprintsFillTheMemoryButLeaveRoomForAForgetWithAUuid7
   edits:
     - in: engine.store.EngineState
-      from: "- requestIds.getFingerprintBytes()"
+      from: "+ requestIds.getFingerprintBytes()"
       to: ""
 
 - name: unchanging_write_is_free
   rule: A write that changes no memory still needs room for its fingerprint
   test: scenario.LateRetryTest#fingerprintsFillTheMemoryButLeaveRoomForAForgetWithAUuid7
   edits:
-    - in: engine.WriteApplier
-      from: "isUnchanged && !state.canAddBytes(fingerprintBytes)"
+    - in: engine.WriteTask
+      from: "isUnchanged && !canAddBytes(state, fingerprintBytes)"
       to: "false"
 
 - name: recent_step_trusted_for_eviction

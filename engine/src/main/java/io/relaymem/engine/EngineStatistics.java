@@ -25,12 +25,12 @@ public record EngineStatistics(
         long fingerprintCount,
         long fingerprintBytes) {
     static EngineStatistics of(EngineState state) {
-        MemoryStore memories = state.getMemories();
+
         RequestIdTable requestIds = state.getRequestIds();
         return new EngineStatistics(
-                memories.getMemoryCount(),
-                memories.getNamespaceCount(),
-                memories.getLogicalBytes(),
+                state.sumStores(MemoryStore::getMemoryCount),
+                state.sumStores(MemoryStore::getNamespaceCount),
+                state.sumStores(MemoryStore::getLogicalBytes),
                 state.getSettings().maxMemoryBytes(),
                 state.getAllocatedBytes(),
                 requestIds.getResultCount(),

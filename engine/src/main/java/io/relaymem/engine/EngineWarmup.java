@@ -66,7 +66,7 @@ public final class EngineWarmup implements RecallSink {
         Operation operation = new Operation.Remember(
                 id, id, List.of(id), createVector(), null, Operation.NO_TTL, Operation.ANY_VERSION);
         ByteBuffer command = ByteBuffer.wrap(WriteCodec.encode(new WriteRequest(namespace, id, List.of(operation))));
-        engine.prefetchWrite(command, 0, command.limit());
+
         engine.applyWrite(1, index, 0, command, 0, command.limit());
     }
 

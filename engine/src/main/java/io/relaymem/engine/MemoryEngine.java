@@ -3,118 +3,148 @@ package io.relaymem.engine;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.relaymem.api.RecallRequest;
-import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.snapshot.SnapshotLoader;
 import io.relaymem.engine.snapshot.SnapshotPlanner;
 import io.relaymem.engine.store.EngineState;
-import io.relaymem.engine.store.Expirer;
 import io.relaymem.engine.store.RecallPrefetch;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The deterministic state machine: memories, their indexes, request ids and settings, all in native memory.
  *
- * <p>One writer thread calls {@link #prefetchWrite}, the apply methods, the methods on expiry and garbage, {@link
- * #getDigest} and {@link #beginSnapshot}. Any thread may call the others, but {@link #beginRestore}, {@link EngineRestore#finish} and
- * {@link #close} must not overlap with the writer's calls. No result depends on a clock, on I/O, or on the one thread
- * that makes new memory resident.
+ * <p>One thread submits the log's entries in order, and calls the methods that are not declared safe for any thread.
+ * Any number of threads apply the entries through {@link #runApplyStep}, and no result depends on their interleaving, on a
+ * clock or on I/O. The engine is <i>idle</i> while {@link #getPendingBytes} is 0. {@link #beginRestore}, {@link
+ * EngineRestore#finish} and {@link #close} may run on another thread while nothing is submitted.
  */
 public final class MemoryEngine implements AutoCloseable {
     public static final int MAX_PREFETCHED_RECALLS = RecallPrefetch.CAPACITY;
 
-    /** What each entry frees of forgotten namespaces, in addition to a multiple of what a write can allocate. */
-    private static final int RECLAIMED_BYTES_PER_ENTRY = 8 << 10;
-
-    /** What one call of {@link #freeGarbage} frees of expired memories: at most 16 of them. */
-    private static final int EXPIRED_BYTES_PER_STEP = 2 << 10;
+    /** A budget for {@link #runApplyStep} that takes about 0.1 ms. */
+    public static final int STEP_BYTES = 32 << 10;
 
     private final EngineOptions options;
 
     /** The state that is served. After {@link #beginRestore}, it is closed until the restore finishes. */
-    private volatile EngineState state;
+    private volatile Partitions partitions;
 
-    private SnapshotPlanner snapshots;
+    private volatile EntryDispatcher dispatcher;
     private @Nullable EngineRestore restore;
     private boolean closed;
 
     public MemoryEngine(EngineOptions options) {
         this.options = options;
-        this.state = createState();
-        this.snapshots = new SnapshotPlanner(state);
+        EngineState state = createState();
+        this.partitions = new Partitions(state, new SnapshotPlanner(state));
+        this.dispatcher = new EntryDispatcher(partitions);
     }
 
     /**
-     * Announces a command that {@link #applyWrite} will receive unchanged, after those announced before it. This is
-     * optional and changes no result. Up to {@link CommandQueue#CAPACITY} commands then share their waits for memory.
+     * Submits a command from {@link WriteCodec}, whose bytes must not change until it is applied. {@link #pollEntries} passes
+     * the result to {@code callback}.
      */
-    public void prefetchWrite(ByteBuffer buffer, int offset, int length) {
-        getOpenState().getCommands().addCommand(buffer, offset, length);
-    }
-
-    /** Applies a command from {@link WriteCodec}. */
-    public ApplyResult applyWrite(long epoch, long index, long timestampMs, ByteBuffer buffer, int offset, int length) {
-        EngineState current = beginEntry(index, length);
-        current.setLastTimestampMs(timestampMs);
-        Command command = current.getCommands().takeCommand(buffer, offset, length);
-        if (command != null && command.version() != Command.VERSION_2) {
-            current.getMemories().getExpirer().expireNamespace(command.namespace(), timestampMs);
-        }
-        ApplyResult result = new WriteApplier(current, epoch, index, timestampMs).applyCommand(command);
-        current.getMemories().publishIndex(index);
-        return result;
+    public void submitWrite(
+            long epoch,
+            long index,
+            long timestampMs,
+            ByteBuffer buffer,
+            int offset,
+            int length,
+            @Nullable Consumer<ApplyResult> callback) {
+        beginEntry(index).submitWrite(epoch, timestampMs, new UnsafeBuffer(buffer, offset, length), callback);
     }
 
     /**
-     * Expires all memories in {@code slots} up to {@code timestampMs}. An entry without slots stems from an earlier
-     * release, and removes a bounded number of such memories from any slots.
+     * Submits the expiry of all memories in {@code slots} up to {@code timestampMs}. An entry without slots stems from an
+     * earlier release. It requires an idle engine, and removes a bounded number of such memories from any slots.
      */
-    public void applyExpiry(long index, long timestampMs, int[] slots) {
-        EngineState current = beginEntry(index, 0);
-        current.setLastTimestampMs(timestampMs);
-        Expirer expirer = current.getMemories().getExpirer();
+    public void submitExpiry(long index, long timestampMs, int[] slots) {
         if (slots.length == 0) {
-            expirer.deleteEarliest(timestampMs, current.getSettings().maxExpiriesPerEntry());
+            requireIdle();
+            beginEntry(index).deleteEarliest(timestampMs);
         } else {
-            expirer.expireSlots(index, timestampMs, slots);
+            beginEntry(index).submitExpiry(timestampMs, slots);
         }
-        current.getMemories().publishIndex(index);
     }
 
-    /** Applies a result of {@link #encodeSettings} or {@link Settings#encodeChange}; see {@link Settings#applyEntry}. */
+    /** Lets {@link #runApplyStep} see the submitted entries, and calls the callbacks of the applied writes. */
+    public void pollEntries() {
+        dispatcher.pollTasks();
+    }
+
+    /**
+     * Applies entries of about {@code budgetBytes}, in the partitions from {@code firstPartition} on that no other thread is
+     * applying. Returns whether there were any. Any thread may call this.
+     */
+    public boolean runApplyStep(int firstPartition, int budgetBytes) {
+        return partitions.runTasks(firstPartition, budgetBytes);
+    }
+
+    /** Returns whether {@link #runApplyStep} has work. Any thread may call this. */
+    public boolean hasRunnableEntry() {
+        return partitions.hasRunnableTask();
+    }
+
+    /** Returns the size of the submitted entries that {@link #pollEntries} has not found applied, with an overhead for each. */
+    public long getPendingBytes() {
+        return dispatcher.getPendingBytes();
+    }
+
+    /** Submits a write and applies it on the calling thread. */
+    public ApplyResult applyWrite(long epoch, long index, long timestampMs, ByteBuffer buffer, int offset, int length) {
+        List<ApplyResult> results = new ArrayList<>(1);
+        submitWrite(epoch, index, timestampMs, buffer, offset, length, results::add);
+        applyPendingEntries();
+        return results.getFirst();
+    }
+
+    /** Applies entries on the calling thread until the engine is idle. */
+    public void applyPendingEntries() {
+        for (pollEntries(); getPendingBytes() > 0; pollEntries()) {
+            var _ = runApplyStep(0, STEP_BYTES);
+        }
+    }
+
+    /** Applies a result of {@link #encodeSettings} or {@link Settings#encodeChange} to an idle engine. */
     public void applySettings(long index, ByteBuffer buffer, int offset, int length) {
-        EngineState current = beginEntry(index, 0);
-        current.setSettings(current.getSettings()
-                .applyEntry(buffer.slice(offset, length).order(LITTLE_ENDIAN), getAppliedIndex() == 0));
-        current.getMemories().publishIndex(index);
+        requireIdle();
+        ByteBuffer payload = buffer.slice(offset, length).order(LITTLE_ENDIAN);
+        beginEntry(index).setSettings(getSettings().applyEntry(payload, getAppliedIndex() == 0));
+        pollEntries();
     }
 
-    /** Sets what is added to a timestamp to obtain the time that clients see. */
+    /** Sets what is added to a timestamp to obtain the time that clients see. It requires an idle engine. */
     public void applyWallOffset(long index, long timestampMs, long offsetMs) {
-        EngineState current = beginEntry(index, 0);
-        current.getWallOffset().setOffsetMs(offsetMs, timestampMs);
-        current.getMemories().publishIndex(index);
+        requireIdle();
+        beginEntry(index);
+        getState().getWallOffset().setOffsetMs(offsetMs, timestampMs);
+        pollEntries();
     }
 
     public long getWallOffsetMs() {
-        return state.getWallOffset().getOffsetMs();
+        return getState().getWallOffset().getOffsetMs();
     }
 
     /** Returns the last wall offset that had lasted for an hour at {@code timestampMs}, or 0. */
     public long getStableWallOffsetMs(long timestampMs) {
-        return state.getWallOffset().getStableOffsetMs(timestampMs);
+        return getState().getWallOffset().getStableOffsetMs(timestampMs);
     }
 
-    /** Advances the applied index over a control entry. */
+    /** Submits a control entry, which changes nothing but the index. */
     public void applyControl(long index) {
-        beginEntry(index, 0).getMemories().publishIndex(index);
+        beginEntry(index);
+        pollEntries();
     }
 
-    /** Returns the settings in force. Only the writer may call it. */
+    /** Returns the settings in force. */
     public Settings getSettings() {
-        return state.getSettings();
+        return getState().getSettings();
     }
 
     /** Returns this node's configured settings. */
@@ -122,54 +152,71 @@ public final class MemoryEngine implements AutoCloseable {
         return options.toSettings().encode();
     }
 
-    /** Returns the earliest expiry time of a memory that has not expired, or {@link Long#MAX_VALUE}. */
+    /**
+     * Returns the earliest expiry time of a memory that has not expired, or {@link Long#MAX_VALUE}. Like {@link
+     * #findDueSlots}, it omits the partitions that have a pending expiry entry.
+     */
     public long getNextExpiryMs() {
-        return getOpenState().getMemories().getExpirer().getNextExpiryMs();
+        return dispatcher.getNextExpiryMs();
     }
 
-    /** Returns the slots in which {@link #applyExpiry} would expire a memory, in ascending order. */
+    /** Returns the slots in which {@link #submitExpiry} would expire a memory, in ascending order. */
     public int[] findDueSlots(long timestampMs) {
-        return getOpenState().getMemories().getExpirer().findDueSlots(timestampMs);
+        return dispatcher.findDueSlots(timestampMs);
     }
 
-    /** Returns whether {@link #freeGarbage} has work. */
+    /** Returns whether {@link #freeGarbage} has work. Any thread may call this. */
     public boolean hasGarbage() {
-        return getOpenState().getMemories().hasGarbage();
-    }
-
-    /** Frees a bounded part of the expired and forgotten memories. This changes no result and no digest. */
-    public void freeGarbage() {
-        getOpenState().getMemories().freeGarbage(EXPIRED_BYTES_PER_STEP, RECLAIMED_BYTES_PER_ENTRY);
-    }
-
-    /** Returns a digest of the memories, request ids and settings. Takes constant time. */
-    public long getDigest() {
-        return getOpenState().computeDigest();
-    }
-
-    /** Returns the index of the last entry applied. During a restore, it is that of the previous state. */
-    public long getAppliedIndex() {
-        return state.getMemories().getAppliedIndex();
-    }
-
-    /** Returns the sizes of the state. On other threads than the writer, they may stem from different indexes. */
-    public EngineStatistics getStatistics() {
-        return EngineStatistics.of(state);
-    }
-
-    /** Returns the native memory in use and its gaps, without up to three spare chunks. */
-    public long getReservedBytes() {
-        return state.getReservedBytes();
+        return !partitions.isClosed() && getState().getSignals().getGarbageMask() != 0;
     }
 
     /**
-     * Sends the namespace's state at the applied index to {@code sink}.
+     * Frees a bounded part of the expired and forgotten memories, which changes no result and no digest. Returns false if
+     * the partitions have none or are busy. Any thread may call this.
+     */
+    public boolean freeGarbage() {
+        return partitions.freeGarbage();
+    }
+
+    /** Returns a digest of the memories, request ids and settings of an idle engine. Takes constant time. */
+    public long getDigest() {
+        requireIdle();
+        return getState().computeDigest();
+    }
+
+    /** Returns an index that all partitions have applied; during a restore, the previous one. Any thread may call this. */
+    public long getAppliedIndex() {
+        return getState().getAppliedIndex();
+    }
+
+    /** Returns the lowest index that a later recall in {@code slot} can return. Any thread may call this. */
+    public long getAppliedIndex(int slot) {
+        return partitions.getApplier(EngineState.getPartition(slot)).getAppliedIndex();
+    }
+
+    /** Returns an index at or above the last pending entry that can change a namespace in {@code slot}. */
+    public long getLastChangeIndex(int slot) {
+        return dispatcher.getLastChangeIndex(slot);
+    }
+
+    /** Returns the sizes of the state. Unless the engine is idle, they stem from different indexes. Any thread may call this. */
+    public EngineStatistics getStatistics() {
+        return EngineStatistics.of(getState());
+    }
+
+    /** Returns the native memory in use and its gaps, without the spare chunk. */
+    public long getReservedBytes() {
+        return getState().getReservedBytes();
+    }
+
+    /**
+     * Sends the namespace's state at its partition's applied index to {@code sink}. Any thread may run recalls.
      *
      * @throws RequestException before the first call to the sink, if the cursor is malformed, {@code minIndex} is not
-     *     applied, or a restore is in progress
+     *     applied, a restore is in progress, or a long forget by filter is changing the namespace
      */
     public void recall(RecallRequest request, RecallSink sink) {
-        RecallExecutor.getForCurrentThread().executeRecall(state, request, sink);
+        RecallExecutor.getForCurrentThread().executeRecall(partitions, request, sink);
     }
 
     /**
@@ -177,24 +224,22 @@ public final class MemoryEngine implements AutoCloseable {
      * #MAX_PREFETCHED_RECALLS} recalls then share their waits for memory.
      */
     public void prefetchRecalls(List<RecallRequest> requests) {
-        RecallExecutor.getForCurrentThread().prefetchRecalls(state.getMemories(), requests);
+        RecallExecutor.getForCurrentThread().prefetchRecalls(getState(), requests);
     }
 
     /** Returns whether the recall may scan for so long that it should not run on a thread that serves other requests. */
     public boolean isExpensive(RecallRequest request) {
-        return RecallExecutor.isExpensive(state.getMemories(), request);
+        return RecallExecutor.isExpensive(getState(), request);
     }
 
-    /** Captures the state at the applied index without copying it. One snapshot can be open at a time. */
+    /** Captures the state of an idle engine without copying it. One snapshot can be open at a time. */
     public EngineSnapshot beginSnapshot() {
-        getOpenState();
-        return new EngineSnapshot(snapshots.beginSnapshot(/* full= */ false));
+        return captureState(/* full= */ false);
     }
 
     /** Like {@link #beginSnapshot}, but no part of the snapshot holds a memory that was removed or replaced. */
     public EngineSnapshot beginFullSnapshot() {
-        getOpenState();
-        return new EngineSnapshot(snapshots.beginSnapshot(/* full= */ true));
+        return captureState(/* full= */ true);
     }
 
     /**
@@ -203,7 +248,7 @@ public final class MemoryEngine implements AutoCloseable {
      * @param threadCount how many threads build the memories; with 1, the calling thread does
      */
     public synchronized EngineRestore beginRestore(int threadCount) {
-        closeState();
+        partitions.close();
         return beginStagedRestore(threadCount);
     }
 
@@ -216,9 +261,9 @@ public final class MemoryEngine implements AutoCloseable {
         EngineState restoredState = createState();
         SnapshotPlanner planner = new SnapshotPlanner(restoredState);
         restore = new EngineRestore(new SnapshotLoader(restoredState, planner, threadCount), () -> {
-            closeState();
-            snapshots = planner;
-            state = restoredState;
+            partitions.close();
+            partitions = new Partitions(restoredState, planner);
+            dispatcher = new EntryDispatcher(partitions);
         });
         return restore;
     }
@@ -228,7 +273,7 @@ public final class MemoryEngine implements AutoCloseable {
     public synchronized void close() {
         closed = true;
         cancelRestore();
-        closeState();
+        partitions.close();
     }
 
     private EngineState createState() {
@@ -241,30 +286,32 @@ public final class MemoryEngine implements AutoCloseable {
         }
     }
 
-    private void closeState() {
-        snapshots.abortSnapshot();
-        state.close();
+    private EngineState getState() {
+        return partitions.getState();
     }
 
-    private EngineState beginEntry(long index, int commandLength) {
-        EngineState current = getOpenState();
-        if (index <= current.getMemories().getAppliedIndex()) {
-            throw new IllegalArgumentException(
-                    "index " + index + " is not above the applied index " + getAppliedIndex());
+    private EngineSnapshot captureState(boolean full) {
+        requireIdle();
+        return new EngineSnapshot(
+                partitions.runExclusively(() -> partitions.getSnapshots().beginSnapshot(full)));
+    }
+
+    private EntryDispatcher beginEntry(long index) {
+        requireOpen();
+        dispatcher.beginEntry(index);
+        return dispatcher;
+    }
+
+    private void requireIdle() {
+        requireOpen();
+        if (getPendingBytes() > 0) {
+            throw new IllegalStateException("pendingBytes is " + getPendingBytes() + ", expected an idle engine");
         }
-        snapshots.releaseFinishedSnapshot();
-        // A write frees more than it stores, so garbage does not accumulate on a node that is never idle.
-        current.getMemories().freeGarbage(2L * commandLength, RECLAIMED_BYTES_PER_ENTRY + 2L * commandLength);
-        current.getRequestIds().freeDiscardedPages(RECLAIMED_BYTES_PER_ENTRY);
-        current.getMemories().compactForWrite(commandLength);
-        return current;
     }
 
-    private EngineState getOpenState() {
-        EngineState current = state;
-        if (current.getMemories().isClosed()) {
+    private void requireOpen() {
+        if (partitions.isClosed()) {
             throw new IllegalStateException("the engine is closed or is loading a snapshot");
         }
-        return current;
     }
 }

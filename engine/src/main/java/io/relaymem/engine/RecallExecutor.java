@@ -9,7 +9,7 @@ import io.relaymem.engine.query.CountScan;
 import io.relaymem.engine.query.GetScan;
 import io.relaymem.engine.query.ListCursor;
 import io.relaymem.engine.query.ListScan;
-import io.relaymem.engine.query.NamespaceScan;
+import io.relaymem.engine.query.NamespaceListing;
 import io.relaymem.engine.query.Scan;
 import io.relaymem.engine.query.SearchScan;
 import io.relaymem.engine.store.EngineState;
@@ -21,6 +21,7 @@ import io.relaymem.engine.store.RecallPrefetch;
 import io.relaymem.engine.store.Shard;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Runs one thread's recalls, and owns their reusable buffers. A short recall runs entirely under its shard's read lock.
@@ -35,6 +36,11 @@ final class RecallExecutor {
 
     private static final double NANOS_PER_EXPIRED_RECORD = 100;
 
+    /** A recall waits for about 20 ms for a forget by filter in its namespace. After that, it would block others for too long. */
+    private static final int MAX_WAIT_COUNT = 128;
+
+    private static final long WAIT_NANOS = 100_000;
+
     private static final ThreadLocal<RecallExecutor> CURRENT = ThreadLocal.withInitial(RecallExecutor::new);
 
     private final GetScan getScan = new GetScan();
@@ -47,7 +53,17 @@ final class RecallExecutor {
         return CURRENT.get();
     }
 
-    static boolean isExpensive(MemoryStore memories, RecallRequest request) {
+    static boolean isExpensive(EngineState state, RecallRequest request) {
+        if (request instanceof RecallRequest.ListNamespaces) {
+            return true;
+        }
+        MemoryStore memories = state.findStore(request.namespace());
+        NamespaceTable namespaces = memories.getNamespaces();
+        Shard largeWriteShard = memories.getLargeWriteShard();
+        if (largeWriteShard != null
+                && largeWriteShard.equals(namespaces.getShardByHash(namespaces.hashName(request.namespace())))) {
+            return true;
+        }
         if (request instanceof RecallRequest.Get
                 || (request instanceof RecallRequest.ListByTags list
                         && list.cursor() == null
@@ -55,10 +71,6 @@ final class RecallExecutor {
                         && NANOS_PER_EXPIRED_RECORD * memories.getExpiredRecordCount() <= MAX_INLINE_NANOS)) {
             return false;
         }
-        if (request instanceof RecallRequest.ListNamespaces) {
-            return true;
-        }
-        NamespaceTable namespaces = memories.getNamespaces();
         long nameHash = namespaces.hashName(request.namespace());
         Shard shard = namespaces.getShardByHash(nameHash);
         shard.lockRead();
@@ -75,17 +87,29 @@ final class RecallExecutor {
         }
     }
 
-    void prefetchRecalls(MemoryStore memories, List<RecallRequest> requests) {
-        prefetch.prefetchRecalls(memories, requests);
+    void prefetchRecalls(EngineState state, List<RecallRequest> requests) {
+        prefetch.prefetchRecalls(state, requests);
     }
 
-    void executeRecall(EngineState state, RecallRequest request, RecallSink sink) {
-        MemoryStore memories = state.getMemories();
+    void executeRecall(Partitions partitions, RecallRequest request, RecallSink sink) {
         if (request instanceof RecallRequest.ListNamespaces listing) {
-            listNamespaces(memories, listing, sink);
+            listNamespaces(partitions.getState(), listing, sink);
             return;
         }
-        Scan scan = beginScan(state, request);
+        for (int waitCount = 0; !tryScanNamespace(partitions, request, sink); waitCount++) {
+            if (waitCount == MAX_WAIT_COUNT) {
+                throw new RequestException(
+                        ErrorCode.REPLICA_BEHIND, "this node is applying a forget by filter to the namespace");
+            }
+            LockSupport.parkNanos(WAIT_NANOS);
+        }
+    }
+
+    /** Returns false, without a call to {@code sink}, if a write has changed the namespace only in part. */
+    private boolean tryScanNamespace(Partitions partitions, RecallRequest request, RecallSink sink) {
+        EngineState state = partitions.getState();
+        MemoryStore memories = state.findStore(request.namespace());
+        Scan scan = beginScan(state, memories, request);
         view.setWallOffsetMs(state.getWallOffset().getOffsetMs());
         long nameHash = memories.getNamespaces().hashName(request.namespace());
         Shard shard = memories.getNamespaces().getShardByHash(nameHash);
@@ -93,15 +117,20 @@ final class RecallExecutor {
         Pin pin;
         shard.lockRead();
         try {
-            long index = getReadableIndex(memories, ListCursor.computeMinIndex(request));
+            requireOpen(memories);
+            long index = partitions.getApplier(memories.getPartition()).getAppliedIndex();
+            requireMinIndex(index, ListCursor.computeMinIndex(request));
             long namespace = memories.findUnexpiredNamespace(request.namespace(), nameHash);
+            if (shard.isIncomplete(namespace)) {
+                return false;
+            }
             if (namespace != NULL) {
                 scan.setExpiryTimeMs(memories.getExpiryTimeMs(namespace));
             }
             isComplete = namespace == NULL || scan.runStep(namespace, index);
             if (isComplete && isSmall(scan.getResults())) {
                 emitResults(scan, index, sink);
-                return;
+                return true;
             }
             pin = memories.pinNamespace(namespace, index);
         } finally {
@@ -112,28 +141,31 @@ final class RecallExecutor {
                 completeScan(scan, pin, sink);
             }
             emitResults(scan, pin.getIndex(), sink);
+            return true;
         } finally {
             memories.releasePin(pin);
         }
     }
 
-    private static void listNamespaces(MemoryStore memories, RecallRequest.ListNamespaces request, RecallSink sink) {
-        try (NamespaceScan scan =
-                new NamespaceScan(memories, request, () -> getReadableIndex(memories, request.minIndex()))) {
-            long index = scan.selectIndex();
-            while (!scan.runStep()) {
+    private static void listNamespaces(EngineState state, RecallRequest.ListNamespaces request, RecallSink sink) {
+        requireOpen(state.getStores().getFirst());
+        try (NamespaceListing listing = new NamespaceListing(state, request, RecallExecutor::requireOpen)) {
+            requireMinIndex(listing.getIndex(), request.minIndex());
+            while (!listing.runStep()) {
                 sink.checkDeadline();
             }
             sink.onNamespaces(
-                    index, scan.getPage().getNextCursor(), scan.getPage().getNames());
+                    listing.getIndex(),
+                    listing.getPage().getNextCursor(),
+                    listing.getPage().getNames());
         }
     }
 
-    private Scan beginScan(EngineState state, RecallRequest request) {
+    private Scan beginScan(EngineState state, MemoryStore memories, RecallRequest request) {
         return switch (request) {
-            case RecallRequest.Get get -> getScan.begin(get, state.getMemories());
+            case RecallRequest.Get get -> getScan.begin(get, memories);
             case RecallRequest.ListByTags list -> listScan.begin(list);
-            case RecallRequest.Count count -> new CountScan(count, state.getMemories());
+            case RecallRequest.Count count -> new CountScan(count, memories);
             case RecallRequest.ListNamespaces _ -> throw new IllegalArgumentException("request has no namespace");
             case RecallRequest.Search search -> {
                 // The scan reads this many components from native memory, so it cannot rely on the caller's check.
@@ -142,7 +174,7 @@ final class RecallExecutor {
                             ErrorCode.INVALID_ARGUMENT,
                             "vector has " + search.vector().length + " dimensions, expected " + state.getDimension());
                 }
-                yield searchScan.begin(search, state.getMemories().getVectorIndex());
+                yield searchScan.begin(search, memories.getVectorIndex());
             }
         };
     }
@@ -176,16 +208,17 @@ final class RecallExecutor {
         scan.mergeRemovedRecords(removedRecords);
     }
 
-    private static long getReadableIndex(MemoryStore memories, long minIndex) {
+    private static void requireOpen(MemoryStore memories) {
         if (memories.isClosed()) {
             throw new RequestException(ErrorCode.RECOVERING, "this node is loading a snapshot or stopping");
         }
-        long index = memories.getAppliedIndex();
+    }
+
+    private static void requireMinIndex(long index, long minIndex) {
         if (index < minIndex) {
             throw new RequestException(
                     ErrorCode.REPLICA_BEHIND, "min_index is " + minIndex + ", but this node has applied only " + index);
         }
-        return index;
     }
 
     private static boolean isSmall(LongArrayList records) {

@@ -6,14 +6,14 @@ import io.relaymem.api.MemoryTimes;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.MemoryBody;
 import io.relaymem.engine.format.Mutation;
-import io.relaymem.engine.query.MatchingRecords;
+import io.relaymem.engine.query.FilteredDeletion;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.MemoryStore;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -64,10 +64,11 @@ final class Transaction {
 
     private long namespace;
     private int count;
+    private @Nullable FilteredDeletion deletion;
 
-    Transaction(EngineState state, Command command, long index, long timestampMs) {
+    Transaction(EngineState state, MemoryStore memories, Command command, long index, long timestampMs) {
         this.state = state;
-        this.memories = state.getMemories();
+        this.memories = memories;
         this.namespaceName = command.namespace();
         this.keepsVersionHistory = command.version() != Command.VERSION_2;
         this.index = index;
@@ -76,8 +77,8 @@ final class Transaction {
         this.namespace = memories.findNamespace(namespaceName);
     }
 
-    /** {@code fingerprintBytes} is what the request id adds to the bytes that count towards max-memory. */
-    WriteStatus execute(List<Mutation> mutations, int fingerprintBytes) {
+    /** {@code canAddBytes} tests a change of the logical bytes against max-memory. {@link #runStep} must follow. */
+    WriteStatus execute(List<Mutation> mutations, LongPredicate canAddBytes) {
         for (int i = 0; i < mutations.size(); i++) {
             if (mutations.get(i).isForgetAll()) {
                 forgetAll(mutations.get(i));
@@ -89,12 +90,22 @@ final class Transaction {
                 return status;
             }
         }
-        if (!state.canAddBytes(computeAddedBytes() + fingerprintBytes)) {
+        if (!canAddBytes.test(computeAddedBytes())) {
             count = 0;
             return WriteStatus.MEMORY_FULL;
         }
         storeChanges();
         return WriteStatus.OK;
+    }
+
+    /** Continues a forget by filter for about {@code budgetBytes}. Returns whether the write is complete. */
+    boolean runStep(int budgetBytes) {
+        if (deletion == null) {
+            return true;
+        }
+        boolean isComplete = deletion.runStep(budgetBytes);
+        count = deletion.getMatchCount();
+        return isComplete;
     }
 
     /** Returns the {@link ApplyResult#count}. */
@@ -106,16 +117,11 @@ final class Transaction {
         if (namespace == NULL) {
             return;
         }
-        count = memories.countMemories(namespace);
-        LongArrayList matches = mutation.kind() == Mutation.Kind.FORGET_ALL
-                ? null
-                : MatchingRecords.collectMatches(memories, namespace, mutation.decodeFilter());
-        if (matches == null || matches.size() == count) {
+        if (mutation.kind() == Mutation.Kind.FORGET_ALL) {
+            count = memories.countMemories(namespace);
             memories.deleteNamespace(namespace);
         } else {
-            count = matches.size();
-            matches.forEach((long record) -> memories.deleteRecord(namespace, record));
-            memories.finishChanges(namespace);
+            deletion = new FilteredDeletion(memories, namespace, mutation.decodeFilter());
         }
     }
 
@@ -198,7 +204,7 @@ final class Transaction {
         for (StagedMemory memory : staged) {
             if (memory.body != null) {
                 long record = MemoryRecord.create(
-                        state.getRecordAllocator(),
+                        memories.getRecordAllocator(),
                         memory.body,
                         index,
                         keepsVersionHistory ? memory.storedRecord : NULL,

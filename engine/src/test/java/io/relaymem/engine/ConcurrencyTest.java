@@ -1,22 +1,21 @@
 package io.relaymem.engine;
 
 import io.relaymem.api.RecallRequest;
-import io.relaymem.api.WriteRequest;
+import io.relaymem.engine.store.EngineState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Runs a writer, two readers and a snapshot thread at once. The reference states are computed beforehand and the
+ * Runs a submitter, three appliers, two readers and a snapshot thread at once.
+ * The reference states are computed beforehand and the
  * results are checked afterwards, so that the threads spend their time inside the engine.
  */
 final class ConcurrencyTest {
@@ -25,15 +24,21 @@ final class ConcurrencyTest {
 
     private record Observation(RecallRequest request, RecallResult result) {}
 
-    private final List<Consumer<EngineDriver>> entries = new ArrayList<>();
-    private final List<Map<String, Map<String, StoredMemory>>> statesByIndex = new ArrayList<>();
     private volatile boolean isWriterDone;
 
-    @ParameterizedTest(name = "dimension {0}, {1} namespaces, {2} ids, mass expiry {3}")
-    @CsvSource({"4, 100, 10, false", "4, 2, 60, false", "1024, 1, 500, false", "4, 100, 2, true", "1024, 2, 500, true"})
+    @ParameterizedTest(name = "dimension {0}, {1} namespaces, {2} ids, mass expiry {3}, max-memory {4}")
+    @CsvSource({
+        "4, 100, 10, false, 1000000000",
+        "4, 2, 60, false, 1000000000",
+        "1024, 1, 500, false, 1000000000",
+        "4, 100, 2, true, 1000000000",
+        "1024, 2, 500, true, 1000000000",
+        "4, 40, 10, false, 20000"
+    })
     void recallsAndSnapshotsMatchReferenceAtTheirIndex(
-            int dimension, int namespaceCount, int idCount, boolean hasMassExpiry) throws Exception {
-        EngineOptions options = EngineDriver.createOptions(dimension);
+            int dimension, int namespaceCount, int idCount, boolean hasMassExpiry, long maxMemoryBytes)
+            throws Exception {
+        EngineOptions options = EngineOptions.of(dimension, maxMemoryBytes).withHashSeed(1);
         IntFunction<RequestGenerator> generators = seed -> {
             var generator = new RequestGenerator(new SplittableRandom(seed), dimension, namespaceCount, idCount);
             if (hasMassExpiry) {
@@ -42,16 +47,23 @@ final class ConcurrencyTest {
             return generator;
         };
         try (EngineDriver driver = new EngineDriver(options);
-                ExecutorService executor = Executors.newFixedThreadPool(3)) {
-            computeHistory(options, generators.apply(0), driver.nowMs);
+                ExecutorService executor = Executors.newCachedThreadPool()) {
+            ReferenceHistory history = new ReferenceHistory(options, generators.apply(0), WRITE_COUNT);
+            List<Future<?>> appliers = IntStream.of(1, 2, 3)
+                    .<Future<?>>mapToObj(
+                            seed -> executor.submit(() -> runApplySteps(driver.engine, new SplittableRandom(seed))))
+                    .toList();
             List<Future<List<Observation>>> readers = IntStream.of(1, 2)
                     .mapToObj(seed -> executor.submit(() -> runRecalls(driver, generators.apply(seed))))
                     .toList();
-            for (Future<SnapshotCopy> snapshot : runWrites(driver, executor)) {
-                checkSnapshot(options, snapshot.get());
+            for (Future<SnapshotCopy> snapshot : submitEntries(driver.engine, history, executor)) {
+                history.checkSnapshot(snapshot.get());
+            }
+            for (Future<?> applier : appliers) {
+                applier.get();
             }
             for (Future<List<Observation>> reader : readers) {
-                reader.get().forEach(this::checkObservation);
+                reader.get().forEach(observation -> history.checkRecall(observation.request(), observation.result()));
             }
             // A prefetch that read the unmapped memory would crash the JVM.
             driver.engine.close();
@@ -59,35 +71,29 @@ final class ConcurrencyTest {
         }
     }
 
-    private void computeHistory(EngineOptions options, RequestGenerator generator, long nowMs) {
-        ReferenceEngine reference = new ReferenceEngine(options);
-        statesByIndex.add(Map.of());
-        for (int index = 1; index <= WRITE_COUNT; index++) {
-            int[] slots = reference.findDueSlots(nowMs + index);
-            if (index % 3 == 0 && slots.length > 0) {
-                reference.applyExpiry(nowMs + index, slots);
-                entries.add(EngineDriver::expireDueSlots);
-            } else {
-                WriteRequest write = generator.nextWrite(statesByIndex.getLast());
-                reference.applyWrite(EngineDriver.EPOCH, index, nowMs + index, write);
-                entries.add(driver -> driver.applyWrite(write));
+    private void runApplySteps(MemoryEngine engine, SplittableRandom random) {
+        while (!isWriterDone) {
+            if (!engine.runApplyStep(random.nextInt(EngineState.PARTITION_COUNT), 1 << random.nextInt(16))
+                    && !engine.freeGarbage()) {
+                Thread.yield();
             }
-            statesByIndex.add(reference.copyNamespaces());
         }
     }
 
-    private List<Future<SnapshotCopy>> runWrites(EngineDriver driver, ExecutorService executor) throws Exception {
+    private List<Future<SnapshotCopy>> submitEntries(
+            MemoryEngine engine, ReferenceHistory history, ExecutorService executor) throws Exception {
         List<Future<SnapshotCopy>> snapshots = new ArrayList<>();
         try {
-            for (Consumer<EngineDriver> entry : entries) {
-                driver.nowMs++;
-                entry.accept(driver);
-                if (driver.getNextIndex() % 10 == 0) {
-                    driver.engine.freeGarbage();
+            for (int index = 1; index <= WRITE_COUNT; index++) {
+                history.submitEntry(engine, index);
+                if (index % 3 == 0) {
+                    engine.pollEntries();
                 }
-                if (driver.getNextIndex() % 50 == 0) {
+                if (index % 50 == 0) {
+                    engine.applyPendingEntries();
+                    history.checkIdleEngine(engine, index);
                     SnapshotCopy copy = new SnapshotCopy(
-                            driver.engine,
+                            engine,
                             snapshots.isEmpty() ? null : snapshots.getLast().get());
                     snapshots.add(executor.submit(copy::readAll));
                 }
@@ -106,24 +112,14 @@ final class ConcurrencyTest {
             RecallRequest request = generator.nextRecall();
             batch.addFirst(request);
             driver.engine.prefetchRecalls(batch);
-            RecallResult result = driver.recall(request);
-            observations.add(new Observation(request, result));
+            RecallResult result = new RecallResult();
+            if (result.tryRecall(driver.engine, request)) {
+                observations.add(new Observation(request, result));
+            }
             while (!isWriterDone && driver.engine.getAppliedIndex() == result.index) {
                 driver.engine.prefetchRecalls(batch);
             }
         } while (!isWriterDone && observations.size() < MAX_RECALLS_PER_READER);
         return observations;
-    }
-
-    private void checkObservation(Observation observation) {
-        ReferenceRecalls.checkResult(
-                statesByIndex.get((int) observation.result().index), observation.request(), observation.result());
-    }
-
-    private void checkSnapshot(EngineOptions options, SnapshotCopy copy) {
-        try (EngineDriver restored = new EngineDriver(options)) {
-            copy.restoreInto(restored.engine, 10_000);
-            restored.checkNamespaces(statesByIndex.get((int) copy.snapshot.getIndex()));
-        }
     }
 }

@@ -42,9 +42,6 @@ final class EngineDriver implements AutoCloseable {
 
     ApplyResult applyCommand(byte[] command) {
         ByteBuffer buffer = ByteBuffer.allocate(command.length + 5).put(3, command);
-        if (getNextIndex() % 4 != 0) {
-            engine.prefetchWrite(buffer, 3, command.length);
-        }
         return engine.applyWrite(EPOCH, getNextIndex(), nowMs, buffer, 3, command.length);
     }
 
@@ -52,7 +49,12 @@ final class EngineDriver implements AutoCloseable {
     void expireDueSlots() {
         int[] slots = engine.findDueSlots(nowMs);
         assertThat(slots).isNotEmpty();
-        engine.applyExpiry(getNextIndex(), nowMs, slots);
+        applyExpiry(slots);
+    }
+
+    void applyExpiry(int... slots) {
+        engine.submitExpiry(getNextIndex(), nowMs, slots);
+        engine.applyPendingEntries();
     }
 
     void freeAllGarbage() {

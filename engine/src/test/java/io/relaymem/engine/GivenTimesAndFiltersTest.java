@@ -127,8 +127,9 @@ final class GivenTimesAndFiltersTest {
     }
 
     private void applyExpiryAfterOneMs() {
-        driver.engine.applyExpiry(
+        driver.engine.submitExpiry(
                 driver.getNextIndex(), driver.nowMs + 1, new int[] {HashSlots.computeSlot(toBytes("n"))});
+        driver.engine.applyPendingEntries();
     }
 
     private void rememberWithTimes(String id, MemoryTimes times) {

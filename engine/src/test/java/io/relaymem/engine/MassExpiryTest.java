@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.engine.format.Command;
+import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.NamespaceTable;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -74,7 +75,7 @@ final class MassExpiryTest {
         driver.engine.recall(new RecallRequest.ListNamespaces(new byte[0], 10, null, 0), result);
 
         assertThat(result.namespaces).containsExactly("n77");
-        assertThat(stepCount).hasValueLessThanOrEqualTo(NamespaceTable.SHARD_COUNT);
+        assertThat(stepCount).hasValueLessThanOrEqualTo(EngineState.PARTITION_COUNT * NamespaceTable.SHARD_COUNT);
     }
 
     @Test

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,34 +58,13 @@ final class MemoryEngineTest {
             driver.applyOperations("n", expiring);
             other.applyOperations("n", expiring);
             int[] slots = {HashSlots.computeSlot(toBytes("n"))};
-            other.engine.applyExpiry(2, other.nowMs + 4, slots);
+            other.nowMs += 4;
+            other.applyExpiry(slots);
             assertThat(other.engine.getDigest()).isEqualTo(driver.engine.getDigest());
 
-            other.engine.applyExpiry(3, other.nowMs + 5, slots);
+            other.nowMs++;
+            other.applyExpiry(slots);
             assertThat(other.engine.getDigest()).isNotEqualTo(driver.engine.getDigest());
-        }
-    }
-
-    @Test
-    void resultsDoNotDependOnWhichWritesWereAnnounced() {
-        SplittableRandom random = new SplittableRandom(1);
-        RequestGenerator generator = new RequestGenerator(random, 2, 3, 100);
-        List<byte[]> commands = Stream.generate(() -> WriteCodec.encode(generator.nextWrite(Map.of())))
-                .limit(2_000)
-                .toList();
-        List<ByteBuffer> buffers = commands.stream().map(ByteBuffer::wrap).toList();
-        try (MemoryEngine other = new MemoryEngine(OPTIONS)) {
-            for (int i = 0; i < commands.size(); i++) {
-                // The announcements skip commands, repeat them, and exceed the queue's capacity.
-                buffers.stream()
-                        .skip(i + random.nextLong(2))
-                        .limit(random.nextInt(8) == 0 ? random.nextInt(30) : 0)
-                        .forEach(buffer -> other.prefetchWrite(buffer, 0, buffer.limit()));
-                ApplyResult result = other.applyWrite(
-                        EngineDriver.EPOCH, i + 1L, driver.nowMs, buffers.get(i), 0, commands.get(i).length);
-                assertThat(result).isEqualTo(driver.applyCommand(commands.get(i)));
-                assertThat(other.getDigest()).isEqualTo(driver.engine.getDigest());
-            }
         }
     }
 

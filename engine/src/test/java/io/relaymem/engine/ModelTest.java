@@ -77,7 +77,7 @@ final class ModelTest {
             int[] slots =
                     Arrays.stream(dueSlots).filter(_ -> random.nextInt(4) > 0).toArray();
             reference.applyExpiry(driver.nowMs, slots);
-            driver.engine.applyExpiry(driver.getNextIndex(), driver.nowMs, slots);
+            driver.applyExpiry(slots);
         } else {
             WriteRequest write = generator.nextWrite(reference.copyNamespaces());
             ApplyResult expected = reference.applyWrite(EngineDriver.EPOCH, driver.getNextIndex(), driver.nowMs, write);

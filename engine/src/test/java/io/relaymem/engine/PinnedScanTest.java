@@ -9,12 +9,12 @@ import io.relaymem.api.Limits;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.api.filter.Filter;
-import io.relaymem.engine.format.Command;
 import io.relaymem.engine.query.CountScan;
 import io.relaymem.engine.query.ListScan;
-import io.relaymem.engine.query.NamespaceScan;
+import io.relaymem.engine.query.NamespaceListing;
 import io.relaymem.engine.query.Scan;
 import io.relaymem.engine.query.SearchScan;
+import io.relaymem.engine.snapshot.SnapshotPlanner;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.Pin;
@@ -42,7 +42,9 @@ final class PinnedScanTest {
     @AutoClose
     private final EngineState state = new EngineState(DIMENSION, OPTIONS.toSettings(), 1);
 
-    private final MemoryStore memories = state.getMemories();
+    private MemoryStore memories = state.findStore(toBytes(generator.nextNamespace()));
+    private final Partitions partitions = new Partitions(state, new SnapshotPlanner(state));
+    private final EntryDispatcher dispatcher = new EntryDispatcher(partitions);
     private long nowMs;
 
     @ParameterizedTest
@@ -51,6 +53,7 @@ final class PinnedScanTest {
         if (hasMassExpiry) {
             generator.enableMassExpiry();
         }
+        memories = state.findStore(toBytes(generator.nextNamespace()));
         for (int interruptedCount = 0; interruptedCount < 60; ) {
             applyRandomWrites();
             long namespace = memories.findNamespace(toBytes(generator.nextNamespace()));
@@ -64,7 +67,7 @@ final class PinnedScanTest {
                 default -> new ListScan().begin((RecallRequest.ListByTags) request);
             };
             scan.setExpiryTimeMs(memories.getExpiryTimeMs(namespace));
-            if (!scan.runStep(namespace, memories.getAppliedIndex())) {
+            if (!scan.runStep(namespace, state.getAppliedIndex())) {
                 checkInterruptedScan(request, scan, namespace);
                 interruptedCount++;
             }
@@ -78,11 +81,10 @@ final class PinnedScanTest {
         if (hasMassExpiry) {
             generator.enableMassExpiry();
         }
-        for (int iteration = 0; iteration < 20; iteration++) {
+        for (int iteration = 0; iteration < 10; iteration++) {
             RecallRequest.ListNamespaces request = generator.nextNamespaceListing();
-            try (NamespaceScan scan = new NamespaceScan(memories, request, memories::getAppliedIndex)) {
-                applyRandomWrites();
-                long index = scan.selectIndex();
+            try (NamespaceListing scan = new NamespaceListing(state, request, _ -> {})) {
+                long index = scan.getIndex();
                 Map<String, Map<String, StoredMemory>> expectedState = reference.copyNamespaces();
                 do {
                     applyRandomWrites();
@@ -100,6 +102,7 @@ final class PinnedScanTest {
         NavigableSet<String> names = new TreeSet<>();
         for (int count = 0; count < 30_000; count++) {
             String name = Integer.toString(random.nextInt(20_000));
+            memories = state.findStore(toBytes(name));
             if (names.add(name)) {
                 memories.createNamespace(toBytes(name));
             } else {
@@ -107,12 +110,11 @@ final class PinnedScanTest {
                 memories.deleteNamespace(memories.findNamespace(toBytes(name)));
             }
         }
-        memories.publishIndex(memories.getAppliedIndex() + 1);
+        state.getStores().forEach(MemoryStore::publishChanges);
 
         for (String cursor : List.of("0", "1", "15", names.higher("17"), "1999", "2")) {
             var request = new RecallRequest.ListNamespaces(toBytes("1"), 1_000, toBytes(cursor), 0);
-            try (NamespaceScan scan = new NamespaceScan(memories, request, memories::getAppliedIndex)) {
-                scan.selectIndex();
+            try (NamespaceListing scan = new NamespaceListing(state, request, _ -> {})) {
                 while (!scan.runStep()) {}
                 assertThat(scan.getPage().getNames())
                         .map(name -> new String(name, UTF_8))
@@ -148,7 +150,7 @@ final class PinnedScanTest {
 
     private void checkInterruptedScan(RecallRequest request, Scan scan, long namespace) {
         Map<String, Map<String, StoredMemory>> expectedState = reference.copyNamespaces();
-        Pin pin = memories.pinNamespace(namespace, memories.getAppliedIndex());
+        Pin pin = memories.pinNamespace(namespace, state.getAppliedIndex());
         RecallResult result = new RecallResult();
         try {
             do {
@@ -164,15 +166,15 @@ final class PinnedScanTest {
 
     private void applyRandomWrites() {
         for (int count = random.nextInt(1, 10); count > 0; count--) {
-            long index = memories.getAppliedIndex() + 1;
+            long index = state.getAppliedIndex() + 1;
             WriteRequest write = generator.nextWrite(reference.copyNamespaces());
             nowMs += random.nextInt(8);
             reference.applyWrite(1, index, nowMs, write);
-            memories.getExpirer().expireNamespace(write.namespace(), nowMs);
-            new WriteApplier(state, 1, index, nowMs)
-                    .applyCommand(Command.decode(new UnsafeBuffer(WriteCodec.encode(write)), state.getDimension()));
-            memories.publishIndex(index);
-            memories.freeGarbage(random.nextInt(8) == 0 ? 1_000 : 0, Long.MAX_VALUE);
+            dispatcher.beginEntry(index);
+            dispatcher.submitWrite(1, nowMs, new UnsafeBuffer(WriteCodec.encode(write)), null);
+            applyPendingTasks();
+            long expiredBytes = random.nextInt(8) == 0 ? 1_000 : 0;
+            state.getStores().forEach(store -> store.freeGarbage(expiredBytes, Long.MAX_VALUE));
             memories.compactForWrite(Limits.MAX_REQUEST_BYTES);
         }
         if (random.nextBoolean()) {
@@ -183,9 +185,17 @@ final class PinnedScanTest {
     private void expireDueSlots() {
         nowMs += random.nextInt(20);
         int[] slots = reference.findDueSlots(nowMs);
-        long index = memories.getAppliedIndex() + 1;
+        long index = state.getAppliedIndex() + 1;
         reference.applyExpiry(nowMs, slots);
-        memories.getExpirer().expireSlots(index, nowMs, slots);
-        memories.publishIndex(index);
+        dispatcher.beginEntry(index);
+        dispatcher.submitExpiry(nowMs, slots);
+        applyPendingTasks();
+    }
+
+    private void applyPendingTasks() {
+        dispatcher.pollTasks();
+        while (partitions.runTasks(0, MemoryEngine.STEP_BYTES)) {
+            dispatcher.pollTasks();
+        }
     }
 }

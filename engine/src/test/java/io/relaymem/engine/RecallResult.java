@@ -3,6 +3,7 @@ package io.relaymem.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.RecallRequest;
+import io.relaymem.api.RequestException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,6 +22,18 @@ class RecallResult implements RecallSink {
         engine.recall(request, result);
         assertThat(result.memories).hasSize(result.declaredCount);
         return result;
+    }
+
+    /** Returns false if the namespace is unreadable during a forget by filter. */
+    boolean tryRecall(MemoryEngine engine, RecallRequest request) {
+        try {
+            engine.recall(request, this);
+        } catch (RequestException error) {
+            assertThat(error).hasMessageContaining("forget by filter");
+            return false;
+        }
+        assertThat(memories).hasSize(declaredCount);
+        return true;
     }
 
     List<String> getIds() {

@@ -90,6 +90,24 @@ public record Command(
                 mutations);
     }
 
+    /** Returns the {@link #getSlot} of an encoded command. For a malformed one, it returns any slot. */
+    public static int readSlot(UnsafeBuffer input) {
+        if (input.capacity() < HEADER_BYTES || input.getChar(NAMESPACE_LENGTH) > input.capacity() - HEADER_BYTES) {
+            return 0;
+        }
+        return HashSlots.computeSlot(Buffers.copyRange(input, HEADER_BYTES, input.getChar(NAMESPACE_LENGTH)));
+    }
+
+    public static boolean isVersion2(UnsafeBuffer input) {
+        return input.capacity() > 0 && input.getByte(0) == VERSION_2;
+    }
+
+    /** Returns an upper bound of the logical bytes that a command of {@code length} bytes adds. */
+    public static long computeMaxGrowthBytes(int length) {
+        int maxMutationCount = Math.min(MAX_MUTATION_COUNT, length / MemoryBody.HEADER_BYTES);
+        return length + (long) maxMutationCount * MemoryBody.FIXED_LOGICAL_BYTES;
+    }
+
     /** Returns whether this is a forget-all, with or without a filter. */
     public boolean isForgetAll() {
         return !mutations.isEmpty() && mutations.getFirst().isForgetAll();

@@ -28,7 +28,7 @@ public record MemoryBody(byte[] id, int tagCount, byte[] tags, byte[] text, byte
     public static final int TEXT_LENGTH_MASK = 0xFFFFFF;
 
     /** The logical size of a memory's version and three timestamps. */
-    private static final int FIXED_LOGICAL_BYTES = 4 * Long.BYTES;
+    static final int FIXED_LOGICAL_BYTES = 4 * Long.BYTES;
 
     private static final byte[] EMPTY = {};
 

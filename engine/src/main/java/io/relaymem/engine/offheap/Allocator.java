@@ -35,19 +35,18 @@ public final class Allocator implements AutoCloseable {
     private static final int NEXT_LINK = 0;
     private static final int PREVIOUS_LINK = 8;
     private static final int CHUNK_PREFIX_BYTES = 8;
-    private static final int CHUNK_OVERHEAD_BYTES = 16 + READABLE_TAIL_BYTES;
-    private static final int MIN_CHUNK_BYTES = 4 << 10;
+    private static final int CHUNK_SUFFIX_BYTES = 8;
+    static final int MIN_CHUNK_BYTES = 4 << 10;
 
     // Compaction aims for blocks of the size of a write, within these limits. The upper one exceeds every record.
     private static final int MIN_LARGE_BLOCK_BYTES = 8 << 10;
     private static final int MAX_LARGE_BLOCK_BYTES = 120 << 10;
 
-    private static final int MAX_CHUNK_BYTES = 16 << 20;
-
     /** Each power of two is divided into 2^5 size classes. */
     private static final int SUBCLASS_BITS = 5;
 
     private final ChunkSource chunkSource;
+    private final int chunkOverheadBytes;
     private final LongArrayList chunks = new LongArrayList();
     private final BitSet nonEmptyClasses = new BitSet();
     private long[] freeLists = new long[0];
@@ -60,19 +59,13 @@ public final class Allocator implements AutoCloseable {
 
     /** Creates an allocator whose caller rarely waits for page faults. */
     public Allocator() {
-        this(new SpareChunk());
+        this(new SpareChunk(), READABLE_TAIL_BYTES);
     }
 
-    private Allocator(ChunkSource chunkSource) {
+    /** Leaves {@code tailBytes} of each chunk unused. A chunk that is a block of another allocator needs none. */
+    Allocator(ChunkSource chunkSource, int tailBytes) {
         this.chunkSource = chunkSource;
-    }
-
-    /**
-     * Creates an allocator whose caller makes each chunk resident at once. The threads of a load outrun the one that
-     * prepares spare chunks, and each garbage collection would then wait for their page faults.
-     */
-    public static Allocator createForLoading() {
-        return new Allocator(SystemMemory::allocateResidentChunk);
+        this.chunkOverheadBytes = CHUNK_PREFIX_BYTES + CHUNK_SUFFIX_BYTES + tailBytes;
     }
 
     /** Returns the address of at least {@code byteCount} uninitialized bytes. */
@@ -156,7 +149,7 @@ public final class Allocator implements AutoCloseable {
 
     /** Returns whether over a 16th of the memory is free, but its large blocks have no room for {@code byteCount} bytes. */
     public boolean isFragmented(int byteCount) {
-        long freeBytes = reservedBytes - allocatedBytes - (long) chunks.size() * CHUNK_OVERHEAD_BYTES;
+        long freeBytes = reservedBytes - allocatedBytes - (long) chunks.size() * chunkOverheadBytes;
         if (freeBytes <= reservedBytes / 16) {
             return false;
         }
@@ -210,28 +203,11 @@ public final class Allocator implements AutoCloseable {
         return allocatedBytes;
     }
 
-    /** Takes over all chunks of {@code other}, which becomes empty. Its blocks now belong to this allocator. */
-    public void adoptChunks(Allocator other) {
-        freeLists = Arrays.copyOf(freeLists, Math.max(freeLists.length, other.freeLists.length));
-        for (long head : other.freeLists) {
-            for (long block = head; block != NULL; ) {
-                long next = getLong(block + NEXT_LINK);
-                linkBlock(block, getBlockSize(block));
-                block = next;
-            }
-        }
-        chunks.addAll(other.chunks);
-        reservedBytes += other.reservedBytes;
-        allocatedBytes += other.allocatedBytes;
-        other.chunks.clear();
-        other.close();
-    }
-
     /** Frees every block. */
     @Override
     public void close() {
         chunkSource.discardChunk();
-        chunks.forEach((long chunk) -> SystemMemory.freeChunk(chunk, getInt(chunk)));
+        chunks.forEach((long chunk) -> chunkSource.freeChunk(chunk, getInt(chunk)));
         chunks.clear();
         nonEmptyClasses.clear();
         freeLists = new long[0];
@@ -254,33 +230,29 @@ public final class Allocator implements AutoCloseable {
         if ((chunk + chunkBytes) >>> ADDRESS_BITS != 0) {
             throw new IllegalStateException("native address " + chunk + " exceeds " + ADDRESS_BITS + " bits");
         }
-        freeLists = Arrays.copyOf(freeLists, Math.max(freeLists.length, getSizeClass(chunkBytes)));
+        freeLists = Arrays.copyOf(freeLists, Math.max(freeLists.length, getSizeClass(chunkBytes) + 1));
         long block = chunk + CHUNK_PREFIX_BYTES;
-        int size = chunkBytes - CHUNK_OVERHEAD_BYTES;
+        int size = chunkBytes - chunkOverheadBytes;
         linkBlock(block, size);
         putHeader(block + size, PREVIOUS_FREE);
         putInt(block + size, chunkBytes);
         return block;
     }
 
-    /** Chunks reach the size of a huge page soon, and then stay below a 64th of the total, as they are resident at once. */
     private int getNextChunkBytes(int blockSize) {
-        long growthBytes = Math.max(reservedBytes / 128, Math.min(reservedBytes / 8, SystemMemory.HUGE_PAGE_BYTES));
-        long minBytes = Math.max(
-                (long) blockSize + CHUNK_OVERHEAD_BYTES, Math.clamp(growthBytes, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES));
-        return Math.toIntExact(Long.highestOneBit(minBytes - 1) << 1);
+        return chunkSource.selectChunkBytes(reservedBytes, blockSize + chunkOverheadBytes);
     }
 
     /** The newest chunk is kept, so that usage near a chunk boundary does not map and unmap repeatedly. */
     private boolean releaseChunkIfEmpty(long freeStart, long freeEnd) {
         long chunk = freeStart - CHUNK_PREFIX_BYTES;
-        long chunkBytes = freeEnd - freeStart + CHUNK_OVERHEAD_BYTES;
+        long chunkBytes = freeEnd - freeStart + chunkOverheadBytes;
         if (getBlockSize(freeEnd) != 0 || getInt(freeEnd) != chunkBytes || chunk == chunks.topLong()) {
             return false;
         }
         chunks.rem(chunk);
         reservedBytes -= chunkBytes;
-        SystemMemory.freeChunk(chunk, chunkBytes);
+        chunkSource.freeChunk(chunk, (int) chunkBytes);
         return true;
     }
 

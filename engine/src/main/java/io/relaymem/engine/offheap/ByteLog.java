@@ -87,8 +87,9 @@ public final class ByteLog {
         freeDiscardedPages(2 * MAX_PAGE_BYTES);
     }
 
-    public boolean hasDiscardedPages() {
-        return !deferredFrees.isEmpty();
+    /** Returns whether {@link #freeDiscardedPages} has work. */
+    public boolean hasGarbage() {
+        return !pinned && !deferredFrees.isEmpty();
     }
 
     /** Frees discarded pages of up to about {@code byteCount} bytes, unless ranges are pinned. */

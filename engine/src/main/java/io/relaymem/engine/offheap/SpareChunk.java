@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,12 +15,27 @@ final class SpareChunk implements ChunkSource {
     /** Smaller chunks belong to small engines, which then start no thread. */
     private static final int MIN_BYTES = 256 << 10;
 
+    private static final int MAX_CHUNK_BYTES = 16 << 20;
+
     /** Its thread starts with the first task. */
     private static final Executor EXECUTOR = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("engine-memory").daemon().factory());
 
     private @Nullable CompletableFuture<Long> address;
     private int byteCount;
+
+    /** Chunks reach the size of a huge page soon, and then stay below a 64th of the total, as they are resident at once. */
+    @Override
+    public int selectChunkBytes(long reservedBytes, int minBytes) {
+        long growthBytes = Math.max(reservedBytes / 128, Math.min(reservedBytes / 8, SystemMemory.HUGE_PAGE_BYTES));
+        return BitUtil.findNextPositivePowerOfTwo(
+                Math.max(minBytes, Math.clamp(growthBytes, Allocator.MIN_CHUNK_BYTES, MAX_CHUNK_BYTES)));
+    }
+
+    @Override
+    public void freeChunk(long chunk, int chunkBytes) {
+        SystemMemory.freeChunk(chunk, chunkBytes);
+    }
 
     /** Returns a chunk of {@code chunkBytes}: the spare one if it is ready and has that size, otherwise a new one. */
     @Override

@@ -48,12 +48,16 @@ final class SystemMemory {
         return address;
     }
 
-    /** Allocates a chunk and makes it resident. In native code, the page faults do not delay a garbage collection. */
     static long allocateResidentChunk(long byteCount) {
         long address = allocateChunk(byteCount);
+        makeResident(address, byteCount);
+        return address;
+    }
+
+    /** Clears a range. In native code, the page faults do not delay a garbage collection. */
+    static void makeResident(long address, long byteCount) {
         try {
             MEMSET.invokeExact(address, 0, byteCount);
-            return address;
         } catch (Throwable cause) {
             throw new IllegalStateException("memset of address " + address + " failed", cause);
         }

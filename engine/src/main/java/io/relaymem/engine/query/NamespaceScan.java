@@ -5,6 +5,8 @@ import io.relaymem.engine.store.Expirer;
 import io.relaymem.engine.store.Expiry;
 import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.NamespaceChanges.Change;
+import io.relaymem.engine.store.NamespaceChanges.NameChange;
+import io.relaymem.engine.store.NamespaceChanges.TimesChange;
 import io.relaymem.engine.store.NamespaceTable;
 import io.relaymem.engine.store.Shard;
 import io.relaymem.engine.store.SlotTimes;
@@ -15,19 +17,19 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /**
- * Lists namespace names as they were at one index. It reads each shard in order until a name is beyond the page, and
- * releases the lock between steps. For a name that the writer changes meanwhile, its first change tells whether it existed.
+ * Lists the namespace names of one partition as they were at one index. It reads each shard in order until a name is
+ * beyond the page, and releases the lock between steps. For a name that has changed since that index, its first change
+ * tells whether it existed.
  */
-public final class NamespaceScan implements AutoCloseable {
+final class NamespaceScan {
     private static final int MAX_NAMES_PER_STEP = 32;
 
     private final NamespaceTable table;
     private final Expirer expirer;
     private final NamespacePage page;
-    private final LongSupplier readableIndex;
+    private final Runnable openCheck;
     private final Queue<Change> changes = new ConcurrentLinkedQueue<>();
     private final Consumer<Change> listener = changes::add;
     private final Set<ByteBuffer> changedNames = new HashSet<>();
@@ -38,41 +40,36 @@ public final class NamespaceScan implements AutoCloseable {
     private int shardIndex;
     private int stepNameCount;
 
-    /** {@code readableIndex} returns the applied index, or throws if the store must not be read. */
-    public NamespaceScan(MemoryStore memories, RecallRequest.ListNamespaces request, LongSupplier readableIndex) {
+    /** Adds the names to {@code page}. {@code openCheck} throws if the store must not be read. */
+    NamespaceScan(MemoryStore memories, RecallRequest.ListNamespaces request, NamespacePage page, Runnable openCheck) {
         this.table = memories.getNamespaces();
         this.expirer = memories.getExpirer();
         this.slotTimes = expirer.getSlotTimes();
-        this.page = new NamespacePage(request);
-        this.readableIndex = readableIndex;
+        this.page = page;
+        this.openCheck = openCheck;
         firstName = computeFirstName(request);
         nextName = firstName;
         table.getChanges().addListener(listener);
     }
 
-    /** Selects and returns the index whose state the scan lists. */
-    public long selectIndex() {
-        // An entry that changed the table before the listener was added holds a write lock until it is published.
-        for (int i = 0; i < NamespaceTable.SHARD_COUNT; i++) {
-            table.getShard(i).lockRead();
-            table.getShard(i).unlockRead();
+    /** Selects the state to list. {@code commonIndex} is the state's applied index, read after this scan was created. */
+    void selectIndex(long commonIndex) {
+        index = commonIndex;
+        slotTimes = expirer.getSlotTimes();
+        for (Change change : changes) {
+            if (change.index() > index && change instanceof TimesChange timesChange) {
+                slotTimes = timesChange.previousTimes();
+                return;
+            }
         }
-        // An expiry entry publishes its times directly before its index.
-        do {
-            Thread.onSpinWait();
-            slotTimes = expirer.getSlotTimes();
-            index = readableIndex.getAsLong();
-        } while (slotTimes.getIndex() > index
-                || slotTimes.getIndex() != expirer.getSlotTimes().getIndex());
-        return index;
     }
 
     /** Reads some names of one shard, and returns whether the scan is complete. */
-    public boolean runStep() {
+    boolean runStep() {
         Shard shard = table.getShard(shardIndex);
         shard.lockRead();
         try {
-            var _ = readableIndex.getAsLong(); // A restore may have freed the table since the last step.
+            openCheck.run(); // A restore may have freed the table since the last step.
             undoChanges();
             stepNameCount = 0;
             table.getTree(shardIndex).visitNames(nextName, slotTimes.getCommonTimeMs(), this::visitName);
@@ -86,18 +83,14 @@ public final class NamespaceScan implements AutoCloseable {
         return ++shardIndex == NamespaceTable.SHARD_COUNT;
     }
 
-    public NamespacePage getPage() {
-        return page;
-    }
-
-    @Override
-    public void close() {
+    void close() {
         table.getChanges().removeListener(listener);
     }
 
     private void undoChanges() {
-        for (Change change = changes.poll(); change != null; change = changes.poll()) {
-            if (change.previousIndex() >= index
+        for (Change next = changes.poll(); next != null; next = changes.poll()) {
+            if (next.index() > index
+                    && next instanceof NameChange change
                     && changedNames.add(ByteBuffer.wrap(change.name()))
                     && change.existedAt(slotTimes)
                     && page.acceptsName(change.name())) {

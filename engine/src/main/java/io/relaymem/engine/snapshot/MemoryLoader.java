@@ -10,6 +10,6 @@ interface MemoryLoader {
     /** Returns once the state holds the effects of all frames. */
     void finishLoading();
 
-    /** Returns once no other thread uses the frames, and frees all memory that the state does not own. */
+    /** Returns once no other thread uses the frames or the state. */
     default void cancelLoading() {}
 }

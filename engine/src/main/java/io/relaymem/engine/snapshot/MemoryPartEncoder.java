@@ -9,23 +9,25 @@ import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.Namespace;
 import io.relaymem.engine.store.Pin;
 import io.relaymem.engine.store.StoreCapture;
+import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a delta: the deletions since {@code baseIndex}, then the newer records. A base is the delta from nothing. */
 final class MemoryPartEncoder implements PartEncoder {
     private static final byte[] NO_PREFIX = {};
 
-    private final StoreCapture capture;
+    private final Queue<StoreCapture> captures;
     private final long baseIndex;
     private final Iterator<ByteLog.Range> deletions;
     private @Nullable RecordIterator records;
     private boolean isPartStarted;
     private boolean isNamespaceStarted;
 
-    MemoryPartEncoder(StoreCapture capture, long baseIndex, List<ByteLog.Range> deletions) {
-        this.capture = capture;
+    MemoryPartEncoder(List<StoreCapture> captures, long baseIndex, List<ByteLog.Range> deletions) {
+        this.captures = new ArrayDeque<>(captures);
         this.baseIndex = baseIndex;
         this.deletions = deletions.iterator();
     }
@@ -41,9 +43,10 @@ final class MemoryPartEncoder implements PartEncoder {
             output.addFrame(FrameType.DELETIONS, NO_PREFIX, range.address(), range.length());
             return true;
         }
-        Pin pin = capture.getCurrentPin();
+        Pin pin = captures.element().getCurrentPin();
         if (pin == null) {
-            return false;
+            captures.remove();
+            return !captures.isEmpty();
         }
         encodeNextRecord(pin, output);
         return true;
@@ -65,7 +68,7 @@ final class MemoryPartEncoder implements PartEncoder {
                                 .array());
             }
             records = null;
-            capture.releaseCurrentPin();
+            captures.element().releaseCurrentPin();
         } else if (isDelta() || !Expiry.isRecordExpired(record, pin.getExpiryTimeMs())) {
             // A delta includes an expired record, because that may replace an earlier part's record that does not
             // expire.

@@ -9,16 +9,20 @@ import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.VersionIndex;
 import java.nio.ByteBuffer;
+import java.util.function.IntPredicate;
 
 /** Applies each frame to the state at once, on the calling thread. */
 final class SerialMemoryLoader implements MemoryLoader {
     private final EngineState state;
-    private final MemoryStore memories;
+    private final IntPredicate isOwnPartition;
+    private MemoryStore memories;
     private long namespace;
 
-    SerialMemoryLoader(EngineState state) {
+    /** Skips the deletions of the partitions that do not meet {@code isOwnPartition}. */
+    SerialMemoryLoader(EngineState state, IntPredicate isOwnPartition) {
         this.state = state;
-        this.memories = state.getMemories();
+        this.isOwnPartition = isOwnPartition;
+        this.memories = state.getStores().getFirst();
     }
 
     @Override
@@ -36,8 +40,7 @@ final class SerialMemoryLoader implements MemoryLoader {
         if (type == FrameType.NAMESPACE) {
             openNamespace(Buffers.readArray(payload, payload.remaining()));
         } else if (type == FrameType.DELETIONS) {
-            DeletionLog.replayDeletions(payload, memories);
-            memories.reclaimBytes(Long.MAX_VALUE);
+            DeletionLog.replayDeletions(payload, state, isOwnPartition);
         }
     }
 
@@ -47,6 +50,7 @@ final class SerialMemoryLoader implements MemoryLoader {
     }
 
     private void openNamespace(byte[] name) {
+        memories = state.findStore(name);
         namespace = memories.findNamespace(name);
         if (namespace == NULL) {
             namespace = memories.createNamespace(name);
@@ -69,7 +73,7 @@ final class SerialMemoryLoader implements MemoryLoader {
     private void applyRecord(ByteBuffer image) {
         requireNamespace(FrameType.RECORD);
         memories.compactForWrite(image.remaining());
-        long record = MemoryRecord.createFromImage(state.getRecordAllocator(), image, state.getDimension());
+        long record = MemoryRecord.createFromImage(memories.getRecordAllocator(), image, state.getDimension());
         long lastPosition = VersionIndex.getLastPosition(namespace);
         if (lastPosition != VersionIndex.NO_POSITION
                 && MemoryRecord.compareVersionOrder(VersionIndex.getRecord(namespace, lastPosition), record) >= 0) {

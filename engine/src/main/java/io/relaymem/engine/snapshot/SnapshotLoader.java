@@ -21,7 +21,7 @@ public final class SnapshotLoader {
     private static final int MAX_INLINE_REQUEST_ID_BYTES = 16 << 20;
 
     private final EngineState state;
-    private final MemoryStore memories;
+
     private final SnapshotPlanner planner;
     private final FrameQueue frames = new FrameQueue();
     private final List<Long> memoryPartIds = new ArrayList<>();
@@ -37,10 +37,11 @@ public final class SnapshotLoader {
     /** {@code state} is empty, and has no reader until {@link #finish}. */
     public SnapshotLoader(EngineState state, SnapshotPlanner planner, int threadCount) {
         this.state = state;
-        this.memories = state.getMemories();
+
         this.planner = planner;
-        this.memoryLoader =
-                threadCount == 1 ? new SerialMemoryLoader(state) : new ParallelMemoryLoader(state, threadCount);
+        this.memoryLoader = threadCount == 1
+                ? new SerialMemoryLoader(state, _ -> true)
+                : new ParallelMemoryLoader(state, threadCount);
         this.threadCount = threadCount;
     }
 
@@ -66,16 +67,20 @@ public final class SnapshotLoader {
             throw new IllegalArgumentException(
                     "the restored state has digest " + state.computeDigest() + ", but the summary is " + summary);
         }
-        ByteLog deletions = memories.getDeletions();
-        deletions.discardBefore(deletions.getTailOffset());
+        for (MemoryStore memories : state.getStores()) {
+            ByteLog deletions = memories.getDeletions();
+            deletions.discardBefore(deletions.getTailOffset());
+            memories.publishChanges();
+            memories.signalGarbage();
+        }
         planner.setRestoredManifest(new Manifest(
                 summary.index(),
                 summaryPartId,
                 memoryPartIds,
                 List.copyOf(requestIdParts.values()),
-                deletions.getTailOffset(),
+                planner.getDeletionOffsets(),
                 0));
-        memories.publishIndex(summary.index());
+        state.setAppliedIndex(summary.index());
     }
 
     /** Waits until no other thread uses the state, and frees it. */

@@ -4,18 +4,25 @@ import io.relaymem.engine.offheap.ByteLog;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.IndexedLog;
 import io.relaymem.engine.store.MemoryStore;
+import io.relaymem.engine.store.RequestIdTable;
 import io.relaymem.engine.store.StoreCapture;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Starts the snapshots of one state on the writer thread, and decides which parts of the previous one they retain. */
+/** Starts the snapshots of one state, and decides which parts of the previous one they retain. */
 public final class SnapshotPlanner {
     /** At this number of parts with memories, with results or with evicted request ids, they are rewritten as one. */
     static final int MAX_PARTS_PER_KIND = 256;
 
     private final EngineState state;
+
+    /** Whether {@link #openStream} pins the version 2 ids, and then each partition. Their writers access the elements. */
+    private final boolean[] isPinned = new boolean[1 + EngineState.PARTITION_COUNT];
+
     private Manifest previous = Manifest.EMPTY;
     private @Nullable SnapshotStream openStream;
 
@@ -23,13 +30,15 @@ public final class SnapshotPlanner {
         this.state = state;
     }
 
-    /** If {@code full}, the memories are written as a new base, so that no part holds a removed one. */
+    /**
+     * If {@code full}, the memories are written as a new base, so that no part holds a removed one. The caller is the writer
+     * of all partitions.
+     */
     public SnapshotStream beginSnapshot(boolean full) {
-        releaseFinishedSnapshot();
         if (openStream != null) {
-            throw new IllegalStateException("the snapshot at index " + openStream.getIndex() + " is still open");
+            endSnapshot(openStream);
         }
-        MemoryStore memories = state.getMemories();
+        Arrays.fill(isPinned, true);
         long summaryPartId = Collections.max(previous.getPartIds()) + 1;
         byte[] summary = Summary.of(state).encode();
         List<PartEncoder> encoders = new ArrayList<>();
@@ -42,29 +51,36 @@ public final class SnapshotPlanner {
         List<RequestIdPart> requestIdParts = planRequestIdParts(summaryPartId + 1, encoders);
         List<Long> memoryPartIds = planMemoryParts(isDelta, summaryPartId + 3, encoders);
         Manifest manifest = new Manifest(
-                memories.getAppliedIndex(),
+                state.getAppliedIndex(),
                 summaryPartId,
                 memoryPartIds,
                 requestIdParts,
-                memories.getDeletions().getTailOffset(),
-                isDelta ? previous.unstoredBytes() : memories.getInsertedBytes() - memories.getLogicalBytes());
-        openStream = new SnapshotStream(manifest, encoders);
+                getDeletionOffsets(),
+                isDelta
+                        ? previous.unstoredBytes()
+                        : state.sumStores(MemoryStore::getInsertedBytes)
+                                - state.sumStores(MemoryStore::getLogicalBytes));
+        openStream = new SnapshotStream(manifest, encoders, state.getSignals()::setGarbageInAllPartitions);
         return openStream;
     }
 
-    /** Releases what a committed or aborted snapshot kept from being freed. */
-    public void releaseFinishedSnapshot() {
-        if (openStream == null || openStream.getStatus() == SnapshotStream.Status.OPEN) {
+    /** Releases what a committed or aborted snapshot kept from being freed in {@code partition}, on its writer's thread. */
+    public void releaseFinishedSnapshot(int partition) {
+        if (!isPinned[1 + partition] || openStream == null || openStream.getStatus() == SnapshotStream.Status.OPEN) {
             return;
         }
-        if (openStream.getStatus() == SnapshotStream.Status.COMMITTED) {
-            previous = openStream.getManifest();
-            state.getMemories().getDeletions().discardBefore(previous.deletionOffset());
+        isPinned[1 + partition] = false;
+        state.getRequestIds().unpinLogs(partition);
+        if (partition == RequestIdTable.VERSION_2_PARTITION) {
+            return;
         }
-        openStream = null;
-        state.getMemories().endCapture();
-        state.getMemories().getDeletions().unpinRanges();
-        state.getRequestIds().unpinLogs();
+        MemoryStore memories = state.getStores().get(partition);
+        if (openStream.getStatus() == SnapshotStream.Status.COMMITTED) {
+            memories.getDeletions()
+                    .discardBefore(openStream.getManifest().deletionOffsets().get(partition));
+        }
+        memories.endCapture();
+        memories.getDeletions().unpinRanges();
     }
 
     /** Aborts the open snapshot, if any. When this returns, its thread no longer reads the state. */
@@ -78,25 +94,52 @@ public final class SnapshotPlanner {
         previous = manifest;
     }
 
+    List<Long> getDeletionOffsets() {
+        return state.getStores().stream()
+                .map(memories -> memories.getDeletions().getTailOffset())
+                .toList();
+    }
+
+    private void endSnapshot(SnapshotStream stream) {
+        if (stream.getStatus() == SnapshotStream.Status.OPEN) {
+            throw new IllegalStateException("the snapshot at index " + stream.getIndex() + " is still open");
+        }
+        if (stream.getStatus() == SnapshotStream.Status.COMMITTED) {
+            previous = stream.getManifest();
+        }
+        IntStream.range(RequestIdTable.VERSION_2_PARTITION, EngineState.PARTITION_COUNT)
+                .forEach(this::releaseFinishedSnapshot);
+    }
+
+    private long getPreviousDeletionOffset(MemoryStore memories) {
+        return previous.deletionOffsets().get(memories.getPartition());
+    }
+
     /** A delta needs all deletions since the previous snapshot, and must keep the parts within twice the live size. */
     private boolean canWriteDelta() {
-        MemoryStore memories = state.getMemories();
         return !previous.memoryPartIds().isEmpty()
                 && previous.memoryPartIds().size() < MAX_PARTS_PER_KIND
-                && memories.getDeletions().getHeadOffset() <= previous.deletionOffset()
-                && memories.getInsertedBytes() - previous.unstoredBytes() <= 2 * memories.getLogicalBytes();
+                && state.getStores().stream()
+                        .allMatch(memories ->
+                                memories.getDeletions().getHeadOffset() <= getPreviousDeletionOffset(memories))
+                && state.sumStores(MemoryStore::getInsertedBytes) - previous.unstoredBytes()
+                        <= 2 * state.sumStores(MemoryStore::getLogicalBytes);
     }
 
     private List<Long> planMemoryParts(boolean isDelta, long newPartId, List<PartEncoder> encoders) {
-        StoreCapture capture = state.getMemories().beginCapture();
-        ByteLog deletions = state.getMemories().getDeletions();
+        List<StoreCapture> captures = state.getStores().stream()
+                .map(memories -> memories.beginCapture(state.getAppliedIndex()))
+                .toList();
         List<Long> partIds = new ArrayList<>();
         if (isDelta) {
             partIds.addAll(previous.memoryPartIds());
-            encoders.add(
-                    new MemoryPartEncoder(capture, previous.index(), deletions.pinRanges(previous.deletionOffset())));
+            List<ByteLog.Range> deletions = state.getStores().stream()
+                    .flatMap(
+                            memories -> memories.getDeletions().pinRanges(getPreviousDeletionOffset(memories)).stream())
+                    .toList();
+            encoders.add(new MemoryPartEncoder(captures, previous.index(), deletions));
         } else {
-            encoders.add(new MemoryPartEncoder(capture, Long.MIN_VALUE, List.of()));
+            encoders.add(new MemoryPartEncoder(captures, Long.MIN_VALUE, List.of()));
         }
         partIds.add(newPartId);
         return partIds;

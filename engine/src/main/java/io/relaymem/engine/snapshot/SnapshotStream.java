@@ -18,11 +18,13 @@ public final class SnapshotStream {
 
     private final Manifest manifest;
     private final Deque<PartEncoder> encoders;
+    private final Runnable onFinish;
     private final FrameQueue frames = new FrameQueue();
     private boolean hasMoreFrames = true;
     private volatile Status status = Status.OPEN;
 
-    SnapshotStream(Manifest manifest, List<PartEncoder> encoders) {
+    SnapshotStream(Manifest manifest, List<PartEncoder> encoders, Runnable onFinish) {
+        this.onFinish = onFinish;
         this.manifest = manifest;
         this.encoders = new ArrayDeque<>(encoders);
     }
@@ -83,6 +85,7 @@ public final class SnapshotStream {
     private void finishWith(Status finalStatus) {
         if (status == Status.OPEN) {
             status = finalStatus;
+            onFinish.run();
         }
     }
 }

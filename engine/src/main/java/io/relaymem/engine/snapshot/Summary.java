@@ -25,7 +25,7 @@ record Summary(
     static Summary of(EngineState state) {
         return new Summary(
                 state.getDimension(),
-                state.getMemories().getAppliedIndex(),
+                state.getAppliedIndex(),
                 state.computeDigest(),
                 state.getLastTimestampMs(),
                 state.getRequestIds().getVersion2Ids().getHeadOffset(),

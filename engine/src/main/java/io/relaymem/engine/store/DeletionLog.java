@@ -7,6 +7,7 @@ import static io.relaymem.engine.offheap.NativeMemory.putShort;
 import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.offheap.ByteLog;
 import java.nio.ByteBuffer;
+import java.util.function.IntPredicate;
 
 /**
  * The format of the log of deletions since the last snapshot, from which a delta is written. An entry is a namespace's
@@ -25,11 +26,19 @@ public final class DeletionLog {
         copyBytes(idAddress, idField + Short.BYTES, idLength);
     }
 
-    /** Applies the remaining entries. A memory that was created and deleted between two snapshots is absent. */
-    public static void replayDeletions(ByteBuffer entries, MemoryStore store) {
+    /**
+     * Applies the remaining entries whose partition meets {@code isSelected}. A memory that was created and deleted between
+     * two snapshots is absent.
+     */
+    public static void replayDeletions(ByteBuffer entries, EngineState state, IntPredicate isSelected) {
         while (entries.hasRemaining()) {
-            long namespace = store.findNamespace(Buffers.readArray(entries, entries.getChar()));
+            byte[] name = Buffers.readArray(entries, entries.getChar());
             byte[] id = Buffers.readArray(entries, entries.getChar());
+            MemoryStore store = state.findStore(name);
+            if (!isSelected.test(store.getPartition())) {
+                continue;
+            }
+            long namespace = store.findNamespace(name);
             long record = store.findRecord(namespace, id);
             if (record != NULL) {
                 store.deleteRecord(namespace, record);
@@ -37,6 +46,7 @@ public final class DeletionLog {
             } else if (namespace != NULL && id.length == 0) {
                 store.deleteNamespace(namespace);
             }
+            store.reclaimBytes(Long.MAX_VALUE);
         }
     }
 }

@@ -2,95 +2,112 @@ package io.relaymem.engine.store;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.relaymem.api.HashSlots;
 import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.format.StableHash;
 import io.relaymem.engine.offheap.Allocator;
-import java.util.function.Supplier;
+import io.relaymem.engine.offheap.SharedChunks;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
-/** The whole replicated state, and the allocators that hold it. Loading a snapshot replaces the instance. */
+/**
+ * The whole replicated state. Its memories and request ids are partitioned by hash slot, and each partition has one
+ * writer at a time. Loading a snapshot replaces the instance.
+ */
 public final class EngineState implements AutoCloseable {
-    private final Allocator indexAllocator;
+    /** The eviction of request ids depends on this number, so it is equal on all nodes. */
+    public static final int PARTITION_COUNT = 16;
 
-    /** It holds nothing but records, so that the {@link Compactor} can move any of its blocks. */
-    private final Allocator recordAllocator;
+    /** The deletion logs may reach this size plus a 32nd of the logical bytes. Beyond that, a full snapshot follows. */
+    private static final long MIN_DELETION_LOG_BYTES = 16 << 10;
 
-    /** Its blocks have few sizes and leave in order, so they are kept apart from the long-lived indexes. */
-    private final Allocator requestIdAllocator = new Allocator();
-
-    private final CommandQueue commands = new CommandQueue(this);
+    private final SharedChunks chunks = new SharedChunks();
+    private final List<Allocator> allocators = new ArrayList<>();
     private final SummarySections sections = new SummarySections();
     private final WallOffset wallOffset = new WallOffset();
+    private final AtomicLong appliedIndex = new AtomicLong();
+    private final PartitionSignals signals = new PartitionSignals();
     private final int dimension;
-    private final long hashSeed;
-    private final MemoryStore memories;
+    private final List<MemoryStore> stores;
     private final RequestIdTable requestIds;
     private Settings settings;
     private long lastTimestampMs;
 
     public EngineState(int dimension, Settings settings, long hashSeed) {
-        this(dimension, settings, hashSeed, Allocator::new);
-    }
-
-    private EngineState(int dimension, Settings settings, long hashSeed, Supplier<Allocator> allocatorFactory) {
-        this.indexAllocator = allocatorFactory.get();
-        this.recordAllocator = allocatorFactory.get();
         // PolymurHash is universal: without the seed, no choice of ids makes a hash table degrade.
         Hasher64 tableHasher = Hashing.polymurHash2_0(0, hashSeed);
         this.dimension = dimension;
-        this.hashSeed = hashSeed;
         this.settings = settings;
-        this.memories = new MemoryStore(indexAllocator, recordAllocator, tableHasher, dimension);
+        this.stores = IntStream.range(0, PARTITION_COUNT)
+                .mapToObj(partition -> new MemoryStore(this, partition, tableHasher))
+                .toList();
         sections.addSection(SummarySection.Id.CLOCK, wallOffset);
-        this.requestIds = new RequestIdTable(requestIdAllocator, tableHasher);
+        this.requestIds = new RequestIdTable(this::createAllocator, tableHasher);
         sections.addSection(SummarySection.Id.REQUEST_IDS, requestIds);
     }
 
-    /** Returns an empty state with the same parameters, in which another thread can build memories for this one. */
-    public EngineState createEmptyCopy() {
-        return new EngineState(dimension, settings, hashSeed, Allocator::createForLoading);
+    /** The remainder spreads the contiguous slot range of one cluster over all partitions. */
+    public static int getPartition(int slot) {
+        return slot % PARTITION_COUNT;
     }
 
-    /** Takes over the memories of a state from {@link #createEmptyCopy}, without copying them, and closes it. */
-    public void adoptMemories(EngineState other) {
-        memories.adoptNamespaces(other.memories);
-        indexAllocator.adoptChunks(other.indexAllocator);
-        recordAllocator.adoptChunks(other.recordAllocator);
-        other.close();
+    public static int computePartition(byte[] namespaceName) {
+        return getPartition(HashSlots.computeSlot(namespaceName));
+    }
+
+    /** Returns the memories of each partition. */
+    public List<MemoryStore> getStores() {
+        return stores;
+    }
+
+    public MemoryStore findStore(byte[] namespaceName) {
+        return stores.get(computePartition(namespaceName));
+    }
+
+    public long sumStores(ToLongFunction<MemoryStore> value) {
+        long sum = 0;
+        for (MemoryStore store : stores) {
+            sum += value.applyAsLong(store);
+        }
+        return sum;
+    }
+
+    /** Returns an index that all partitions have applied. Any thread may call this. */
+    public long getAppliedIndex() {
+        return appliedIndex.get();
+    }
+
+    public void setAppliedIndex(long index) {
+        appliedIndex.set(index);
+    }
+
+    public PartitionSignals getSignals() {
+        return signals;
     }
 
     public long getAllocatedBytes() {
-        return indexAllocator.getAllocatedBytes()
-                + recordAllocator.getAllocatedBytes()
-                + requestIdAllocator.getAllocatedBytes();
+        return allocators.stream().mapToLong(Allocator::getAllocatedBytes).sum();
     }
 
     public long getReservedBytes() {
-        return indexAllocator.getReservedBytes()
-                + recordAllocator.getReservedBytes()
-                + requestIdAllocator.getReservedBytes();
+        return chunks.getReservedBytes();
+    }
+
+    /** Returns what counts towards max-memory. */
+    public long getUsedBytes() {
+        return sumStores(MemoryStore::getLogicalBytes) + requestIds.getFingerprintBytes();
     }
 
     /** Returns whether max-memory allows the change. One that frees space is allowed even above a lowered limit. */
     public boolean canAddBytes(long addedBytes) {
-        return addedBytes <= 0
-                || addedBytes
-                        <= settings.maxMemoryBytes() - memories.getLogicalBytes() - requestIds.getFingerprintBytes();
-    }
-
-    public Allocator getRecordAllocator() {
-        return recordAllocator;
+        return addedBytes <= 0 || addedBytes <= settings.maxMemoryBytes() - getUsedBytes();
     }
 
     public int getDimension() {
         return dimension;
-    }
-
-    public CommandQueue getCommands() {
-        return commands;
-    }
-
-    public MemoryStore getMemories() {
-        return memories;
     }
 
     public RequestIdTable getRequestIds() {
@@ -113,6 +130,14 @@ public final class EngineState implements AutoCloseable {
         this.settings = settings;
     }
 
+    public EvictionPolicy createEvictionPolicy(long timestampMs) {
+        return new EvictionPolicy(
+                settings,
+                timestampMs,
+                wallOffset.toWallClockMs(timestampMs),
+                timestampMs + wallOffset.getStableOffsetMs(timestampMs));
+    }
+
     /** Returns the timestamp of the last write or expiry entry. */
     public long getLastTimestampMs() {
         return lastTimestampMs;
@@ -125,16 +150,28 @@ public final class EngineState implements AutoCloseable {
     /** Combines the sums of the memories' and request ids' hashes with the settings and sections. Takes constant time. */
     public long computeDigest() {
         return StableHash.HASHER.hashLongLongLongToLong(
-                        memories.getDigest(), requestIds.getVersion2Ids().getDigest(), settings.computeHash())
+                        sumStores(MemoryStore::getDigest),
+                        requestIds.getVersion2Ids().getDigest(),
+                        settings.computeHash())
                 + sections.computeDigest();
     }
 
     /** Waits for running recalls, then frees all native memory. */
     @Override
     public void close() {
-        memories.close();
-        indexAllocator.close();
-        recordAllocator.close();
-        requestIdAllocator.close();
+        stores.forEach(MemoryStore::close);
+        allocators.forEach(Allocator::close);
+        chunks.close();
+    }
+
+    Allocator createAllocator() {
+        allocators.add(chunks.createAllocator());
+        return allocators.getLast();
+    }
+
+    /** Other writers may change the sizes meanwhile. That affects only whether the next snapshot is a delta. */
+    boolean areDeletionLogsFull() {
+        return sumStores(store -> store.getDeletions().getByteCount())
+                > MIN_DELETION_LOG_BYTES + sumStores(MemoryStore::getLogicalBytes) / 32;
     }
 }

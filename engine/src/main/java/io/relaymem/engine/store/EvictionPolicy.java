@@ -31,7 +31,7 @@ public record EvictionPolicy(Settings settings, long timestampMs, long wallClock
     }
 
     long getPartitionCapacity() {
-        return getResultCapacity() / RequestIdTable.PARTITION_COUNT;
+        return getResultCapacity() / EngineState.PARTITION_COUNT;
     }
 
     long getMinDeferredCount() {

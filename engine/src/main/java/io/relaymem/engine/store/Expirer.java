@@ -2,6 +2,9 @@ package io.relaymem.engine.store;
 
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Optional;
+
 /**
  * The writer's operations that expire the memories of a {@link MemoryStore}, and those that free them afterwards.
  * Expiring changes the state, as part of an entry. Freeing changes no result, so each node does it at its own rate.
@@ -38,23 +41,20 @@ public final class Expirer {
         return slotTimes;
     }
 
-    /** Returns the earliest expiry time of a memory that has not expired, or {@link MemoryRecord#NO_EXPIRY}. */
-    public long getNextExpiryMs() {
-        return schedule.getNextExpiryMs();
-    }
-
-    /** Returns the slots in which {@link #expireSlots} would expire a memory, in ascending order. */
-    public int[] findDueSlots(long timestampMs) {
-        return schedule.findDueSlots(timestampMs);
+    /** Adds the slots in which {@link #expireSlots} would expire a memory. Any thread may call this. */
+    public void collectDueSlots(long timestampMs, IntList dueSlots) {
+        schedule.collectDueSlots(timestampMs, dueSlots);
     }
 
     /** Expires all memories of {@code slots} up to {@code timestampMs}, without visiting them. */
-    public void expireSlots(long entryIndex, long timestampMs, int[] slots) {
+    public void expireSlots(long timestampMs, int[] slots) {
         for (int slot : slots) {
             store.getNamespaces().lockShards(schedule.getShardMask(slot));
             store.subtractExpired(schedule.expireSlot(slot, timestampMs));
         }
-        slotTimes = getSlotTimes().advanceSlots(entryIndex, slots, timestampMs, getNextExpiryMs());
+        SlotTimes previousTimes = slotTimes;
+        store.getNamespaces().getChanges().publishTimesChange(previousTimes);
+        slotTimes = previousTimes.advanceSlots(slots, timestampMs, schedule.getNextExpiryMs());
     }
 
     /** Expires one namespace up to the timestamp of a write to it. The others in its slot do not change. */
@@ -88,11 +88,21 @@ public final class Expirer {
         }
     }
 
-    /** Deletes up to {@code maxCount} memories that expire at or before {@code timestampMs}, earliest first. */
-    public void deleteEarliest(long timestampMs, int maxCount) {
-        long minMemoryCount = store.getMemoryCount() - maxCount;
-        while (store.getMemoryCount() > minMemoryCount && index.getFirstExpiryMs() <= timestampMs) {
-            var _ = deleteFirstRecord();
+    /**
+     * Deletes up to {@code maxCount} memories that expire at or before {@code timestampMs}, earliest first. The caller is
+     * the writer of all partitions.
+     */
+    public static void deleteEarliest(EngineState state, long timestampMs, int maxCount) {
+        long minMemoryCount = state.sumStores(MemoryStore::getMemoryCount) - maxCount;
+        while (state.sumStores(MemoryStore::getMemoryCount) > minMemoryCount) {
+            Optional<Expirer> earliest = state.getStores().stream()
+                    .map(MemoryStore::getExpirer)
+                    .filter(expirer -> expirer.index.getFirstExpiryMs() <= timestampMs)
+                    .min((left, right) -> ExpiryIndex.compareRecords(left.getFirstRecord(), right.getFirstRecord()));
+            if (earliest.isEmpty()) {
+                return;
+            }
+            var _ = earliest.get().deleteFirstRecord();
         }
     }
 
@@ -133,5 +143,9 @@ public final class Expirer {
         store.deleteRecord(namespace, record);
         store.finishChanges(namespace);
         return logicalBytes;
+    }
+
+    private long getFirstRecord() {
+        return index.getRecord(index.getFirstHeader(), 0);
     }
 }

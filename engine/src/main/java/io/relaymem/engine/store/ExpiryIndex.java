@@ -86,12 +86,6 @@ final class ExpiryIndex {
         records.relocateItem(ExpiryHeader.getRecordHeap(Namespace.getExpiryHeader(namespace)), record);
     }
 
-    void addNamespace(long namespace) {
-        if (hasRecords(namespace)) {
-            headers.addItem(headerHeap, Namespace.getExpiryHeader(namespace));
-        }
-    }
-
     void removeNamespace(long namespace) {
         if (hasRecords(namespace)) {
             headers.removeItem(headerHeap, Namespace.getExpiryHeader(namespace));
@@ -115,7 +109,7 @@ final class ExpiryIndex {
         return order != 0 ? order : MemoryRecord.compareVersionOrder(getRecord(left, 0), getRecord(right, 0));
     }
 
-    private static int compareRecords(long left, long right) {
+    static int compareRecords(long left, long right) {
         int order = Long.compare(MemoryRecord.getExpiresAtMs(left), MemoryRecord.getExpiresAtMs(right));
         return order != 0 ? order : MemoryRecord.compareVersionOrder(left, right);
     }

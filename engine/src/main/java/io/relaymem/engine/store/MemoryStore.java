@@ -5,21 +5,25 @@ import static io.relaymem.engine.offheap.NativeMemory.NULL;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.ByteLog;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All memories of a node, for one writer thread and any number of readers.
+ * The memories of one partition, for one writer at a time and any number of readers.
  *
- * <p>Each change takes its shard's write lock and keeps it until {@link #publishIndex}. A reader that holds a shard's
- * read lock therefore sees the shard's namespaces exactly as they are at {@link #getAppliedIndex}. The store's
+ * <p>Each change takes its shard's write lock and keeps it until {@link #publishChanges}. A reader that holds a shard's
+ * read lock therefore sees the shard's namespaces exactly as they are at the partition's applied index. The store's
  * totals exclude what has expired, although that stays in the indexes until {@link #freeGarbage} removes it.
  */
 public final class MemoryStore {
-    /** The deletion log may reach this size plus a 32nd of the logical bytes. Beyond that, a full snapshot follows. */
-    private static final long MIN_DELETION_LOG_BYTES = 16 << 10;
+    /** A check of the deletion logs' size reads all partitions, so it follows only this much growth. */
+    private static final int DELETION_CHECK_INTERVAL_BYTES = 1 << 10;
 
+    private final EngineState state;
+    private final int partition;
+
+    /** It holds nothing but records, so that the {@link Compactor} can move any of its blocks. */
     private final Allocator recordAllocator;
+
     private final Compactor compactor;
     private final NamespaceTable namespaces;
     private final RecordIndexes indexes;
@@ -27,10 +31,11 @@ public final class MemoryStore {
     private final ExpiryAccounting expiryAccounting;
     private final Expirer expirer;
     private final ByteLog deletions;
-    private final AtomicLong appliedIndex = new AtomicLong();
+    private volatile @Nullable Shard largeWriteShard;
     private volatile boolean closed;
     private @Nullable StoreCapture capture;
     private int captureId;
+    private long checkedDeletionOffset;
     private long namespaceCount;
     private long memoryCount;
     private long expiredRecordCount;
@@ -38,13 +43,17 @@ public final class MemoryStore {
     private long insertedBytes;
     private long digest;
 
-    MemoryStore(Allocator indexAllocator, Allocator recordAllocator, Hasher64 tableHasher, int dimension) {
-        this.recordAllocator = recordAllocator;
-        this.namespaces = new NamespaceTable(indexAllocator, tableHasher);
-        this.indexes = RecordIndexes.create(indexAllocator, tableHasher, dimension);
+    MemoryStore(EngineState state, int partition, Hasher64 tableHasher) {
+        Allocator indexAllocator = state.createAllocator();
+        this.state = state;
+        this.partition = partition;
+        this.recordAllocator = state.createAllocator();
+        this.namespaces = new NamespaceTable(indexAllocator, tableHasher, new NamespaceChanges(state::getAppliedIndex));
+        this.indexes = RecordIndexes.create(indexAllocator, tableHasher, state.getDimension());
         this.reclaimer = new Reclaimer(indexAllocator, recordAllocator, indexes);
         this.compactor = new Compactor(recordAllocator, namespaces, indexes);
-        this.expiryAccounting = new ExpiryAccounting(indexes.expiries(), new SlotSchedule(indexAllocator));
+        this.expiryAccounting = new ExpiryAccounting(
+                indexes.expiries(), new SlotSchedule(indexAllocator, partition, state.getSignals()));
         this.expirer = new Expirer(this, expiryAccounting);
         this.deletions = new ByteLog(indexAllocator);
     }
@@ -66,8 +75,25 @@ public final class MemoryStore {
         return deletions;
     }
 
-    public long getAppliedIndex() {
-        return appliedIndex.get();
+    public int getPartition() {
+        return partition;
+    }
+
+    public Allocator getRecordAllocator() {
+        return recordAllocator;
+    }
+
+    /** Returns the shard in which a write may delay readers for milliseconds, or null. Any thread may call this. */
+    public @Nullable Shard getLargeWriteShard() {
+        return largeWriteShard;
+    }
+
+    public void beginLargeWrite(byte[] namespaceName) {
+        largeWriteShard = namespaces.getShardByHash(namespaces.hashName(namespaceName));
+    }
+
+    public void endLargeWrite() {
+        largeWriteShard = null;
     }
 
     /** A reader must check this after it takes a read lock, unless it holds a pin. */
@@ -152,6 +178,9 @@ public final class MemoryStore {
                 reclaimer.addNamespace(pin.getNamespace());
             }
             reclaimer.addRecords(pin.getRemovedRecords());
+            if (reclaimer.hasGarbage()) {
+                state.getSignals().setGarbage(partition, true);
+            }
         } finally {
             pin.getShard().unlockRead();
         }
@@ -159,7 +188,7 @@ public final class MemoryStore {
 
     public long createNamespace(byte[] name) {
         long namespace = namespaces.addNamespace(name, captureId);
-        namespaces.getChanges().publishChange(namespace, /* isCreation= */ true, getAppliedIndex());
+        namespaces.getChanges().publishChange(namespace, /* isCreation= */ true);
         namespaceCount++;
         logicalBytes += Namespace.getLogicalBytes(namespace);
         return namespace;
@@ -201,9 +230,8 @@ public final class MemoryStore {
         }
     }
 
-    /** Makes all changes since the last call visible atomically, as the state at {@code index}. */
-    public void publishIndex(long index) {
-        appliedIndex.setRelease(index);
+    /** Makes all changes since the last call visible atomically. */
+    public void publishChanges() {
         namespaces.unlockShards();
     }
 
@@ -213,9 +241,15 @@ public final class MemoryStore {
         deletions.freeDiscardedPages(byteCount);
     }
 
-    /** Returns whether {@link #freeGarbage} has work. */
-    public boolean hasGarbage() {
-        return expirer.hasGarbage() || reclaimer.hasGarbage();
+    /** Publishes whether the partition has anything to free. */
+    public void signalGarbage() {
+        boolean hasDiscardedPages =
+                deletions.hasGarbage() || state.getRequestIds().hasGarbage(partition);
+        state.getSignals().setGarbage(partition, hasDiscardedPages || expirer.hasGarbage() || reclaimer.hasGarbage());
+        // A reader may have released a pin after that check.
+        if (reclaimer.hasGarbage()) {
+            state.getSignals().setGarbage(partition, true);
+        }
     }
 
     /** Frees about {@code expiredBytes} of expired memories, then calls {@link #reclaimBytes}. It precedes an entry's changes. */
@@ -229,9 +263,9 @@ public final class MemoryStore {
         compactor.compactForWrite(byteCount);
     }
 
-    /** Captures the state at the applied index in constant time. One capture can be open at a time. */
-    public StoreCapture beginCapture() {
-        capture = new StoreCapture(this, ++captureId, getAppliedIndex());
+    /** Captures the current state, which is that of {@code index}, in constant time. One capture can be open at a time. */
+    public StoreCapture beginCapture(long index) {
+        capture = new StoreCapture(this, ++captureId, index);
         return capture;
     }
 
@@ -249,22 +283,6 @@ public final class MemoryStore {
 
     long getDigest() {
         return digest;
-    }
-
-    /** Takes over the namespaces of {@code other}, whose slots this store lacks. Neither store has had a reader. */
-    void adoptNamespaces(MemoryStore other) {
-        other.deletions.discardBefore(other.deletions.getTailOffset());
-        other.reclaimBytes(Long.MAX_VALUE);
-        other.namespaces.drainNamespaces(namespace -> {
-            namespaces.insertNamespace(namespace);
-            indexes.expiries().addNamespace(namespace);
-        });
-        expiryAccounting.schedule().adoptSlots(other.expiryAccounting.schedule());
-        namespaceCount += other.namespaceCount;
-        memoryCount += other.memoryCount;
-        logicalBytes += other.logicalBytes;
-        insertedBytes += other.insertedBytes;
-        digest += other.digest;
     }
 
     /** Refuses new readers and waits for the current ones. */
@@ -340,7 +358,7 @@ public final class MemoryStore {
         namespaces.removeNamespace(namespace);
         indexes.expiries().removeNamespace(namespace);
         Namespace.markDropped(namespace);
-        namespaces.getChanges().publishChange(namespace, /* isCreation= */ false, getAppliedIndex());
+        namespaces.getChanges().publishChange(namespace, /* isCreation= */ false);
         Totals expired = Namespace.getExpiryHeader(namespace) == NULL
                 ? Totals.ZERO
                 : expiryAccounting.removeNamespace(namespace, expirer.getSlotTimes());
@@ -353,7 +371,11 @@ public final class MemoryStore {
 
     private void logDeletion(long namespace, long idAddress, int idLength) {
         DeletionLog.appendDeletion(deletions, namespace, idAddress, idLength);
-        if (deletions.getByteCount() > MIN_DELETION_LOG_BYTES + logicalBytes / 32) {
+        if (deletions.getTailOffset() - checkedDeletionOffset < DELETION_CHECK_INTERVAL_BYTES) {
+            return;
+        }
+        checkedDeletionOffset = deletions.getTailOffset();
+        if (state.areDeletionLogsFull()) {
             deletions.discardBefore(deletions.getTailOffset());
         }
     }

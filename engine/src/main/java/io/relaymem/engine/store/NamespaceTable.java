@@ -4,25 +4,25 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.HashIndex;
 import java.util.Arrays;
-import java.util.function.LongConsumer;
 
-/** Maps names to namespaces. It is partitioned into shards, each with one lock for its table and its namespaces. */
+/** Maps the names of one partition to namespaces. It is divided into shards, each with one lock for its table and its namespaces. */
 public final class NamespaceTable {
     /** One bit of {@link #lockedShards} for each shard. */
-    public static final int SHARD_COUNT = Long.SIZE;
+    public static final int SHARD_COUNT = 8;
 
     /** Selects hash bits that {@link HashIndex} uses neither for the directory nor for the slot. */
     private static final int SHARD_HASH_SHIFT = 24;
 
     private final Shard[] shards = new Shard[SHARD_COUNT];
     private final NamespaceTree[] trees = new NamespaceTree[SHARD_COUNT];
-    private final NamespaceChanges changes = new NamespaceChanges();
+    private final NamespaceChanges changes;
     private final Allocator allocator;
     private final HashIndex names;
     private final long tables;
     private long lockedShards;
 
-    NamespaceTable(Allocator allocator, Hasher64 tableHasher) {
+    NamespaceTable(Allocator allocator, Hasher64 tableHasher, NamespaceChanges changes) {
+        this.changes = changes;
         this.allocator = allocator;
         this.names = new HashIndex(allocator, tableHasher, Namespace.NAME, Namespace::getNameLength);
         this.tables = allocator.allocateZeroed(SHARD_COUNT * HashIndex.HEADER_BYTES);
@@ -51,11 +51,16 @@ public final class NamespaceTable {
         return shards[shardIndex];
     }
 
+    /** A writer whose steps follow each other closely skips one for such a reader, which could otherwise miss every gap. */
+    public boolean hasBlockedReader() {
+        return Arrays.stream(shards).anyMatch(Shard::hasBlockedReader);
+    }
+
     public NamespaceTree getTree(int shardIndex) {
         return trees[shardIndex];
     }
 
-    Shard getShardOf(long namespace) {
+    public Shard getShardOf(long namespace) {
         return shards[Namespace.getShardIndex(namespace)];
     }
 
@@ -70,25 +75,11 @@ public final class NamespaceTable {
     long addNamespace(byte[] name, int captureId) {
         int shardIndex = getShardIndex(hashName(name));
         long namespace = Namespace.create(allocator, name, shardIndex, captureId);
-        insertNamespace(namespace);
-        return namespace;
-    }
 
-    void insertNamespace(long namespace) {
         lockShardOf(namespace);
-        trees[Namespace.getShardIndex(namespace)].addNamespace(namespace);
-        names.addItem(getTable(Namespace.getShardIndex(namespace)), namespace);
-    }
-
-    /** Passes all namespaces to {@code visitor} and frees the hash tables. This table must not be used again. */
-    void drainNamespaces(LongConsumer visitor) {
-        for (int shardIndex = 0; shardIndex < SHARD_COUNT; shardIndex++) {
-            long cursor = 0;
-            do {
-                cursor = HashIndex.visitSegment(getTable(shardIndex), cursor, visitor);
-            } while (cursor != 0);
-            names.freeTable(getTable(shardIndex));
-        }
+        trees[shardIndex].addNamespace(namespace);
+        names.addItem(getTable(shardIndex), namespace);
+        return namespace;
     }
 
     void removeNamespace(long namespace) {
@@ -121,7 +112,7 @@ public final class NamespaceTable {
         }
     }
 
-    static int getShardIndex(long nameHash) {
+    private static int getShardIndex(long nameHash) {
         return (int) (nameHash >>> SHARD_HASH_SHIFT) & (SHARD_COUNT - 1);
     }
 }

@@ -16,49 +16,51 @@ public final class RecallPrefetch {
     public static final int CAPACITY = 16;
 
     private final Prefetcher prefetcher = new Prefetcher();
+    private final MemoryStore[] stores = new MemoryStore[CAPACITY];
     private final int[] requestIndexes = new int[CAPACITY];
     private final long[] nameHashes = new long[CAPACITY];
     private final long[] idHashes = new long[CAPACITY];
     private final long[] namespaces = new long[CAPACITY];
 
     /** Follows the first {@link #CAPACITY} requests, except those whose shard the writer holds or awaits. */
-    public void prefetchRecalls(MemoryStore memories, List<RecallRequest> requests) {
-        NamespaceTable table = memories.getNamespaces();
-        long lockedShards = 0;
+    public void prefetchRecalls(EngineState state, List<RecallRequest> requests) {
         int count = 0;
         try {
             for (int index = 0; index < Math.min(requests.size(), CAPACITY); index++) {
-                long nameHash = table.hashName(requests.get(index).namespace());
-                long shardBit = 1L << NamespaceTable.getShardIndex(nameHash);
+                MemoryStore memories = state.findStore(requests.get(index).namespace());
+                long nameHash =
+                        memories.getNamespaces().hashName(requests.get(index).namespace());
                 // Waiting for a second lock could deadlock with a writer that holds several.
-                if ((lockedShards & shardBit) != 0
-                        || table.getShardByHash(nameHash).tryLockRead()) {
-                    lockedShards |= shardBit;
+                if (memories.getNamespaces().getShardByHash(nameHash).tryLockRead()) {
+                    stores[count] = memories;
                     requestIndexes[count] = index;
                     nameHashes[count++] = nameHash;
+                    if (memories.isClosed()) {
+                        return;
+                    }
                 }
             }
-            if (!memories.isClosed()) {
-                loadNamespaces(table, count);
-                loadDirectories(memories, requests, count);
-                loadIndexEntries(requests, count);
-                loadRecords(requests, count);
-            }
+            loadNamespaces(count);
+            loadDirectories(requests, count);
+            loadIndexEntries(requests, count);
+            loadRecords(requests, count);
         } finally {
-            for (; lockedShards != 0; lockedShards &= lockedShards - 1) {
-                table.getShard(Long.numberOfTrailingZeros(lockedShards)).unlockRead();
+            for (int i = 0; i < count; i++) {
+                stores[i].getNamespaces().getShardByHash(nameHashes[i]).unlockRead();
             }
         }
     }
 
     /** A hash collision can select another namespace, but only one of the same shard. */
-    private void loadNamespaces(NamespaceTable table, int count) {
+    private void loadNamespaces(int count) {
         for (int i = 0; i < count; i++) {
-            HashIndex.prefetchProbes(table.getTableByHash(nameHashes[i]), nameHashes[i], prefetcher);
+            HashIndex.prefetchProbes(
+                    stores[i].getNamespaces().getTableByHash(nameHashes[i]), nameHashes[i], prefetcher);
         }
         prefetcher.loadLines();
         for (int i = 0; i < count; i++) {
-            namespaces[i] = HashIndex.findProbableItem(table.getTableByHash(nameHashes[i]), nameHashes[i]);
+            namespaces[i] =
+                    HashIndex.findProbableItem(stores[i].getNamespaces().getTableByHash(nameHashes[i]), nameHashes[i]);
             if (namespaces[i] != NULL) {
                 Namespace.prefetchFields(namespaces[i], prefetcher);
             }
@@ -66,17 +68,17 @@ public final class RecallPrefetch {
         prefetcher.loadLines();
     }
 
-    private void loadDirectories(MemoryStore memories, List<RecallRequest> requests, int count) {
+    private void loadDirectories(List<RecallRequest> requests, int count) {
         for (int i = 0; i < count; i++) {
             RecallRequest request = requests.get(requestIndexes[i]);
             if (namespaces[i] == NULL) {
                 continue;
             }
             if (request instanceof RecallRequest.Get get) {
-                idHashes[i] = memories.hashId(get.id());
+                idHashes[i] = stores[i].hashId(get.id());
                 HashIndex.prefetchDirectory(Namespace.getIdTable(namespaces[i]), idHashes[i], prefetcher);
             } else if (usesVectorIndex(request, namespaces[i])) {
-                memories.getVectorIndex().prefetchDirectories(namespaces[i], /* includesAxis= */ true, prefetcher);
+                stores[i].getVectorIndex().prefetchDirectories(namespaces[i], /* includesAxis= */ true, prefetcher);
             } else {
                 VersionIndex.prefetchLastDescriptors(namespaces[i], prefetcher);
             }

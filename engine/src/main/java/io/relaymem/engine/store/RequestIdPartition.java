@@ -7,6 +7,7 @@ import static io.relaymem.engine.offheap.NativeMemory.getLong;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.format.Command;
+import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.offheap.Allocator;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -26,6 +27,9 @@ final class RequestIdPartition {
     private final Fingerprints fingerprints;
     private long oldestTimestampMs = Long.MAX_VALUE;
 
+    /** Snapshots and digests hold only the sum over all partitions, so this is a change since the state was loaded. */
+    private long fingerprintCount;
+
     RequestIdPartition(Allocator allocator, Hasher64 tableHasher, ResultLayout layout) {
         this.layout = layout;
         results = new IndexedLog(allocator, tableHasher, Command.REQUEST_KEY_BYTES, ResultLayout.ENTRY_BYTES);
@@ -38,8 +42,41 @@ final class RequestIdPartition {
         return List.of(results, evictedUuids.getDeferredIds(), fingerprints.getLog());
     }
 
+    void unpinLogs() {
+        getLogs().forEach(log -> log.getEntries().unpinRanges());
+    }
+
+    boolean hasGarbage() {
+        return results.getEntries().hasGarbage()
+                || evictedUuids.getDeferredIds().getEntries().hasGarbage()
+                || fingerprints.getLog().getEntries().hasGarbage();
+    }
+
+    void freeDiscardedPages(int byteCount) {
+        if (!hasGarbage()) {
+            return;
+        }
+        getLogs().forEach(log -> log.getEntries().freeDiscardedPages(byteCount));
+    }
+
     IndexedLog getResults() {
         return results;
+    }
+
+    long getFingerprintCount() {
+        return fingerprintCount;
+    }
+
+    void addFingerprintCount(long change) {
+        fingerprintCount += change;
+    }
+
+    /** Returns false if no eviction under the settings of {@code policy} can change the partition, at any time. */
+    boolean canShrink(EvictionPolicy policy) {
+        return results.getEntryCount() > 0
+                || getDeferredCount() > policy.getMinDeferredCount()
+                || (fingerprints.getLog().getEntryCount() > 0
+                        && policy.settings().fingerprintRetentionMs() != Settings.UNLIMITED_RETENTION);
     }
 
     long getDeferredCount() {

@@ -3,20 +3,29 @@ package io.relaymem.engine.store;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.format.Command;
+import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.offheap.Allocator;
-import io.relaymem.engine.offheap.ByteLog;
 import io.relaymem.engine.offheap.Prefetcher;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Every request id that has had a result, in {@link RequestIdPartition}s by hash slot. Only the writer thread changes
- * the table.
+ * Every request id that has had a result, in {@link RequestIdPartition}s by hash slot. Each is changed by the
+ * writer of its partition. All writers read the version 2 ids, so only a write that runs alone changes those.
  */
 public final class RequestIdTable implements SummarySection {
-    static final int PARTITION_COUNT = 16;
+
+    /** The partition number of the version 2 ids. */
+    public static final int VERSION_2_PARTITION = -1;
+
+    /** The most that one write adds to {@link #getFingerprintBytes()}: its own id, and the version 2 ids that it evicts. */
+    public static final int MAX_FINGERPRINT_BYTES_PER_WRITE =
+            (1 + RequestIdTable.EVICTIONS_PER_WRITE) * Fingerprints.BYTES;
+
     static final int LOGS_PER_PARTITION = 3;
 
     private static final int MEAN_INDEX_BYTES = 16;
@@ -32,23 +41,21 @@ public final class RequestIdTable implements SummarySection {
 
     private final Version2RequestIds version2Ids;
 
-    /** The partition of {@link #version2Ids}, then one for each remainder of the slot by {@link #PARTITION_COUNT}. */
-    private final RequestIdPartition[] partitions = new RequestIdPartition[1 + PARTITION_COUNT];
+    /** The partition of {@link #version2Ids}, then one for each partition of the state. */
+    private final RequestIdPartition[] partitions = new RequestIdPartition[1 + EngineState.PARTITION_COUNT];
 
     private final List<IndexedLog> logs = new ArrayList<>();
-    private int unfreedLogIndex;
-    private long resultCount;
-    private long fingerprintCount;
 
     /** The current commands applied while version 2 results exist. Each reduces the capacity for those by one. */
     private long displacedResultCount;
 
-    RequestIdTable(Allocator allocator, Hasher64 tableHasher) {
-        version2Ids = new Version2RequestIds(allocator, tableHasher);
+    /** The blocks have few sizes and leave in order, so each partition has an allocator apart from its indexes. */
+    RequestIdTable(Supplier<Allocator> allocators, Hasher64 tableHasher) {
+        version2Ids = new Version2RequestIds(allocators.get(), tableHasher);
         ResultLayout layout = new SlottedResultLayout();
         for (int i = 0; i < partitions.length; i++) {
             partitions[i] =
-                    i == 0 ? version2Ids.getPartition() : new RequestIdPartition(allocator, tableHasher, layout);
+                    i == 0 ? version2Ids.getPartition() : new RequestIdPartition(allocators.get(), tableHasher, layout);
             logs.addAll(partitions[i].getLogs());
         }
     }
@@ -61,11 +68,16 @@ public final class RequestIdTable implements SummarySection {
     }
 
     public long getFingerprintBytes() {
-        return fingerprintCount * Fingerprints.BYTES;
+        return getFingerprintCount() * Fingerprints.BYTES;
+    }
+
+    /** Returns the partition's share of {@link #getFingerprintBytes()}, from an arbitrary origin. */
+    public long getPartitionFingerprintBytes(int partition) {
+        return partitions[1 + partition].getFingerprintCount() * Fingerprints.BYTES;
     }
 
     public long getFingerprintCount() {
-        return fingerprintCount;
+        return sumPartitions(RequestIdPartition::getFingerprintCount);
     }
 
     /** Returns whether the log at {@code logIndex} of {@link #getLogs} holds results, and not evicted ids. */
@@ -83,16 +95,17 @@ public final class RequestIdTable implements SummarySection {
     }
 
     public long getResultCount() {
-        return resultCount;
+        return sumPartitions(partition -> partition.getResults().getEntryCount());
+    }
+
+    public long getPartitionResultCount(int partition) {
+        return partitions[1 + partition].getResults().getEntryCount();
     }
 
     /** Returns the size of the results and the deferred UUIDv7 ids, which are outside max-memory. */
     public long getLogicalBytes() {
-        long deferredCount = 0;
-        for (RequestIdPartition partition : partitions) {
-            deferredCount += partition.getDeferredCount();
-        }
-        return resultCount * LOGICAL_RESULT_BYTES + deferredCount * (EvictedUuids.ENTRY_BYTES + MEAN_INDEX_BYTES);
+        long deferredCount = sumPartitions(RequestIdPartition::getDeferredCount);
+        return getResultCount() * LOGICAL_RESULT_BYTES + deferredCount * (EvictedUuids.ENTRY_BYTES + MEAN_INDEX_BYTES);
     }
 
     /** Returns when the oldest result was added, or {@link Long#MAX_VALUE} if there is none. */
@@ -120,53 +133,48 @@ public final class RequestIdTable implements SummarySection {
         RequestIdPartition partition =
                 command.version() == Command.VERSION_2 ? version2Ids.getPartition() : getSlotPartition(command);
         partition.addResult(command, timestampMs, status, epoch, index, count);
-        resultCount++;
-        fingerprintCount += getFingerprintBytes(command) / Fingerprints.BYTES;
+        partition.addFingerprintCount(getFingerprintBytes(command) / Fingerprints.BYTES);
     }
 
-    /**
-     * Runs the evictions of the current command at {@code index}: in its own partition, and in one that the index
-     * selects, so that a partition without writes shrinks too. Each depends only on the entry and that partition.
-     */
-    public void evictResults(Command command, long index, EvictionPolicy policy) {
-        long capacity = policy.getPartitionCapacity();
-        evictFromPartition(getSlotPartition(command), EVICTIONS_PER_WRITE, capacity, policy);
-        evictFromPartition(partitions[1 + (int) (index % PARTITION_COUNT)], 1, capacity, policy);
-        if (version2Ids.getPartition().getResults().getEntryCount() > 0) {
+    /** Runs the evictions of a current command in its own partition. */
+    public void evictResults(Command command, EvictionPolicy policy) {
+        evictFromPartition(getSlotPartition(command), EVICTIONS_PER_WRITE, policy.getPartitionCapacity(), policy);
+    }
+
+    /** Evicts up to {@code maxCount} results without a write to {@code partition}. */
+    public void sweepPartition(int partition, int maxCount, EvictionPolicy policy) {
+        evictFromPartition(partitions[1 + partition], maxCount, policy.getPartitionCapacity(), policy);
+    }
+
+    /** Returns whether {@link #displaceVersion2Results} can have an effect under {@code settings}. */
+    public boolean canVersion2IdsShrink(Settings settings) {
+        return version2Ids.getPartition().canShrink(new EvictionPolicy(settings, 0, 0, 0));
+    }
+
+    /** Runs the evictions of a current command among the version 2 ids. */
+    public void displaceVersion2Results(EvictionPolicy policy) {
+        RequestIdPartition partition = version2Ids.getPartition();
+        if (partition.getResults().getEntryCount() > 0) {
             displacedResultCount++;
         }
+        long capacity = policy.getResultCapacity() - displacedResultCount;
         // A version 2 id did not count towards max-memory when it was written.
-        int addedCount = evictFromPartition(
-                version2Ids.getPartition(),
-                EVICTIONS_PER_WRITE,
-                policy.getResultCapacity() - displacedResultCount,
-                policy);
-        fingerprintCount += addedCount;
+        partition.addFingerprintCount(evictFromPartition(partition, EVICTIONS_PER_WRITE, capacity, policy));
     }
 
     /** Runs the evictions of a version 2 command that is no repeat. */
     public void evictVersion2Results(EvictionPolicy policy) {
-        IndexedLog results = version2Ids.getPartition().getResults();
-        long previousCount = results.getEntryCount();
         version2Ids.evictToWatermark(policy);
-        resultCount -= previousCount - results.getEntryCount();
     }
 
-    /** Ends a snapshot's access to the logs. */
-    public void unpinLogs() {
-        logs.forEach(log -> log.getEntries().unpinRanges());
-        unfreedLogIndex = 0;
+    /** Ends a snapshot's access to the logs of {@code partition}. */
+    public void unpinLogs(int partition) {
+        partitions[1 + partition].unpinLogs();
     }
 
     /** Frees up to about {@code byteCount} bytes of the entries that were evicted during a snapshot. */
-    public void freeDiscardedPages(int byteCount) {
-        for (; unfreedLogIndex < logs.size(); unfreedLogIndex++) {
-            ByteLog entries = logs.get(unfreedLogIndex).getEntries();
-            if (entries.hasDiscardedPages()) {
-                entries.freeDiscardedPages(byteCount);
-                return;
-            }
-        }
+    public void freeDiscardedPages(int partition, int byteCount) {
+        partitions[1 + partition].freeDiscardedPages(byteCount);
     }
 
     /** Builds the hash tables after the last {@link IndexedLog#restoreEntries}. It uses nothing that the memories use. */
@@ -175,7 +183,6 @@ public final class RequestIdTable implements SummarySection {
         logs.forEach(log -> log.indexRestoredEntries(prefetcher));
         for (RequestIdPartition partition : partitions) {
             partition.updateOldestTimestamp();
-            resultCount += partition.getResults().getEntryCount();
         }
     }
 
@@ -185,7 +192,8 @@ public final class RequestIdTable implements SummarySection {
         for (RequestIdPartition partition : partitions) {
             maxBytes += 1 + partition.getMaxSummaryBytes();
         }
-        ByteBuffer output = Buffers.allocate(maxBytes).putLong(fingerprintCount).putLong(displacedResultCount);
+        ByteBuffer output =
+                Buffers.allocate(maxBytes).putLong(getFingerprintCount()).putLong(displacedResultCount);
         for (int i = 0; i < partitions.length; i++) {
             if (partitions[i].getResults().getEntries().getTailOffset() > 0) {
                 partitions[i].encodeSummary(output.put((byte) i));
@@ -196,13 +204,13 @@ public final class RequestIdTable implements SummarySection {
 
     @Override
     public void restoreSection(ByteBuffer input) {
-        fingerprintCount = input.getLong();
+        partitions[0].addFingerprintCount(input.getLong());
         displacedResultCount = input.getLong();
         while (input.hasRemaining()) {
             int partitionIndex = Byte.toUnsignedInt(input.get());
             if (partitionIndex >= partitions.length) {
-                throw new IllegalArgumentException(
-                        "request id partition is " + partitionIndex + ", expected at most " + PARTITION_COUNT);
+                throw new IllegalArgumentException("request id partition is " + partitionIndex + ", expected at most "
+                        + EngineState.PARTITION_COUNT);
             }
             partitions[partitionIndex].restoreSummary(input);
         }
@@ -211,24 +219,34 @@ public final class RequestIdTable implements SummarySection {
     /** Covers everything that {@link Version2RequestIds#getDigest} does not. */
     @Override
     public long getSectionDigest() {
-        long digest = fingerprintCount + (displacedResultCount << Integer.SIZE) + partitions[0].getEvictedDigest();
+        long digest = getFingerprintCount() + (displacedResultCount << Integer.SIZE) + partitions[0].getEvictedDigest();
         for (int i = 1; i < partitions.length; i++) {
             digest += partitions[i].getResults().getDigest() + partitions[i].getEvictedDigest();
         }
         return digest;
     }
 
-    /** The remainder spreads the contiguous slot range of one cluster over all partitions. */
+    boolean hasGarbage(int partition) {
+        return partitions[1 + partition].hasGarbage();
+    }
+
     RequestIdPartition getSlotPartition(Command command) {
-        return partitions[1 + command.getSlot() % PARTITION_COUNT];
+        return partitions[1 + EngineState.getPartition(command.getSlot())];
     }
 
     /** Returns the number of results that became fingerprints. */
-    private int evictFromPartition(RequestIdPartition partition, int maxCount, long capacity, EvictionPolicy policy) {
-        long previousCount = partition.getResults().getEntryCount();
+    private static int evictFromPartition(
+            RequestIdPartition partition, int maxCount, long capacity, EvictionPolicy policy) {
         int addedCount = partition.evictResults(maxCount, capacity, policy);
-        resultCount -= previousCount - partition.getResults().getEntryCount();
-        fingerprintCount -= partition.removeExpiredFingerprints(maxCount, policy);
+        partition.addFingerprintCount(-partition.removeExpiredFingerprints(maxCount, policy));
         return addedCount;
+    }
+
+    private long sumPartitions(ToLongFunction<RequestIdPartition> value) {
+        long sum = 0;
+        for (RequestIdPartition partition : partitions) {
+            sum += value.applyAsLong(partition);
+        }
+        return sum;
     }
 }

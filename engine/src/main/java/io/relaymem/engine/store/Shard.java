@@ -1,5 +1,7 @@
 package io.relaymem.engine.store;
 
+import static io.relaymem.engine.offheap.NativeMemory.NULL;
+
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -7,12 +9,29 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The lock and the pins of the namespaces whose names hash to one partition of the {@link NamespaceTable}. */
+/** The lock and the pins of the namespaces whose names hash to one part of the {@link NamespaceTable}. */
 public final class Shard {
     private final ShardLock lock = new ShardLock();
 
     /** Pins by namespace; null if there is none. Readers change it under the read lock and this object's monitor. */
     private @Nullable Long2ObjectMap<List<Pin>> pins;
+
+    /** The namespace that a write in several steps has changed only in part, or null. The lock guards it. */
+    private long incompleteNamespace;
+
+    /** Returns whether {@code namespace} has the state of no index. Only an earlier {@link Pin} can read it then. */
+    public boolean isIncomplete(long namespace) {
+        return namespace != NULL && namespace == incompleteNamespace;
+    }
+
+    /** Requires the write lock. */
+    public void setIncompleteNamespace(long namespace) {
+        incompleteNamespace = namespace;
+    }
+
+    boolean hasBlockedReader() {
+        return lock.hasBlockedReader();
+    }
 
     public void lockRead() {
         lock.lockRead();

@@ -16,10 +16,21 @@ final class ShardLock {
     /** The number of readers, plus {@link #WRITER} while the writer holds or awaits the lock. */
     private final AtomicInteger state = new AtomicInteger();
 
+    private final AtomicInteger blockedReaderCount = new AtomicInteger();
+
     void lockRead() {
+        if (tryLockRead()) {
+            return;
+        }
+        blockedReaderCount.incrementAndGet();
         for (long attempt = 0; !tryLockRead(); attempt++) {
             backOff(attempt);
         }
+        blockedReaderCount.decrementAndGet();
+    }
+
+    boolean hasBlockedReader() {
+        return blockedReaderCount.get() > 0;
     }
 
     /** Fails if the writer holds or awaits the lock, or if another reader changes it at the same time. */

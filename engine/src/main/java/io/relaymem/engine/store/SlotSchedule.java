@@ -1,15 +1,20 @@
 package io.relaymem.engine.store;
 
+import io.relaymem.api.HashSlots;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.IndexedHeap;
 import io.relaymem.engine.offheap.PagedArray;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
 
-/** Holds the {@link ExpiryGroup}s of each hash slot, and orders groups and slots by their next expiry. */
+/** Holds the {@link ExpiryGroup}s of each hash slot of a partition, and orders groups and slots by their next expiry. */
 final class SlotSchedule {
     private static final class Slot {
         final int number;
@@ -31,6 +36,8 @@ final class SlotSchedule {
     }
 
     private final Allocator allocator;
+    private final int partition;
+    private final PartitionSignals signals;
     private final TotalsTree trees;
     private final IndexedHeap groups;
     private final Int2ObjectMap<Slot> slots = new Int2ObjectOpenHashMap<>();
@@ -41,7 +48,12 @@ final class SlotSchedule {
 
     private long nextExpiryMs = MemoryRecord.NO_EXPIRY;
 
-    SlotSchedule(Allocator allocator) {
+    /** The next expiry time of each slot, for other threads. It is null until a memory has an expiry time. */
+    private volatile @Nullable AtomicLongArray publishedTimesMs;
+
+    SlotSchedule(Allocator allocator, int partition, PartitionSignals signals) {
+        this.partition = partition;
+        this.signals = signals;
         this.allocator = allocator;
         this.trees = new TotalsTree(allocator);
         this.groups = new IndexedHeap(
@@ -58,13 +70,14 @@ final class SlotSchedule {
         return nextExpiryMs;
     }
 
-    /** Returns the slots in which something expires at or before {@code timeMs}, in ascending order. */
-    int[] findDueSlots(long timeMs) {
-        return pendingSlots.stream()
-                .takeWhile(slot -> slot.nextExpiryMs <= timeMs)
-                .mapToInt(slot -> slot.number)
-                .sorted()
-                .toArray();
+    /** Adds the slots in which something expires at or before {@code timeMs}. Any thread may call this. */
+    void collectDueSlots(long timeMs, IntList dueSlots) {
+        AtomicLongArray timesMs = publishedTimesMs;
+        for (int position = 0; timesMs != null && position < timesMs.length(); position++) {
+            if (timesMs.get(position) <= timeMs) {
+                dueSlots.add(position * EngineState.PARTITION_COUNT + partition);
+            }
+        }
     }
 
     long getShardMask(int slotNumber) {
@@ -124,13 +137,6 @@ final class SlotSchedule {
         return expired;
     }
 
-    /** Takes over the slots of {@code other}, none of which this schedule has. */
-    void adoptSlots(SlotSchedule other) {
-        slots.putAll(other.slots);
-        pendingSlots.addAll(other.pendingSlots);
-        nextExpiryMs = Math.min(nextExpiryMs, other.nextExpiryMs);
-    }
-
     private void reorderGroup(Slot slot, long group) {
         ExpiryGroup.setNextExpiryMs(group, TotalsTree.findFirstTimeMs(ExpiryGroup.getTree(group)));
         groups.updateItem(slot.groupHeap, group);
@@ -142,7 +148,20 @@ final class SlotSchedule {
                 pendingSlots.add(slot);
             }
             nextExpiryMs = pendingSlots.isEmpty() ? MemoryRecord.NO_EXPIRY : pendingSlots.first().nextExpiryMs;
+            publishTimes(slot);
         }
+    }
+
+    private void publishTimes(Slot slot) {
+        AtomicLongArray timesMs = publishedTimesMs;
+        if (timesMs == null) {
+            long[] initialTimesMs = new long[HashSlots.SLOT_COUNT / EngineState.PARTITION_COUNT];
+            Arrays.fill(initialTimesMs, MemoryRecord.NO_EXPIRY);
+            timesMs = new AtomicLongArray(initialTimesMs);
+            publishedTimesMs = timesMs;
+        }
+        timesMs.setRelease(slot.number / EngineState.PARTITION_COUNT, slot.nextExpiryMs);
+        signals.setNextExpiryMs(partition, nextExpiryMs);
     }
 
     private Slot getSlot(int number) {

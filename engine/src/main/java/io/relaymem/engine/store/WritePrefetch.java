@@ -7,14 +7,21 @@ import io.relaymem.engine.format.MemoryBody;
 import io.relaymem.engine.format.Mutation;
 import io.relaymem.engine.offheap.HashIndex;
 import io.relaymem.engine.offheap.Prefetcher;
+import java.util.List;
 
 /**
  * Follows the pointers that applying one command will follow, one level in each stage, and changes nothing. A stage
  * reads only what earlier stages queued. Of a batch, only the first operation is followed.
  */
-final class WritePrefetch {
+public final class WritePrefetch {
+    /** The lines of one stage of this many commands fit the {@link Prefetcher}, and those of all stages the L2 cache. */
+    public static final int MAX_COMMAND_COUNT = 16;
+
+    private static final Stage[] STAGES = Stage.values();
+    private static final ThreadLocal<Prefetcher> PREFETCHER = ThreadLocal.withInitial(Prefetcher::new);
+
     /** The stages, in order. They are named after what they queue on the path to the stored record. */
-    enum Stage {
+    private enum Stage {
         NAMESPACE_SLOT,
         NAMESPACE,
         DIRECTORIES,
@@ -23,7 +30,6 @@ final class WritePrefetch {
         INDEX_ENTRIES
     }
 
-    private final EngineState state;
     private final MemoryStore memories;
     private final IndexedLog results;
     private final long requestKeyHash;
@@ -37,10 +43,10 @@ final class WritePrefetch {
     private long namespace;
     private long record;
 
-    WritePrefetch(EngineState state, Command command) {
+    public WritePrefetch(EngineState state, Command command) {
         Mutation mutation = command.mutations().getFirst();
-        this.state = state;
-        memories = state.getMemories();
+
+        memories = state.getStores().get(EngineState.getPartition(command.getSlot()));
         results = state.getRequestIds().getSlotPartition(command).getResults();
         requestKeyHash = results.hashKey(command.slottedKey());
         nameHash = memories.getNamespaces().hashName(command.namespace());
@@ -50,7 +56,18 @@ final class WritePrefetch {
         insertsVector = MemoryBody.hasVector(mutation.body());
     }
 
-    void runStage(Stage stage, Prefetcher prefetcher) {
+    /** A write has a chain of about six dependent cache misses. Running each stage for all commands overlaps the chains. */
+    public static void runStages(List<WritePrefetch> prefetches) {
+        Prefetcher prefetcher = PREFETCHER.get();
+        for (Stage stage : STAGES) {
+            for (int i = 0; i < prefetches.size(); i++) {
+                prefetches.get(i).runStage(stage, prefetcher);
+            }
+            prefetcher.loadLines();
+        }
+    }
+
+    private void runStage(Stage stage, Prefetcher prefetcher) {
         if (namespace == NULL && stage.compareTo(Stage.NAMESPACE) > 0) {
             return;
         }
@@ -68,7 +85,7 @@ final class WritePrefetch {
         HashIndex.prefetchSlots(memories.getNamespaces().getTableByHash(nameHash), nameHash, prefetcher);
         HashIndex.prefetchDirectory(results.getTable(), requestKeyHash, prefetcher);
         if (insertedBodyLength > 0) {
-            MemoryRecord.prefetchCreation(state.getRecordAllocator(), insertedBodyLength, prefetcher);
+            MemoryRecord.prefetchCreation(memories.getRecordAllocator(), insertedBodyLength, prefetcher);
         }
     }
 

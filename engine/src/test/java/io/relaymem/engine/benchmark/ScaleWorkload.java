@@ -79,7 +79,10 @@ final class ScaleWorkload implements AutoCloseable {
     void expireMemories() {
         timestampMs = Integer.MAX_VALUE;
         for (int slot : engine.findDueSlots(timestampMs)) {
-            stepObserver.execute(() -> engine.applyExpiry(engine.getAppliedIndex() + 1, timestampMs, new int[] {slot}));
+            stepObserver.execute(() -> {
+                engine.submitExpiry(engine.getAppliedIndex() + 1, timestampMs, new int[] {slot});
+                engine.applyPendingEntries();
+            });
         }
         while (engine.hasGarbage()) {
             stepObserver.execute(engine::freeGarbage);
@@ -101,15 +104,13 @@ final class ScaleWorkload implements AutoCloseable {
         }
     }
 
-    /** Also applies the control entries that free the namespaces. */
+    /** Also runs the steps that free the namespaces. */
     void forgetNamespaces() {
         IntStream.range(0, namespaceCount)
                 .forEach(namespace -> applyWrite(namespace, List.of(new Operation.ForgetAll())));
-        long previousBytes;
-        do {
-            previousBytes = getStatistics().offHeapBytes();
-            stepObserver.execute(() -> engine.applyControl(engine.getAppliedIndex() + 1));
-        } while (getStatistics().offHeapBytes() != previousBytes);
+        while (engine.hasGarbage()) {
+            stepObserver.execute(engine::freeGarbage);
+        }
     }
 
     @Override
@@ -127,7 +128,6 @@ final class ScaleWorkload implements AutoCloseable {
         ByteBuffer command = ByteBuffer.wrap(WriteCodec.encode(
                 new WriteRequest(createName("user-", namespace), createName("r", index), operations)));
         stepObserver.execute(() -> {
-            engine.prefetchWrite(command, 0, command.limit());
             engine.applyWrite(1, index, timestampMs, command, 0, command.limit());
         });
     }

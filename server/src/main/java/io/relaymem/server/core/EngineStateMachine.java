@@ -9,9 +9,7 @@ import java.nio.ByteBuffer;
 /** Adapts the engine to the replica's port; neither module depends on the other. */
 public record EngineStateMachine(MemoryEngine engine) implements StateMachine {
     @Override
-    public void prefetchWrite(ByteBuffer buffer, int offset, int length) {
-        engine.prefetchWrite(buffer, offset, length);
-    }
+    public void prefetchWrite(ByteBuffer buffer, int offset, int length) {}
 
     @Override
     public WriteOutcome.Applied applyWrite(
@@ -22,7 +20,8 @@ public record EngineStateMachine(MemoryEngine engine) implements StateMachine {
 
     @Override
     public void applyExpiry(long index, long timestampMs, int[] slots) {
-        engine.applyExpiry(index, timestampMs, slots);
+        engine.submitExpiry(index, timestampMs, slots);
+        engine.applyPendingEntries();
     }
 
     @Override

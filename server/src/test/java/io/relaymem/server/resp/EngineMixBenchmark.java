@@ -120,11 +120,10 @@ final class EngineMixBenchmark {
 
     private void applyWrites(MemoryEngine engine, int[] offsets) {
         for (int i = 0; i < offsets.length - 1; i++) {
-            engine.prefetchWrite(log, offsets[i], offsets[i + 1] - offsets[i]);
+            engine.submitWrite(
+                    1, engine.getAppliedIndex() + 1 + i, 0, log, offsets[i], offsets[i + 1] - offsets[i], null);
         }
-        for (int i = 0; i < offsets.length - 1; i++) {
-            engine.applyWrite(1, engine.getAppliedIndex() + 1, 0, log, offsets[i], offsets[i + 1] - offsets[i]);
-        }
+        engine.applyPendingEntries();
     }
 
     private void executeRecall(MemoryEngine engine, RecallRequest recall) {

@@ -1,0 +1,49 @@
+package io.relaymem.engine;
+
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** What the submitting thread and the partitions' writers share. It is thread-safe. */
+final class ApplyProgress {
+    private final AtomicLong finishedCount = new AtomicLong();
+    private final Queue<List<ApplyTask>> finishedTasks = new ConcurrentLinkedQueue<>();
+
+    /** All tasks of the entries up to this index are in their partitions' queues, or finished. */
+    private volatile long publishedIndex;
+
+    private volatile boolean canVersion2IdsShrink;
+
+    long getPublishedIndex() {
+        return publishedIndex;
+    }
+
+    void publishIndex(long index) {
+        publishedIndex = index;
+    }
+
+    boolean canVersion2IdsShrink() {
+        return canVersion2IdsShrink;
+    }
+
+    void setCanVersion2IdsShrink(boolean canShrink) {
+        canVersion2IdsShrink = canShrink;
+    }
+
+    /** A partition without tasks is at the published index, so no task above that index may finish. */
+    boolean canRun(ApplyTask task) {
+        return task.index <= publishedIndex && task.requiredFinishedCount <= finishedCount.get();
+    }
+
+    void addFinishedTasks(List<ApplyTask> tasks) {
+        finishedCount.addAndGet(tasks.size());
+        finishedTasks.add(tasks);
+    }
+
+    @Nullable
+    List<ApplyTask> pollFinishedTasks() {
+        return finishedTasks.poll();
+    }
+}

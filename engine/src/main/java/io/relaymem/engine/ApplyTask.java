@@ -1,0 +1,99 @@
+package io.relaymem.engine;
+
+import io.relaymem.engine.store.EngineState;
+import io.relaymem.engine.store.MemoryStore;
+
+/**
+ * The work of one log entry in one partition. The submitting thread creates it, the partition's writer runs it, and the
+ * submitting thread then collects it. Concurrent queues order these accesses.
+ */
+abstract class ApplyTask {
+    /** What a task costs in time and heap apart from its command, as a command size. */
+    static final int OVERHEAD_BYTES = 256;
+
+    final int partition;
+    final long index;
+    final long timestampMs;
+
+    /** The index of the preceding entry, which the partition has applied while this is its first task. */
+    long previousIndex;
+
+    /** The task may run once this many tasks of all partitions have finished. */
+    long requiredFinishedCount;
+
+    /** Whether all earlier tasks finish before this one starts, and it finishes before any later one starts. */
+    boolean isSerial;
+
+    /** The changes of the bytes that count towards max-memory and of the number of request ids. */
+    long addedBytes;
+
+    long addedResultCount;
+    boolean isCollected;
+
+    ApplyTask(int partition, long index, long timestampMs) {
+        this.partition = partition;
+        this.index = index;
+        this.timestampMs = timestampMs;
+    }
+
+    /** Works for about {@code budgetBytes}, or until an indivisible change ends. Returns whether the task is finished. */
+    abstract boolean runStep(EngineState state, MemoryStore memories, int budgetBytes);
+
+    int getCommandLength() {
+        return 0;
+    }
+
+    /** Returns the size of the commands for which this task frees garbage. */
+    int getWrittenBytes() {
+        return getCommandLength();
+    }
+
+    final int getCostBytes() {
+        return OVERHEAD_BYTES + getCommandLength();
+    }
+
+    /** Expires some slots of one partition. */
+    static final class Expiry extends ApplyTask {
+        private final int[] slots;
+
+        Expiry(int partition, long index, long timestampMs, int[] slots) {
+            super(partition, index, timestampMs);
+            this.slots = slots;
+        }
+
+        @Override
+        boolean runStep(EngineState state, MemoryStore memories, int budgetBytes) {
+            memories.getExpirer().expireSlots(timestampMs, slots);
+            return true;
+        }
+    }
+
+    /** Evicts request ids and frees garbage, so that a partition without writes shrinks too. */
+    static final class Sweep extends ApplyTask {
+        /** A write at a multiple of this index sweeps all partitions, which evicts up to one result for each entry. */
+        static final int INTERVAL = 256;
+
+        /** Bounds the time for which a sweep frees garbage. */
+        static final int MAX_WRITTEN_BYTES = 128 << 10;
+
+        private final int writtenBytes;
+
+        Sweep(int partition, long index, long timestampMs, int writtenBytes) {
+            super(partition, index, timestampMs);
+            this.writtenBytes = writtenBytes;
+        }
+
+        @Override
+        int getWrittenBytes() {
+            return writtenBytes;
+        }
+
+        @Override
+        boolean runStep(EngineState state, MemoryStore memories, int budgetBytes) {
+            state.getRequestIds()
+                    .sweepPartition(
+                            partition, INTERVAL / EngineState.PARTITION_COUNT, state.createEvictionPolicy(timestampMs));
+            return true;
+        }
+    }
+}

@@ -1,0 +1,211 @@
+package io.relaymem.engine;
+
+import io.relaymem.engine.format.Command;
+import io.relaymem.engine.format.Settings;
+import io.relaymem.engine.store.EngineState;
+import io.relaymem.engine.store.Expirer;
+import io.relaymem.engine.store.MemoryRecord;
+import io.relaymem.engine.store.MemoryStore;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns log entries into tasks of the partitions, and collects their results. Only the submitting thread uses it.
+ *
+ * <p>Every result equals that of applying the entries one by one. Partitions share only the limits of the whole state and
+ * the version 2 request ids, so a write that could be refused by the former or change the latter is {@link ApplyTask#isSerial}.
+ */
+final class EntryDispatcher {
+    /** A multiple of the partition count, so that the slots of one bucket are in one partition. */
+    private static final int SLOT_BUCKET_COUNT = 2_048;
+
+    private final Partitions partitions;
+    private final EngineState state;
+    private final ApplyProgress progress;
+    private final UsageBound usage;
+
+    /** In log order. The first is not collected. */
+    private final Queue<ApplyTask> pendingTasks = new ArrayDeque<>();
+
+    private final long[] lastChangeIndexes = new long[SLOT_BUCKET_COUNT];
+    private final int[] pendingExpiryCounts = new int[EngineState.PARTITION_COUNT];
+    private long previousIndex;
+    private long submittedIndex;
+    private long lastVersion2Index;
+    private long taskCount;
+
+    /** The {@link #taskCount} that includes the last serial task. */
+    private long serialTaskCount;
+
+    private long pendingBytes;
+    private long bytesSinceSweep;
+
+    EntryDispatcher(Partitions partitions) {
+        this.partitions = partitions;
+        this.state = partitions.getState();
+        this.progress = partitions.getProgress();
+        this.usage = new UsageBound(state);
+        this.submittedIndex = state.getAppliedIndex();
+        setSettings(state.getSettings());
+    }
+
+    /** Precedes the other calls for the entry at {@code index}. */
+    void beginEntry(long index) {
+        if (index <= submittedIndex) {
+            throw new IllegalArgumentException("index " + index + " is not above the last index " + submittedIndex);
+        }
+        previousIndex = submittedIndex;
+        submittedIndex = index;
+    }
+
+    void submitWrite(long epoch, long timestampMs, UnsafeBuffer command, @Nullable Consumer<ApplyResult> callback) {
+        boolean isNewSecond = timestampMs / 1_000 != state.getLastTimestampMs() / 1_000;
+        if (Command.isVersion2(command)) {
+            lastVersion2Index = submittedIndex;
+        } else if (isNewSecond || submittedIndex % ApplyTask.Sweep.INTERVAL == 0) {
+            addSweeps(timestampMs);
+        }
+        bytesSinceSweep += command.capacity();
+        recordTimestamp(timestampMs);
+        int slot = Command.readSlot(command);
+        lastChangeIndexes[slot % SLOT_BUCKET_COUNT] = submittedIndex;
+        WriteTask task =
+                new WriteTask(EngineState.getPartition(slot), epoch, submittedIndex, timestampMs, command, callback);
+        boolean isWithinLimits = usage.reserveGrowth(task, state.getSettings());
+        boolean mayChangeVersion2Ids = lastVersion2Index > state.getAppliedIndex() || progress.canVersion2IdsShrink();
+        task.isSerial = !isWithinLimits || mayChangeVersion2Ids;
+        addTask(task);
+    }
+
+    void submitExpiry(long timestampMs, int[] slots) {
+        recordTimestamp(timestampMs);
+        for (int expiredSlot : slots) {
+            lastChangeIndexes[expiredSlot % SLOT_BUCKET_COUNT] = submittedIndex;
+        }
+        Arrays.stream(slots).map(EngineState::getPartition).distinct().forEach(partition -> {
+            int[] ownSlots = Arrays.stream(slots)
+                    .filter(slot -> EngineState.getPartition(slot) == partition)
+                    .toArray();
+            pendingExpiryCounts[partition]++;
+            addTask(new ApplyTask.Expiry(partition, submittedIndex, timestampMs, ownSlots));
+        });
+    }
+
+    /** Applies an expiry entry without slots on the calling thread. No task is pending. */
+    void deleteEarliest(long timestampMs) {
+        recordTimestamp(timestampMs);
+        var _ = partitions.runExclusively(() -> {
+            state.getStores()
+                    .forEach(memories -> memories.getNamespaces().getChanges().setChangeIndex(submittedIndex));
+            Expirer.deleteEarliest(state, timestampMs, state.getSettings().maxExpiriesPerEntry());
+            progress.publishIndex(submittedIndex);
+            state.getStores().forEach(MemoryStore::publishChanges);
+            state.getStores().forEach(MemoryStore::signalGarbage);
+            return true;
+        });
+    }
+
+    /** No task is pending. */
+    void setSettings(Settings settings) {
+        state.setSettings(settings);
+        progress.setCanVersion2IdsShrink(state.getRequestIds().canVersion2IdsShrink(settings));
+    }
+
+    /** Lets the submitted tasks run, delivers the results of the finished ones, and advances the applied index. */
+    void pollTasks() {
+        if (progress.getPublishedIndex() != submittedIndex) {
+            progress.publishIndex(submittedIndex);
+        }
+        for (List<ApplyTask> finishedTasks; (finishedTasks = progress.pollFinishedTasks()) != null; ) {
+            finishedTasks.forEach(this::collectTask);
+        }
+        while (!pendingTasks.isEmpty() && pendingTasks.element().isCollected) {
+            pendingTasks.remove();
+            pendingBytes -= ApplyTask.OVERHEAD_BYTES;
+        }
+        long appliedIndex = pendingTasks.isEmpty() ? submittedIndex : pendingTasks.element().previousIndex;
+        if (appliedIndex != state.getAppliedIndex()) {
+            state.setAppliedIndex(appliedIndex);
+        }
+    }
+
+    /** A collected task counts with its overhead until all earlier ones are collected too. */
+    long getPendingBytes() {
+        return pendingBytes;
+    }
+
+    long getLastChangeIndex(int slot) {
+        return lastChangeIndexes[slot % SLOT_BUCKET_COUNT];
+    }
+
+    long getNextExpiryMs() {
+        long nextExpiryMs = MemoryRecord.NO_EXPIRY;
+        for (int partition = 0; partition < EngineState.PARTITION_COUNT; partition++) {
+            nextExpiryMs = Math.min(nextExpiryMs, getNextExpiryMs(partition));
+        }
+        return nextExpiryMs;
+    }
+
+    /** The slots of a pending expiry task are still due, and would be proposed again and again. */
+    private long getNextExpiryMs(int partition) {
+        return pendingExpiryCounts[partition] > 0
+                ? MemoryRecord.NO_EXPIRY
+                : state.getSignals().getNextExpiryMs(partition);
+    }
+
+    int[] findDueSlots(long timestampMs) {
+        IntArrayList dueSlots = new IntArrayList();
+        for (MemoryStore memories : state.getStores()) {
+            if (getNextExpiryMs(memories.getPartition()) <= timestampMs) {
+                memories.getExpirer().collectDueSlots(timestampMs, dueSlots);
+            }
+        }
+        return dueSlots.intStream().sorted().toArray();
+    }
+
+    private void recordTimestamp(long timestampMs) {
+        // All threads read the state's other fields, so each store to it costs them a cache miss.
+        if (timestampMs != state.getLastTimestampMs()) {
+            state.setLastTimestampMs(timestampMs);
+        }
+    }
+
+    private void addSweeps(long timestampMs) {
+        int garbagePartitionCount =
+                Math.max(1, Integer.bitCount(state.getSignals().getGarbageMask()));
+        int writtenBytes = (int) Math.min(bytesSinceSweep, ApplyTask.Sweep.MAX_WRITTEN_BYTES) / garbagePartitionCount;
+        bytesSinceSweep = 0;
+        for (int partition = 0; partition < EngineState.PARTITION_COUNT; partition++) {
+            addTask(new ApplyTask.Sweep(partition, submittedIndex, timestampMs, writtenBytes));
+        }
+    }
+
+    private void addTask(ApplyTask task) {
+        task.previousIndex = previousIndex;
+        task.requiredFinishedCount = task.isSerial ? taskCount : serialTaskCount;
+        taskCount++;
+        if (task.isSerial) {
+            serialTaskCount = taskCount;
+        }
+        pendingBytes += task.getCostBytes();
+        pendingTasks.add(task);
+        partitions.getApplier(task.partition).addTask(task);
+    }
+
+    private void collectTask(ApplyTask task) {
+        task.isCollected = true;
+        pendingBytes -= task.getCommandLength();
+        usage.recordFinishedTask(task);
+        if (task instanceof WriteTask write) {
+            write.deliverResult();
+        } else if (task instanceof ApplyTask.Expiry) {
+            pendingExpiryCounts[task.partition]--;
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package io.relaymem.engine;
+
+import io.relaymem.engine.snapshot.SnapshotPlanner;
+import io.relaymem.engine.store.EngineState;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** One state and the appliers of its partitions. Any thread may call the methods. */
+final class Partitions {
+    private final EngineState state;
+    private final SnapshotPlanner snapshots;
+    private final ApplyProgress progress = new ApplyProgress();
+    private final List<PartitionApplier> appliers;
+    private volatile boolean closed;
+
+    Partitions(EngineState state, SnapshotPlanner snapshots) {
+        this.state = state;
+        this.snapshots = snapshots;
+        this.appliers = state.getStores().stream()
+                .map(memories -> new PartitionApplier(state, memories, snapshots, progress))
+                .toList();
+        progress.publishIndex(state.getAppliedIndex());
+    }
+
+    EngineState getState() {
+        return state;
+    }
+
+    SnapshotPlanner getSnapshots() {
+        return snapshots;
+    }
+
+    ApplyProgress getProgress() {
+        return progress;
+    }
+
+    PartitionApplier getApplier(int partition) {
+        return appliers.get(partition);
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    boolean hasRunnableTask() {
+        for (PartitionApplier applier : appliers) {
+            if (applier.isRunnable()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** See {@link MemoryEngine#runApplyStep}. */
+    boolean runTasks(int firstPartition, int budgetBytes) {
+        int costBytes = 0;
+        for (int i = 0; i < EngineState.PARTITION_COUNT && costBytes < budgetBytes; i++) {
+            costBytes += appliers.get((firstPartition + i) % EngineState.PARTITION_COUNT)
+                    .tryRunTasks(budgetBytes);
+        }
+        return costBytes > 0;
+    }
+
+    /** See {@link MemoryEngine#freeGarbage}. */
+    boolean freeGarbage() {
+
+        for (int mask = state.getSignals().getGarbageMask(); mask != 0; mask &= mask - 1) {
+            if (appliers.get(Integer.numberOfTrailingZeros(mask)).tryFreeGarbage()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Runs {@code action} as the writer of all partitions. */
+    <T> T runExclusively(Supplier<T> action) {
+        appliers.forEach(PartitionApplier::acquirePermit);
+        try {
+            return action.get();
+        } finally {
+            appliers.forEach(PartitionApplier::releasePermit);
+        }
+    }
+
+    /** Waits for the running steps and recalls, and frees the state. The permits are never released, so no step follows. */
+    synchronized void close() {
+        if (!closed) {
+            closed = true;
+            appliers.forEach(PartitionApplier::acquirePermit);
+            snapshots.abortSnapshot();
+            state.close();
+        }
+    }
+}

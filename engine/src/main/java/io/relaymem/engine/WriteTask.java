@@ -1,0 +1,172 @@
+package io.relaymem.engine;
+
+import io.relaymem.engine.format.Command;
+import io.relaymem.engine.store.EngineState;
+import io.relaymem.engine.store.EvictionPolicy;
+import io.relaymem.engine.store.FirstResult;
+import io.relaymem.engine.store.MemoryStore;
+import io.relaymem.engine.store.RequestIdTable;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the command of one log entry exactly once: it checks the request id, and remembers the first result. Only a
+ * serial task checks the limits of the whole state. For any other, the {@link UsageBound} has proved that they hold.
+ */
+final class WriteTask extends ApplyTask {
+    private static final long MAX_REQUEST_TIME_LEAD_MS = Duration.ofMinutes(5).toMillis();
+
+    /** A larger command can hold its shard's lock for over 0.1 ms. */
+    private static final int LARGE_COMMAND_BYTES = 32 << 10;
+
+    private final long epoch;
+    private final UnsafeBuffer encodedCommand;
+    private final @Nullable Consumer<ApplyResult> callback;
+    private boolean isDecoded;
+
+    /** Null if the entry is malformed, and once the task is finished. */
+    private @Nullable Command decodedCommand;
+
+    private @Nullable Transaction transaction;
+    private WriteStatus status = WriteStatus.OK;
+    private @Nullable ApplyResult result;
+
+    WriteTask(
+            int partition,
+            long epoch,
+            long index,
+            long timestampMs,
+            UnsafeBuffer encodedCommand,
+            @Nullable Consumer<ApplyResult> callback) {
+        super(partition, index, timestampMs);
+        this.epoch = epoch;
+        this.encodedCommand = encodedCommand;
+        this.callback = callback;
+    }
+
+    @Override
+    int getCommandLength() {
+        return encodedCommand.capacity();
+    }
+
+    boolean isDecoded() {
+        return isDecoded;
+    }
+
+    /** Returns null if the entry is malformed. */
+    @Nullable
+    Command decodeCommand(int dimension) {
+        if (!isDecoded) {
+            isDecoded = true;
+            decodedCommand = Command.decode(encodedCommand, dimension);
+        }
+        return decodedCommand;
+    }
+
+    /** Passes the result of the finished task to its callback. */
+    void deliverResult() {
+        if (callback != null) {
+            callback.accept(Objects.requireNonNull(result));
+        }
+    }
+
+    @Override
+    boolean runStep(EngineState state, MemoryStore memories, int budgetBytes) {
+        Command command = decodeCommand(state.getDimension());
+        if (command == null) {
+            // The entry is committed, so an exception would stop every replica, also after each restart.
+            result = createResult(WriteStatus.INVALID_COMMAND, 0);
+            return true;
+        }
+        boolean isLarge = getCommandLength() > LARGE_COMMAND_BYTES || command.isForgetAll();
+        if (isLarge) {
+            memories.beginLargeWrite(command.namespace());
+        }
+        result = applyCommand(state, memories, command, budgetBytes);
+        if (result == null) {
+            return false;
+        }
+        if (isLarge) {
+            memories.endLargeWrite();
+        }
+        decodedCommand = null;
+        transaction = null;
+        return true;
+    }
+
+    /** Returns null if another step must follow. */
+    private @Nullable ApplyResult applyCommand(
+            EngineState state, MemoryStore memories, Command command, int budgetBytes) {
+        int fingerprintBytes = RequestIdTable.getFingerprintBytes(command);
+        if (transaction == null) {
+            if (command.version() != Command.VERSION_2) {
+                memories.getExpirer().expireNamespace(command.namespace(), timestampMs);
+            }
+            ApplyResult earlyResult = checkRequestId(state, command);
+            if (earlyResult != null) {
+                return earlyResult;
+            }
+            transaction = new Transaction(state, memories, command, index, timestampMs);
+            status = transaction.execute(
+                    command.mutations(), byteCount -> canAddBytes(state, byteCount + fingerprintBytes));
+        }
+        if (!transaction.runStep(budgetBytes)) {
+            return null;
+        }
+        boolean isUnchanged = status != WriteStatus.OK || transaction.getCount() == 0;
+        if (isUnchanged && !canAddBytes(state, fingerprintBytes)) {
+            return createResult(WriteStatus.MEMORY_FULL, 0);
+        }
+        if (status != WriteStatus.MEMORY_FULL) {
+            state.getRequestIds()
+                    .addResult(command, timestampMs, status.getCode(), epoch, index, transaction.getCount());
+        }
+        return createResult(status, transaction.getCount());
+    }
+
+    /** Runs the command's evictions. Returns the result of a repeat or a refusal, or null for a new request. */
+    private @Nullable ApplyResult checkRequestId(EngineState state, Command command) {
+        RequestIdTable requestIds = state.getRequestIds();
+        EvictionPolicy policy = state.createEvictionPolicy(timestampMs);
+        FirstResult first = requestIds.findResult(command);
+        if (command.version() != Command.VERSION_2) {
+            requestIds.evictResults(command, policy);
+            if (isSerial) {
+                requestIds.displaceVersion2Results(policy);
+            }
+        } else if (first == null) {
+            requestIds.evictVersion2Results(policy);
+        }
+        if (first != null) {
+            return first.hasSameContent()
+                    ? new ApplyResult(first.status(), first.epoch(), first.index(), first.count())
+                    : createResult(WriteStatus.REQUEST_ID_CONFLICT, 0);
+        }
+        if (requestIds.mayBeEvicted(command, policy)) {
+            return createResult(WriteStatus.REQUEST_ID_EXPIRED, computeAgeSeconds(command, policy.wallClockMs()));
+        }
+        if (command.requestTimeMs()
+                > state.getWallOffset().toLatestWallClockMs(timestampMs) + MAX_REQUEST_TIME_LEAD_MS) {
+            return createResult(WriteStatus.REQUEST_ID_IN_FUTURE, 0);
+        }
+        boolean isTableFull =
+                isSerial && requestIds.getResultCount() >= state.getSettings().maxRequestIdCount();
+        return isTableFull ? createResult(WriteStatus.OVERLOADED, 0) : null;
+    }
+
+    private boolean canAddBytes(EngineState state, long byteCount) {
+        return !isSerial || state.canAddBytes(byteCount);
+    }
+
+    private ApplyResult createResult(WriteStatus resultStatus, int count) {
+        return new ApplyResult(resultStatus.getCode(), epoch, index, count);
+    }
+
+    private static int computeAgeSeconds(Command command, long wallClockMs) {
+        long ageMs = command.requestTimeMs() == Command.NO_REQUEST_TIME ? 0 : wallClockMs - command.requestTimeMs();
+        return Math.clamp(Duration.ofMillis(ageMs).toSeconds(), 0, Integer.MAX_VALUE);
+    }
+}

@@ -1,0 +1,104 @@
+package io.relaymem.engine.query;
+
+import static io.relaymem.engine.offheap.NativeMemory.NULL;
+
+import io.relaymem.api.filter.Filter;
+import io.relaymem.engine.offheap.Prefetcher;
+import io.relaymem.engine.store.Expiry;
+import io.relaymem.engine.store.MemoryRecord;
+import io.relaymem.engine.store.MemoryStore;
+import io.relaymem.engine.store.Shard;
+import io.relaymem.engine.store.Tags;
+import io.relaymem.engine.store.VersionIndex;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/**
+ * Forgets the memories of a namespace that satisfy a filter, in bounded steps of its partition's writer. It first collects
+ * them, without a lock, and then deletes them. Nothing else changes the partition between two steps.
+ */
+public final class FilteredDeletion {
+    // A step's budget is in bytes of commands. These are the sizes of commands that take as long to apply.
+    private static final int TEST_COST_BYTES = 32;
+    private static final int DELETION_COST_BYTES = 256;
+
+    /** Parsing or hashing this many bytes of a record takes as long as applying one byte of a command. */
+    private static final int RECORD_BYTES_PER_COST_BYTE = 8;
+
+    private static final int PREFETCHED_RECORD_COUNT = 32;
+
+    private final MemoryStore memories;
+    private final long namespace;
+    private final RecordFilter filter;
+    private final int signature;
+    private final int memoryCount;
+    private final Prefetcher prefetcher = new Prefetcher();
+    private final LongArrayList candidates = new LongArrayList();
+    private final LongArrayList matches = new LongArrayList();
+    private long position;
+    private int deletedCount;
+
+    public FilteredDeletion(MemoryStore memories, long namespace, Filter filter) {
+        this.memories = memories;
+        this.namespace = namespace;
+        this.filter = new RecordFilter(filter);
+        this.signature = Tags.computeSignature(filter.allTags());
+        this.memoryCount = memories.countMemories(namespace);
+        this.position = VersionIndex.getLastPosition(namespace);
+    }
+
+    public int getMatchCount() {
+        return matches.size();
+    }
+
+    /** Works for about {@code budgetBytes}, and returns whether the deletion is complete. */
+    public boolean runStep(int budgetBytes) {
+        long remainingBytes = budgetBytes;
+        while (position != VersionIndex.NO_POSITION) {
+            if (remainingBytes <= 0) {
+                return false;
+            }
+            remainingBytes -= collectMatches();
+        }
+        if (matches.size() == memoryCount) {
+            memories.deleteNamespace(namespace);
+            return true;
+        }
+        return matches.isEmpty() || deleteMatches(budgetBytes);
+    }
+
+    /** Tests the next few records, and returns the cost. */
+    private long collectMatches() {
+        candidates.clear();
+        position = VersionIndex.collectBackwards(namespace, position, signature, PREFETCHED_RECORD_COUNT, candidates);
+        MemoryRecord.prefetchReplyFields(candidates, prefetcher);
+        long expiryTimeMs = memories.getExpiryTimeMs(namespace);
+        long costBytes = TEST_COST_BYTES;
+        for (int i = 0; i < candidates.size(); i++) {
+            long record = candidates.getLong(i);
+            if (!Expiry.isRecordExpired(record, expiryTimeMs) && filter.matchesRecord(record)) {
+                matches.add(record);
+            }
+            costBytes += TEST_COST_BYTES + MemoryRecord.getLogicalBytes(record) / RECORD_BYTES_PER_COST_BYTE;
+        }
+        return costBytes;
+    }
+
+    private boolean deleteMatches(int budgetBytes) {
+        Shard shard = memories.getNamespaces().getShardOf(namespace);
+        if (memories.getNamespaces().hasBlockedReader()) {
+            return false;
+        }
+        for (long costBytes = 0; costBytes < budgetBytes && deletedCount < matches.size(); deletedCount++) {
+            long record = matches.getLong(deletedCount);
+            costBytes += DELETION_COST_BYTES + MemoryRecord.getLogicalBytes(record) / RECORD_BYTES_PER_COST_BYTE;
+            memories.deleteRecord(namespace, record);
+        }
+        if (deletedCount < matches.size()) {
+            shard.setIncompleteNamespace(namespace);
+            return false;
+        }
+        shard.setIncompleteNamespace(NULL);
+        memories.finishChanges(namespace);
+        return true;
+    }
+}

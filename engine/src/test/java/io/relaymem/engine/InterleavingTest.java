@@ -1,0 +1,168 @@
+package io.relaymem.engine;
+
+import static io.relaymem.engine.Requests.toBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.relaymem.api.HashSlots;
+import io.relaymem.api.Operation;
+import io.relaymem.api.RecallRequest;
+import io.relaymem.api.parse.JsonRequestParser;
+import io.relaymem.engine.store.EngineState;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Interleaves the steps of the partitions and of recalls on one thread, so that each failure can be repeated. */
+final class InterleavingTest {
+    private static final int ENTRY_COUNT = 1_200;
+
+    @ParameterizedTest(name = "seed {0}, {1} namespaces, {2} ids, max-memory {3}, mass expiry {4}")
+    @CsvSource({
+        "1, 40, 3, 100000000, false",
+        "2, 60, 1, 100000000, true",
+        "3, 30, 8, 12000, false",
+        "4, 9, 200, 60000, true"
+    })
+    void resultsAndDigestsEqualThoseOfSequentialApplying(
+            long seed, int namespaceCount, int idCount, long maxMemoryBytes, boolean hasMassExpiry) {
+        SplittableRandom random = new SplittableRandom(seed);
+        RequestGenerator generator = new RequestGenerator(random, 2, namespaceCount, idCount);
+        if (hasMassExpiry) {
+            generator.enableMassExpiry();
+        }
+        EngineOptions options = EngineOptions.of(2, maxMemoryBytes).withHashSeed(seed);
+        ReferenceHistory history = new ReferenceHistory(options, generator, ENTRY_COUNT);
+        try (MemoryEngine engine = new MemoryEngine(options)) {
+            for (int index = 1; index <= ENTRY_COUNT; index++) {
+                history.submitEntry(engine, index);
+                for (int count = random.nextInt(4); count > 0; count--) {
+                    runRandomStep(engine, random);
+                }
+                RecallRequest request = generator.nextRecall();
+                RecallResult result = new RecallResult() {
+                    @Override
+                    public void checkDeadline() {
+                        if (random.nextInt(50) == 0) {
+                            runRandomStep(engine, random);
+                        }
+                    }
+                };
+                if (result.tryRecall(engine, request)) {
+                    history.checkRecall(request, result);
+                }
+                if (index % 200 == 0) {
+                    engine.applyPendingEntries();
+                    history.checkIdleEngine(engine, index);
+                }
+            }
+        }
+    }
+
+    @Test
+    void limitOfRequestIdsRefusesTheLastWritesInLogOrder() {
+        try (MemoryEngine engine =
+                new MemoryEngine(EngineDriver.createOptions(2).withMaxRequestIdCount(20))) {
+            List<ApplyResult> results = new ArrayList<>();
+            for (int index = 1; index <= 40; index++) {
+                submitWrite(engine, index, "n" + index, Requests.createForget("a"), results);
+            }
+            engine.applyPendingEntries();
+            assertThat(results)
+                    .hasSize(40)
+                    .allMatch(result -> (result.status() == WriteStatus.OVERLOADED.getCode()) == (result.index() > 20));
+        }
+    }
+
+    @Test
+    void slotOfPendingExpiryIsNotDueAgain() {
+        try (EngineDriver driver = new EngineDriver(EngineDriver.createOptions(2))) {
+            driver.applyOperations(
+                    "n",
+                    new Operation.Remember(
+                            toBytes("a"), toBytes("text"), List.of(), null, null, 1, Operation.ANY_VERSION));
+            int[] slots = driver.engine.findDueSlots(++driver.nowMs);
+            assertThat(slots).hasSize(1);
+            driver.engine.submitExpiry(2, driver.nowMs, slots);
+            assertThat(driver.engine.findDueSlots(driver.nowMs)).isEmpty();
+        }
+    }
+
+    @Test
+    void longForgetByFilterDelaysNoOtherPartitionAndIsNeverVisibleInPart() {
+        try (EngineDriver driver = new EngineDriver(EngineDriver.createOptions(2))) {
+            MemoryEngine engine = driver.engine;
+            int partition = EngineState.computePartition(toBytes("large"));
+            String neighbor = findNamespace(partition);
+            String other = findNamespace((partition + 1) % EngineState.PARTITION_COUNT);
+            driver.applyOperations(neighbor, Requests.createRemember("a", "text", null));
+            driver.applyOperations(
+                    "large",
+                    IntStream.range(0, 1_000)
+                            .mapToObj(id -> Requests.createRemember("m" + id, "text", null, "t" + id % 2))
+                            .toArray(Operation[]::new));
+            List<ApplyResult> results = new ArrayList<>();
+            submitWrite(
+                    engine,
+                    3,
+                    "large",
+                    new Operation.ForgetMatching(
+                            JsonRequestParser.parseFilter(toBytes("{\"tags\":{\"all\":[\"t0\"]}}"))),
+                    results);
+            submitWrite(engine, 4, other, Requests.createRemember("a", "text", null), results);
+            while (engine.getStatistics().memoryCount() > 900) {
+                engine.runApplyStep(EngineState.computePartition(toBytes(other)), 1_000);
+                engine.pollEntries();
+            }
+
+            assertThat(results).extracting(ApplyResult::index).containsExactly(4L);
+            assertThat(engine.getAppliedIndex()).isEqualTo(2);
+            assertThat(engine.getAppliedIndex(HashSlots.computeSlot(toBytes(other))))
+                    .isEqualTo(4);
+            assertThat(driver.recall(Requests.createGet(neighbor, "a")).memories)
+                    .hasSize(1);
+            assertThat(engine.isExpensive(Requests.createGet("large", "m1"))).isTrue();
+            assertThatThrownBy(() -> driver.recall(Requests.createGet("large", "m1")))
+                    .hasMessageContaining("forget by filter");
+
+            engine.applyPendingEntries();
+            assertThat(results.getLast().count()).isEqualTo(500);
+            assertThat(driver.listAll("large", 1_000)).hasSize(500);
+            assertThat(engine.isExpensive(Requests.createGet("large", "m1"))).isFalse();
+        }
+    }
+
+    private static String findNamespace(int partition) {
+        return IntStream.iterate(0, number -> number + 1)
+                .mapToObj(number -> "n" + number)
+                .filter(name -> EngineState.computePartition(toBytes(name)) == partition)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static void submitWrite(
+            MemoryEngine engine, int index, String namespace, Operation operation, List<ApplyResult> results) {
+        byte[] command = WriteCodec.encode(Requests.createWrite(namespace, "r" + index, operation));
+        engine.submitWrite(
+                EngineDriver.EPOCH,
+                index,
+                EngineDriver.START_MS,
+                ByteBuffer.wrap(command),
+                0,
+                command.length,
+                results::add);
+    }
+
+    private static void runRandomStep(MemoryEngine engine, SplittableRandom random) {
+        switch (random.nextInt(6)) {
+            case 0 -> engine.pollEntries();
+            case 1 -> engine.freeGarbage();
+            default -> engine.runApplyStep(random.nextInt(EngineState.PARTITION_COUNT), 1 << random.nextInt(11));
+        }
+    }
+}
