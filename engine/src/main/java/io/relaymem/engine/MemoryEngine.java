@@ -7,7 +7,6 @@ import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.snapshot.SnapshotLoader;
 import io.relaymem.engine.snapshot.SnapshotPlanner;
 import io.relaymem.engine.store.EngineState;
-import io.relaymem.engine.store.RecallPrefetch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * EngineRestore#finish} and {@link #close} may run on another thread while nothing is submitted.
  */
 public final class MemoryEngine implements AutoCloseable {
-    public static final int MAX_PREFETCHED_RECALLS = RecallPrefetch.CAPACITY;
 
     /** A budget for {@link #runApplyStep} that takes about 0.1 ms. */
     public static final int STEP_BYTES = 32 << 10;
@@ -217,14 +215,6 @@ public final class MemoryEngine implements AutoCloseable {
      */
     public void recall(RecallRequest request, RecallSink sink) {
         RecallExecutor.getForCurrentThread().executeRecall(partitions, request, sink);
-    }
-
-    /**
-     * Announces recalls that the calling thread is about to run. This is optional and changes no result. Up to {@link
-     * #MAX_PREFETCHED_RECALLS} recalls then share their waits for memory.
-     */
-    public void prefetchRecalls(List<RecallRequest> requests) {
-        RecallExecutor.getForCurrentThread().prefetchRecalls(getState(), requests);
     }
 
     /** Returns whether the recall may scan for so long that it should not run on a thread that serves other requests. */

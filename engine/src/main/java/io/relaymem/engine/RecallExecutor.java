@@ -17,10 +17,8 @@ import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.NamespaceTable;
 import io.relaymem.engine.store.Pin;
-import io.relaymem.engine.store.RecallPrefetch;
 import io.relaymem.engine.store.Shard;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -46,7 +44,7 @@ final class RecallExecutor {
     private final GetScan getScan = new GetScan();
     private final ListScan listScan = new ListScan();
     private final SearchScan searchScan = new SearchScan();
-    private final RecallPrefetch prefetch = new RecallPrefetch();
+
     private final MemoryView view = new MemoryView();
 
     static RecallExecutor getForCurrentThread() {
@@ -85,10 +83,6 @@ final class RecallExecutor {
         } finally {
             shard.unlockRead();
         }
-    }
-
-    void prefetchRecalls(EngineState state, List<RecallRequest> requests) {
-        prefetch.prefetchRecalls(state, requests);
     }
 
     void executeRecall(Partitions partitions, RecallRequest request, RecallSink sink) {

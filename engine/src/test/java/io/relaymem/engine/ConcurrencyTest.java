@@ -65,9 +65,6 @@ final class ConcurrencyTest {
             for (Future<List<Observation>> reader : readers) {
                 reader.get().forEach(observation -> history.checkRecall(observation.request(), observation.result()));
             }
-            // A prefetch that read the unmapped memory would crash the JVM.
-            driver.engine.close();
-            driver.engine.prefetchRecalls(List.of(generators.apply(1).nextRecall()));
         }
     }
 
@@ -104,20 +101,19 @@ final class ConcurrencyTest {
         return snapshots;
     }
 
-    /** Prefetches until there is a new index before each recall, which spreads the recalls over the writes. */
+    /** Waits until there is a new index before each recall, which spreads the recalls over the writes. */
     private List<Observation> runRecalls(EngineDriver driver, RequestGenerator generator) {
         List<Observation> observations = new ArrayList<>();
-        List<RecallRequest> batch = new ArrayList<>();
+
         do {
             RecallRequest request = generator.nextRecall();
-            batch.addFirst(request);
-            driver.engine.prefetchRecalls(batch);
+
             RecallResult result = new RecallResult();
             if (result.tryRecall(driver.engine, request)) {
                 observations.add(new Observation(request, result));
             }
-            while (!isWriterDone && driver.engine.getAppliedIndex() == result.index) {
-                driver.engine.prefetchRecalls(batch);
+            while (!isWriterDone && driver.engine.getAppliedIndex() <= result.index) {
+                Thread.yield();
             }
         } while (!isWriterDone && observations.size() < MAX_RECALLS_PER_READER);
         return observations;

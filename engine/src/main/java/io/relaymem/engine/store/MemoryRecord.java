@@ -227,11 +227,6 @@ public final class MemoryRecord {
         prefetcher.loadLines();
     }
 
-    /** Queues the header, id and tags of a record, and a short text. */
-    static void prefetchStart(long record, Prefetcher prefetcher) {
-        prefetcher.addRange(record, TYPICAL_RECORD_BYTES / 2);
-    }
-
     /** Loads whole records, or the start of large ones. */
     public static void prefetchRecords(LongArrayList records, Prefetcher prefetcher) {
         long[] elements = records.elements();

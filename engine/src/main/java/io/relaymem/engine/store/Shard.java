@@ -37,10 +37,6 @@ public final class Shard {
         lock.lockRead();
     }
 
-    boolean tryLockRead() {
-        return lock.tryLockRead();
-    }
-
     public void unlockRead() {
         lock.unlockRead();
     }

@@ -34,7 +34,7 @@ final class ShardLock {
     }
 
     /** Fails if the writer holds or awaits the lock, or if another reader changes it at the same time. */
-    boolean tryLockRead() {
+    private boolean tryLockRead() {
         int current = state.get();
         return current >= 0 && state.compareAndSet(current, current + 1);
     }

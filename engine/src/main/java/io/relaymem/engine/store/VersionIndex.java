@@ -146,12 +146,6 @@ public final class VersionIndex {
         }
     }
 
-    /** Queues what {@link #prefetchBackwards} reads at the last position of a namespace that is not empty. */
-    static void prefetchLastDescriptors(long namespace, Prefetcher prefetcher) {
-        int pageCount = Math.min(getPageCount(namespace), PREFETCHED_PAGE_COUNT);
-        prefetcher.addRange(getPage(namespace, getPageCount(namespace) - pageCount), pageCount * DESCRIPTOR_BYTES);
-    }
-
     /** Queues the page descriptors of a namespace that is not empty. */
     static void prefetchDirectory(long namespace, Prefetcher prefetcher) {
         prefetcher.addRange(getPage(namespace, 0), getPageCount(namespace) * DESCRIPTOR_BYTES);

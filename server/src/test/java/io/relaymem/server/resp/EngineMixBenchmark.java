@@ -1,6 +1,5 @@
 package io.relaymem.server.resp;
 
-import com.google.common.collect.Lists;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.engine.EngineOptions;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /**
@@ -88,22 +86,10 @@ final class EngineMixBenchmark {
             long startNanos = System.nanoTime();
             applyWrites(engines[node], offsets);
             recordSample("Write", System.nanoTime() - startNanos, WRITES_PER_ROUND);
-            for (List<RecallRequest> recalls :
-                    Lists.partition(recallsByNode.getOrDefault(node, List.of()), MemoryEngine.MAX_PREFETCHED_RECALLS)) {
-                executeRecalls(engines[node], recalls);
+            for (RecallRequest recall : recallsByNode.getOrDefault(node, List.of())) {
+                executeRecall(engines[node], recall);
             }
         }
-    }
-
-    /** Prefetches for half of the batches, so that both variants see the same noise. */
-    private void executeRecalls(MemoryEngine engine, List<RecallRequest> recalls) {
-        boolean prefetches = ThreadLocalRandom.current().nextBoolean();
-        long startNanos = System.nanoTime();
-        if (prefetches) {
-            engine.prefetchRecalls(recalls);
-        }
-        recalls.forEach(recall -> executeRecall(engine, recall));
-        recordSample(prefetches ? "PrefetchedRecall" : "Recall", System.nanoTime() - startNanos, recalls.size());
     }
 
     /** Returns the commands' offsets in the log, and the end of the last. */
