@@ -2,6 +2,8 @@ package io.relaymem.consensus;
 
 import io.relaymem.consensus.apply.Applier;
 import io.relaymem.consensus.apply.BackgroundFreeing;
+import io.relaymem.consensus.apply.IdleActions;
+import io.relaymem.consensus.apply.SlotReads;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.election.Election;
@@ -79,6 +81,7 @@ public final class Replica {
     private final SettingsRequests settingsRequests;
     private final Rejoin rejoin;
     private final Applier applier;
+    private final SlotReads slotReads;
     private final BackgroundFreeing freeing;
     private final ReadBarrier reads;
     private final ViewPublisher views;
@@ -97,7 +100,8 @@ public final class Replica {
         peers = new PeerTable(state);
         writes = new WriteRouter(state, peers, this::getLeader);
         wallOffsets = new WallOffsetProposer(state, peers.getClock(), this::getLeader);
-        snapshots = new Snapshots(state, peers, recovered.getSnapshot(), writes::onSnapshotInstalled);
+        IdleActions idleActions = new IdleActions(ports.stateMachine(), state.getApplied());
+        snapshots = new Snapshots(state, peers, recovered.getSnapshot(), writes::onSnapshotInstalled, idleActions);
         legacyLeader = new Leader(state, peers, Layer.LEGACY, snapshots::getLatest);
         raftLeader = new Leader(state, peers, Layer.RAFT, snapshots::getLatest);
         StepDuration stepDuration = new StepDuration(
@@ -118,7 +122,8 @@ public final class Replica {
         diskGenerations = new DiskGenerationTracker(state, this::discardReplies, reads::refuseWaitingReads);
         forks = new ForkDetector(state);
         rejoin = new Rejoin(state, controlRequests, diskGenerations);
-        applier = new Applier(state, writes, rejoin, digests, migrationRequests, settingsRequests);
+        applier = new Applier(state, writes, rejoin, digests, migrationRequests, settingsRequests, idleActions);
+        slotReads = new SlotReads(state, snapshots::isLoading);
         views = new ViewPublisher(state, peers, this::getLeader, snapshots);
         replacements = new Replacements(state, peers, this::onPeerReplaced);
         transfers = new LeadershipTransfers(state, peers, this::transferLeadership);
@@ -224,7 +229,7 @@ public final class Replica {
     }
 
     public void submitRead(ReadSubmission read) {
-        reads.submit(read);
+        reads.submit(slotReads.wrapRead(read));
     }
 
     public void requestMigration(MigrationStep step, Consumer<MigrationOutcome> callback) {
@@ -310,6 +315,7 @@ public final class Replica {
      */
     public long poll() {
         boolean hasApplyBacklog = !snapshots.isLoading() && applier.applyBatch();
+        slotReads.allowAppliedReads();
         long nowNanos = context.getNowNanos();
         peers.sendReportIfDue(nowNanos);
         peers.getClock()
@@ -410,6 +416,7 @@ public final class Replica {
         snapshots.runTimers(nowNanos);
         writes.expireWrites(views.getView(), nowNanos);
         reads.expireReads(nowNanos);
+        slotReads.expireReads(nowNanos);
     }
 
     /**

@@ -140,6 +140,10 @@ final class EntryDispatcher {
         return pendingBytes;
     }
 
+    long getSubmittedIndex() {
+        return submittedIndex;
+    }
+
     long getLastChangeIndex(int slot) {
         return lastChangeIndexes[slot % SLOT_BUCKET_COUNT];
     }

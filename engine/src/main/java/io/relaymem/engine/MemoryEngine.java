@@ -84,9 +84,14 @@ public final class MemoryEngine implements AutoCloseable {
         return partitions.runTasks(firstPartition, budgetBytes);
     }
 
-    /** Returns whether {@link #runApplyStep} has work. Any thread may call this. */
-    public boolean hasRunnableEntry() {
-        return partitions.hasRunnableTask();
+    /** Returns in how many partitions {@link #runApplyStep} has work. Any thread may call this. */
+    public int countRunnablePartitions() {
+        return partitions.countRunnablePartitions();
+    }
+
+    /** Returns the index of the last submitted entry, which no partition's applied index exceeds. */
+    public long getSubmittedIndex() {
+        return dispatcher.getSubmittedIndex();
     }
 
     /** Returns the size of the submitted entries that {@link #pollEntries} has not found applied, with an overhead for each. */

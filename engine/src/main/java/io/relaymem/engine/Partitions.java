@@ -42,13 +42,12 @@ final class Partitions {
         return closed;
     }
 
-    boolean hasRunnableTask() {
+    int countRunnablePartitions() {
+        int count = 0;
         for (PartitionApplier applier : appliers) {
-            if (applier.isRunnable()) {
-                return true;
-            }
+            count += applier.isRunnable() ? 1 : 0;
         }
-        return false;
+        return count;
     }
 
     /** See {@link MemoryEngine#runApplyStep}. */

@@ -7,10 +7,12 @@ import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.port.Transport;
 import io.relaymem.engine.EngineOptions;
+import io.relaymem.engine.MemoryEngine;
 import io.relaymem.server.clock.SystemClock;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeSettings;
+import io.relaymem.server.core.ApplyThreads;
 import io.relaymem.server.core.NodeCore;
 import io.relaymem.server.core.NodeCoreConfig;
 import io.relaymem.server.core.NodePorts;
@@ -24,9 +26,11 @@ import io.relaymem.storage.StorageExecutors;
 import io.relaymem.storage.StorageListener;
 import io.relaymem.storage.file.LocalDisk;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,11 +44,15 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
     private final WorkerPool housekeepingThread;
     private final WorkerPool snapshotThread;
     private final WorkerPool allocationThread;
+    private final List<WorkerPool> applyThreads;
     private volatile String loadProgress = "opening the data directory";
 
-    CoreEnvironment(EventCounters events, Consumer<Throwable> fatalErrorHandler) {
+    CoreEnvironment(int applyThreadCount, EventCounters events, Consumer<Throwable> fatalErrorHandler) {
         this.events = events;
         this.fatalErrorHandler = fatalErrorHandler;
+        applyThreads = IntStream.range(0, applyThreadCount)
+                .mapToObj(_ -> new WorkerPool("apply", 1, fatalErrorHandler))
+                .toList();
         walThread = new WorkerPool("wal", 1, fatalErrorHandler);
         housekeepingThread = new WorkerPool("housekeeping", 1, fatalErrorHandler);
         snapshotThread = new WorkerPool("snapshot", 1, fatalErrorHandler);
@@ -64,6 +72,7 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
                         new LocalDisk(),
                         new BufferPreallocator(LogLimits.DEFAULT.chunkBytes(), allocationThread),
                         executors,
+                        new ApplyThreads(applyThreads, MemoryEngine.STEP_BYTES),
                         this,
                         this,
                         StateMachineHook.NONE));
@@ -78,9 +87,13 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
         return loadProgress;
     }
 
-    /** Returns whether all storage threads stopped in time. */
+    /** Returns whether all threads stopped in time. */
     boolean stop() {
-        return walThread.stop() && snapshotThread.stop() && housekeepingThread.stop() && allocationThread.stop();
+        return applyThreads.stream().allMatch(WorkerPool::stop)
+                && walThread.stop()
+                && snapshotThread.stop()
+                && housekeepingThread.stop()
+                && allocationThread.stop();
     }
 
     @Override

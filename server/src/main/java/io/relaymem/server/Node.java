@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import io.netty.channel.Channel;
 import io.relaymem.api.Futures;
 import io.relaymem.consensus.port.ReplicaListener;
+import io.relaymem.engine.MemoryEngine;
 import io.relaymem.server.config.ConfigFileWatcher;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
@@ -56,6 +57,8 @@ public final class Node implements AutoCloseable {
     private final RequestWarmup requestWarmup;
 
     private volatile @Nullable FleetRouter fleet;
+    private long reportedSubmittedIndex;
+    private long reportedPendingBytes;
 
     /** Creates a node. After a call to {@code onFatalError}, from any thread, the node must not continue. */
     public Node(NodeConfig config, Consumer<Throwable> onFatalError) {
@@ -187,14 +190,23 @@ public final class Node implements AutoCloseable {
         RequestProcessor local = processors.getFirst();
         local.flushSubmissions();
         long waitNanos = host.poll();
-        long appliedIndex = host.isLoaded() ? host.getEngine().getAppliedIndex() : 0;
+        if (host.isLoaded()) {
+            reportApplyProgress(host.getEngine());
+        }
         // In reverse, so that the other loops get their work before this one starts on its own.
         for (int index = processors.size() - 1; index >= 0; index--) {
             processors.get(index).flushCompletions();
-            processors.get(index).onApplied(appliedIndex);
         }
         return local.processRequests(
                 waitNanos == 0 ? REDUCED_TIME_SLICE_NANOS : RequestProcessor.RECALL_TIME_SLICE_NANOS, waitNanos);
+    }
+
+    private void reportApplyProgress(MemoryEngine engine) {
+        if (engine.getSubmittedIndex() != reportedSubmittedIndex || engine.getPendingBytes() != reportedPendingBytes) {
+            reportedSubmittedIndex = engine.getSubmittedIndex();
+            reportedPendingBytes = engine.getPendingBytes();
+            processors.forEach(processor -> processor.onApplied(reportedSubmittedIndex));
+        }
     }
 
     private List<IoLoop> getClientLoops() {

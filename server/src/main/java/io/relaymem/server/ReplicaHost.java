@@ -94,7 +94,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
         this.config = config;
         this.loop = loop;
         transport = new PeerTransport(config, loop, this);
-        environment = new CoreEnvironment(events, onFatalError);
+        environment = new CoreEnvironment(config.settings().countApplyThreads(), events, onFatalError);
         probeReports = new NodeReports(
                 config.clusterId(),
                 config.nodeId(),

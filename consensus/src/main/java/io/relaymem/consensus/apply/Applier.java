@@ -3,7 +3,6 @@ package io.relaymem.consensus.apply;
 import io.relaymem.consensus.handoff.DigestTable;
 import io.relaymem.consensus.handoff.MigrationRequests;
 import io.relaymem.consensus.log.Entry;
-import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.ExpirySlots;
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
@@ -18,11 +17,13 @@ import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.write.WriteRouter;
 import org.jspecify.annotations.Nullable;
 
-/** Feeds the one committed history to the state machine: the legacy entries through F, then Raft's from the fence on. */
+/**
+ * Feeds the one committed history to the state machine: the legacy entries through F, then Raft's from the fence on. For
+ * the protocol, an entry is applied once it is submitted, because its effect is then decided.
+ */
 public final class Applier {
     private static final long TIME_SLICE_NANOS = 1_000_000;
     private static final int ENTRIES_PER_CLOCK_READ = 8;
-    private static final int PREFETCHED_ENTRY_COUNT = 16;
 
     private final ReplicaState state;
     private final StateMachine stateMachine;
@@ -35,8 +36,7 @@ public final class Applier {
     private final MigrationRequests migrationRequests;
     private final SettingsRequests settingsRequests;
 
-    /** For each layer, the last index that was announced to the state machine. */
-    private final long[] prefetchedIndexes = new long[Layer.values().length];
+    private final IdleActions idleActions;
 
     public Applier(
             ReplicaState state,
@@ -44,7 +44,8 @@ public final class Applier {
             Rejoin rejoin,
             DigestTable digests,
             MigrationRequests migrationRequests,
-            SettingsRequests settingsRequests) {
+            SettingsRequests settingsRequests,
+            IdleActions idleActions) {
         this.state = state;
         this.stateMachine = state.getContext().ports().stateMachine();
         this.applied = state.getApplied();
@@ -55,10 +56,20 @@ public final class Applier {
         this.digests = digests;
         this.migrationRequests = migrationRequests;
         this.settingsRequests = settingsRequests;
+        this.idleActions = idleActions;
     }
 
     /** Applies committed entries for a bounded time, also in a JVM that is still cold. Returns whether more may remain. */
     public boolean applyBatch() {
+        boolean hasBacklog = submitEntries();
+        boolean isBlocked = !hasBacklog && state.hasApplyBacklog();
+        long pendingBytes = stateMachine.getPendingBytes();
+        hasBacklog |= stateMachine.pollEntries();
+        idleActions.runActionsIfIdle();
+        return hasBacklog || (isBlocked && (pendingBytes == 0 || stateMachine.getPendingBytes() < pendingBytes));
+    }
+
+    private boolean submitEntries() {
         ReplicaContext context = state.getContext();
         long startNanos = context.getNowNanos();
         for (int count = 1; count <= context.getLimits().applyBatchCount(); count++) {
@@ -74,51 +85,52 @@ public final class Applier {
 
     private boolean applyNextEntry() {
         if (raft.getAppliedIndex() < raft.getCommitIndex()) {
-            applyNextRaftEntry();
-            return true;
+            return applyNextRaftEntry();
         }
         if (!applied.hasFence() && legacy.getAppliedIndex() < legacy.getCommitIndex()) {
-            applyHistoryEntry(Layer.LEGACY, null);
-            return true;
+            return applyHistoryEntry(Layer.LEGACY, null);
         }
         return false;
     }
 
-    private void applyNextRaftEntry() {
+    private boolean applyNextRaftEntry() {
         Fence fence = state.getFence();
         if (fence == null || raft.getAppliedIndex() + 1 < fence.position().index()) {
             Entry entry = raft.getLog().getEntry(raft.incrementAppliedIndex());
             applied.extendControlHistory(raft.getAppliedIndex(), entry);
             applyControlEntry(Layer.RAFT, entry);
+            return true;
         } else if (legacy.getAppliedIndex() < fence.lastLegacy().index()) {
             // The committed fence commits the legacy entries through F, which precede it in the history.
-            applyHistoryEntry(Layer.LEGACY, null);
+            return applyHistoryEntry(Layer.LEGACY, null);
         } else {
-            applyHistoryEntry(Layer.RAFT, fence);
+            return applyHistoryEntry(Layer.RAFT, fence);
         }
     }
 
-    private void applyHistoryEntry(Layer layer, @Nullable Fence fence) {
+    /** Returns false if the entry has to wait for the state machine. */
+    private boolean applyHistoryEntry(Layer layer, @Nullable Fence fence) {
         LayerState layerState = state.getLayer(layer);
+        Entry entry = layerState.getLog().getEntry(layerState.getAppliedIndex() + 1);
+        if (!canSubmit(entry)) {
+            return false;
+        }
         long layerIndex = layerState.incrementAppliedIndex();
-        prefetchWrites(layer, layerIndex);
-        Entry entry = layerState.getLog().getEntry(layerIndex);
         applied.advance(new Position(layer, entry.getEpoch(), layerIndex), fence, entry.getTimestampMs());
         applied.updateNumbering(entry);
         applied.extendHistory(entry);
         long index = applied.getClientIndex();
         switch (entry.getType()) {
             case WRITE ->
-                writes.onWriteApplied(
-                        applied.getPosition(),
-                        stateMachine.applyWrite(
-                                applied.getClientEpoch(),
-                                index,
-                                applied.getTimestampMs(),
-                                entry.buffer(),
-                                entry.getPayloadOffset(),
-                                entry.getPayloadLength()));
-            case EXPIRE -> stateMachine.applyExpiry(index, applied.getTimestampMs(), ExpirySlots.decodeSlots(entry));
+                stateMachine.submitWrite(
+                        applied.getClientEpoch(),
+                        index,
+                        applied.getTimestampMs(),
+                        entry.buffer(),
+                        entry.getPayloadOffset(),
+                        entry.getPayloadLength(),
+                        writes.onWriteCommitted(applied.getPosition()));
+            case EXPIRE -> stateMachine.submitExpiry(index, applied.getTimestampMs(), ExpirySlots.decodeSlots(entry));
             case WALL_OFFSET -> stateMachine.applyWallOffset(index, applied.getTimestampMs(), entry.getKey());
             case LEADER_START ->
                 stateMachine.applySettings(index, entry.buffer(), entry.getPayloadOffset(), entry.getPayloadLength());
@@ -131,21 +143,18 @@ public final class Applier {
                 applyControlEntry(layer, entry);
             }
         }
+        return true;
     }
 
-    private void prefetchWrites(Layer layer, long firstIndex) {
-        if (firstIndex <= prefetchedIndexes[layer.ordinal()]) {
-            return;
-        }
-        LayerState layerState = state.getLayer(layer);
-        long lastIndex = Math.min(layerState.getCommitIndex(), firstIndex + PREFETCHED_ENTRY_COUNT - 1);
-        for (long index = firstIndex; index <= lastIndex; index++) {
-            Entry entry = layerState.getLog().getEntry(index);
-            if (entry.getType() == EntryType.WRITE) {
-                stateMachine.prefetchWrite(entry.buffer(), entry.getPayloadOffset(), entry.getPayloadLength());
-            }
-        }
-        prefetchedIndexes[layer.ordinal()] = lastIndex;
+    private boolean canSubmit(Entry entry) {
+        boolean needsIdleStateMachine = switch (entry.getType()) {
+            case WALL_OFFSET, LEADER_START, SETTINGS_CHANGE, DIGEST_CHECK -> true;
+            case EXPIRE -> entry.getPayloadLength() == 0;
+            default -> false;
+        };
+        long maxPendingBytes =
+                needsIdleStateMachine ? 0 : state.getContext().getLimits().unappliedBytes();
+        return stateMachine.getPendingBytes() <= maxPendingBytes && !idleActions.isDraining();
     }
 
     private void applyControlEntry(Layer layer, Entry entry) {

@@ -2,27 +2,52 @@ package io.relaymem.consensus.port;
 
 import io.relaymem.consensus.request.WriteOutcome;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The deterministic consumer of the committed history. It receives each client-visible index once, in order, through
- * one of the apply methods. Timestamps never decrease. Buffers are little-endian, are valid only during the call, and
- * must be read with absolute offsets.
+ * one of the submit or apply methods. Timestamps never decrease. Buffers are little-endian, and must be read with
+ * absolute offsets.
+ *
+ * <p>Submitted entries are applied later, those of different hash slots in any order, with the results of applying them in
+ * order. The state machine is <i>idle</i> while {@link #getPendingBytes} is 0. Settings, wall offsets, expiries without
+ * slots, digests and snapshots require that.
  */
 public interface StateMachine {
-    /**
-     * Announces a committed write that {@link #applyWrite} will receive after those announced before it, unless a snapshot
-     * replaces the state first. Its buffer stays valid until then. This is only a hint, and changes no result.
-     */
-    void prefetchWrite(ByteBuffer buffer, int offset, int length);
-
-    WriteOutcome.Applied applyWrite(
-            long epoch, long index, long timestampMs, ByteBuffer buffer, int offset, int length);
+    /** The buffer must stay valid until the state machine is next idle. {@code callback} runs on the caller's thread. */
+    void submitWrite(
+            long epoch,
+            long index,
+            long timestampMs,
+            ByteBuffer buffer,
+            int offset,
+            int length,
+            @Nullable Consumer<WriteOutcome.Applied> callback);
 
     /**
      * Expires all memories in {@code slots} up to {@code timestampMs}. An entry without slots stems from an earlier
      * release, and may expire memories in any slots.
      */
-    void applyExpiry(long index, long timestampMs, int[] slots);
+    void submitExpiry(long index, long timestampMs, int[] slots);
+
+    /**
+     * Starts or continues to apply the submitted entries, and calls the callbacks of the applied ones. Returns whether
+     * another call is due at once. Otherwise the host polls the replica when more entries are applied.
+     */
+    boolean pollEntries();
+
+    /** Returns the size of the submitted entries that {@link #pollEntries} has not found applied. */
+    long getPendingBytes();
+
+    /** Returns an index through which all entries are applied. */
+    long getAppliedIndex();
+
+    /** Returns the lowest index that a later recall in {@code slot} can return. */
+    long getAppliedIndex(int slot);
+
+    /** Returns an index at or above the last pending entry that can change a namespace in {@code slot}. */
+    long getLastChangeIndex(int slot);
 
     /** Applies an operator's change, or a new leader's {@link #encodeSettings}, which count only in the first entry. */
     void applySettings(long index, ByteBuffer buffer, int offset, int length);
@@ -35,13 +60,13 @@ public interface StateMachine {
     /** Returns the last wall offset that had lasted for long at {@code timestampMs}, or 0. */
     long getStableWallOffsetMs(long timestampMs);
 
-    /** Advances the applied index over a control entry. */
+    /** Advances over a control entry. It requires no idle state machine. */
     void applyControl(long index);
 
     /** Returns this node's configured settings that affect applying, such as {@code max-memory}. */
     byte[] encodeSettings();
 
-    /** Returns the earliest expiry time of any memory, or {@link Long#MAX_VALUE}. Takes constant time. */
+    /** Returns the earliest expiry time that needs an entry, or {@link Long#MAX_VALUE}. Takes constant time. */
     long getNextExpiryMs();
 
     /** Returns the hash slots with a memory that expires at or before {@code timestampMs}. */

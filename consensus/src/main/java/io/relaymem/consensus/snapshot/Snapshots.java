@@ -17,6 +17,7 @@ import io.relaymem.consensus.view.Phase;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,10 @@ public final class Snapshots implements StorageCommands {
     private final FileCompaction compaction;
     private final ChunkServer server;
     private final Runnable installListener;
+
+    /** Runs an action once the state machine has applied all submitted entries, and so reads no buffer of the log. */
+    private final Executor idleExecutor;
+
     private @Nullable SnapshotDescriptor latest;
     private @Nullable ChunkDownload download;
 
@@ -52,7 +57,11 @@ public final class Snapshots implements StorageCommands {
     private long lastProbeNanos;
 
     public Snapshots(
-            ReplicaState state, PeerTable peers, @Nullable SnapshotDescriptor latest, Runnable installListener) {
+            ReplicaState state,
+            PeerTable peers,
+            @Nullable SnapshotDescriptor latest,
+            Runnable installListener,
+            Executor idleExecutor) {
         this.state = state;
         this.context = state.getContext();
         this.applied = state.getApplied();
@@ -64,6 +73,7 @@ public final class Snapshots implements StorageCommands {
         this.server = new ChunkServer(state, () -> activity != Activity.IDLE);
         this.latest = latest;
         this.installListener = installListener;
+        this.idleExecutor = idleExecutor;
         this.retryNanos = context.getNowNanos();
         this.lastProbeNanos = retryNanos;
     }
@@ -91,7 +101,8 @@ public final class Snapshots implements StorageCommands {
         if (download != null) {
             download.runTimers(nowNanos);
         } else if (activity == Activity.IDLE && isSnapshotDue(nowNanos)) {
-            createSnapshot(compaction.needsSnapshot());
+            activity = Activity.CREATING;
+            idleExecutor.execute(() -> createSnapshot(compaction.needsSnapshot()));
         }
         logBudget.enforceLimits(latest, nowNanos);
     }
@@ -185,11 +196,14 @@ public final class Snapshots implements StorageCommands {
         }
     }
 
-    private boolean isSnapshotDue(long nowNanos) {
+    /** Entries that only the fence commits must not spread without the fence, and thus without the seal. */
+    private boolean isCrossingFence() {
         LayerState legacy = state.getLayer(Layer.LEGACY);
-        // Entries that only the fence commits must not spread without the fence, and thus without the seal.
-        boolean isCrossingFence = !applied.hasFence() && legacy.getAppliedIndex() > legacy.getCommitIndex();
-        if (isCrossingFence || nowNanos - retryNanos < 0) {
+        return !applied.hasFence() && legacy.getAppliedIndex() > legacy.getCommitIndex();
+    }
+
+    private boolean isSnapshotDue(long nowNanos) {
+        if (isCrossingFence() || nowNanos - retryNanos < 0) {
             return false;
         }
         if (trigger.isUrgent(latest)) {
@@ -203,7 +217,10 @@ public final class Snapshots implements StorageCommands {
     }
 
     private void createSnapshot(boolean isForCompaction) {
-        activity = Activity.CREATING;
+        if (isCrossingFence()) {
+            activity = Activity.IDLE;
+            return;
+        }
         SnapshotMetadata metadata = new SnapshotMetadata(
                 applied.getPosition(),
                 applied.getTimestampMs(),
@@ -257,8 +274,8 @@ public final class Snapshots implements StorageCommands {
         public void onAllChunksStored(SnapshotDescriptor snapshot) {
             // The seal must be durable before a snapshot that includes the fence is.
             state.getSyncQueue()
-                    .runWhenDurable(
-                            () -> store.commitDownload(snapshot, committed -> onCommitted(snapshot, committed)));
+                    .runWhenDurable(() -> store.commitDownload(
+                            snapshot, committed -> idleExecutor.execute(() -> onCommitted(snapshot, committed))));
         }
 
         @Override

@@ -6,6 +6,7 @@ import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.numbering.HistoryOrigin;
 import io.relaymem.consensus.port.SnapshotDescriptor;
+import io.relaymem.consensus.port.StateMachine;
 import io.relaymem.consensus.snapshot.Snapshots;
 import io.relaymem.consensus.state.AppliedState;
 import io.relaymem.consensus.state.PeerTable;
@@ -47,10 +48,11 @@ public final class ProgressReports {
             logBytes += state.getLog(layer).getByteCount(0, Long.MAX_VALUE);
         }
         SnapshotDescriptor snapshot = snapshots.getLatest();
+        StateMachine stateMachine = state.getContext().ports().stateMachine();
         return new ReplicaProgress(
                 getCommittedHistoryIndex(state)
                         + applied.getNumbering().offsets().index(),
-                applied.getClientIndex(),
+                stateMachine.getPendingBytes() == 0 ? applied.getClientIndex() : stateMachine.getAppliedIndex(),
                 snapshot == null ? 0 : snapshot.metadata().getClientIndex(),
                 logBytes,
                 snapshots.getDownloadedBytes(),

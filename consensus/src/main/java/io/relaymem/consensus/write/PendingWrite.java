@@ -21,14 +21,24 @@ final class PendingWrite {
     /** Whether an earlier forward went unanswered, so that a refusal could be false. */
     boolean possiblyCommitted;
 
+    boolean isAnswered;
+
     PendingWrite(WriteSubmission submission, long holdEndNanos, long requiredEpoch) {
         this.submission = submission;
         this.holdEndNanos = holdEndNanos;
         this.requiredEpoch = requiredEpoch;
     }
 
+    /** Ignores the result of a committed write that arrives after its deadline. */
+    void answer(WriteOutcome outcome) {
+        if (!isAnswered) {
+            isAnswered = true;
+            submission.complete(outcome);
+        }
+    }
+
     void refuse(Refusal refusal) {
-        submission.complete(new WriteOutcome.Refused(possiblyCommitted ? Refusal.OUTCOME_UNKNOWN : refusal));
+        answer(new WriteOutcome.Refused(possiblyCommitted ? Refusal.OUTCOME_UNKNOWN : refusal));
     }
 
     /** Refuses a write that is in no log, and returns true, if it has waited too long. */

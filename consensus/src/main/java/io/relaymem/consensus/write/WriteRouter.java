@@ -21,7 +21,9 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes each write from submission to outcome. According to the view, it proposes the write, forwards it, redirects the
@@ -43,6 +45,9 @@ public final class WriteRouter {
 
     /** The writes in this node's log, in order. All were appended in the layer and epoch of {@link #batchEnd}. */
     private final Deque<PendingWrite> appended = new ArrayDeque<>();
+
+    /** The committed writes that await their results, in log order, and later ones that are answered. */
+    private final Deque<PendingWrite> committed = new ArrayDeque<>();
 
     private final LinkedHashMap<Long, Long> lastForwardIdByIncarnation = new LinkedHashMap<>();
     private Position batchEnd = Position.ORIGIN;
@@ -80,14 +85,20 @@ public final class WriteRouter {
         forwarder.onReply(envelope.incarnation(), reply);
     }
 
-    /** Acknowledges the write whose own entry is {@code position}. An equal index in another epoch is another entry. */
-    public void onWriteApplied(Position position, WriteOutcome.Applied outcome) {
+    /**
+     * Returns the callback that acknowledges the write whose own entry is {@code position}, or null if this node has none. An
+     * equal index in another epoch is another entry.
+     */
+    public @Nullable Consumer<WriteOutcome.Applied> onWriteCommitted(Position position) {
         if (!appended.isEmpty()
                 && appended.getFirst().index == position.index()
                 && position.layer() == batchEnd.layer()
                 && position.epoch() == batchEnd.epoch()) {
-            appended.removeFirst().submission.complete(outcome);
+            PendingWrite write = appended.removeFirst();
+            committed.add(write);
+            return write::answer;
         }
+        return null;
     }
 
     /** A snapshot does not tell which of the appended writes it contains. */
@@ -100,6 +111,9 @@ public final class WriteRouter {
     /** Routes the held writes according to {@code view}. Returns the nanoseconds until the next batch is due. */
     public long routeWrites(ClusterView view, long nowNanos) {
         reclaimSupersededWrites();
+        while (!committed.isEmpty() && committed.getFirst().isAnswered) {
+            committed.removeFirst();
+        }
         pacer.observeCommit(
                 state.getLayer(batchEnd.layer()).getCommitIndex(),
                 peers.getRoundTrips().getMinMajorityNanos(),
@@ -148,6 +162,7 @@ public final class WriteRouter {
         Refusal refusal = view.acceptsWrites() ? Refusal.OVERLOADED : unavailability;
         held.removeIf(write -> write.refuseIfHeldTooLong(nowNanos, refusal));
         appended.removeIf(write -> write.abandonIfPastDeadline(nowNanos));
+        committed.removeIf(write -> write.isAnswered || write.abandonIfPastDeadline(nowNanos));
         forwarder.expireWrites(nowNanos);
     }
 

@@ -37,6 +37,7 @@ public record NodeSettings(
     /** From this many loops on, clients delay the replica by more than its loop adds in capacity (journal/threads.md). */
     private static final int MIN_THREADS_FOR_DEDICATED_REPLICA = 3;
 
+    private static final int MAX_APPLY_THREAD_COUNT = 8;
     private static final int MAX_MEMORY_PER_LOG_BYTE = 12;
     private static final long MIN_LOG_BUDGET_BYTES = 4 << 20;
 
@@ -61,6 +62,13 @@ public record NodeSettings(
     /** Returns how many of the loops serve client connections. */
     public int countClientLoops() {
         return hasDedicatedReplicaLoop() ? countLoops() - 1 : countLoops();
+    }
+
+    /** Returns the number of threads that apply entries. With 0, the replica's loop does (journal/parallel-apply.md). */
+    public int countApplyThreads() {
+        return Integer.getInteger(
+                "relaymem.applyThreads",
+                hasDedicatedReplicaLoop() ? Math.min(Math.ceilDiv(countLoops(), 2), MAX_APPLY_THREAD_COUNT) : 0);
     }
 
     public boolean hasDedicatedReplicaLoop() {

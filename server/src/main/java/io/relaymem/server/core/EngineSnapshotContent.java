@@ -37,9 +37,9 @@ record EngineSnapshotContent(Supplier<MemoryEngine> engine, StateMachineHook hoo
     }
 
     private Restore adaptRestore(EngineRestore restore, SnapshotDescriptor snapshot) {
-        return new RestoreAdapter(
+        return hook.decorate(new RestoreAdapter(
                 restore,
-                () -> hook.onSnapshotLoaded(snapshot.metadata(), engine.get().getDigest()));
+                () -> hook.onSnapshotLoaded(snapshot.metadata(), engine.get().getDigest())));
     }
 
     private static int countLoadThreads(SnapshotDescriptor snapshot) {

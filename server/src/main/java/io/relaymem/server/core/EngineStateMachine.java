@@ -1,27 +1,84 @@
 package io.relaymem.server.core;
 
+import io.relaymem.consensus.port.Clock;
 import io.relaymem.consensus.port.StateMachine;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.engine.ApplyResult;
 import io.relaymem.engine.MemoryEngine;
+import io.relaymem.engine.store.EngineState;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Adapts the engine to the replica's port; neither module depends on the other. */
-public record EngineStateMachine(MemoryEngine engine) implements StateMachine {
-    @Override
-    public void prefetchWrite(ByteBuffer buffer, int offset, int length) {}
+public final class EngineStateMachine implements StateMachine {
+    /** The time for which one poll applies entries on a node without apply threads. */
+    private static final long TIME_SLICE_NANOS = 1_000_000;
 
-    @Override
-    public WriteOutcome.Applied applyWrite(
-            long epoch, long index, long timestampMs, ByteBuffer buffer, int offset, int length) {
-        ApplyResult result = engine.applyWrite(epoch, index, timestampMs, buffer, offset, length);
+    private final MemoryEngine engine;
+    private final Clock clock;
+    private final @Nullable ApplyWorkers workers;
+    private int firstPartition;
+
+    EngineStateMachine(MemoryEngine engine, NodePorts ports) {
+        this.engine = engine;
+        this.clock = ports.clock();
+        this.workers = ports.applyThreads().executors().isEmpty()
+                ? null
+                : new ApplyWorkers(
+                        engine, ports.applyThreads(), ports.executors().replica());
+    }
+
+    public static WriteOutcome.Applied toOutcome(ApplyResult result) {
         return new WriteOutcome.Applied(result.status(), result.epoch(), result.index(), result.count());
     }
 
     @Override
-    public void applyExpiry(long index, long timestampMs, int[] slots) {
+    public void submitWrite(
+            long epoch,
+            long index,
+            long timestampMs,
+            ByteBuffer buffer,
+            int offset,
+            int length,
+            @Nullable Consumer<WriteOutcome.Applied> callback) {
+        Consumer<ApplyResult> engineCallback = callback == null ? null : result -> callback.accept(toOutcome(result));
+        engine.submitWrite(epoch, index, timestampMs, buffer, offset, length, engineCallback);
+    }
+
+    @Override
+    public void submitExpiry(long index, long timestampMs, int[] slots) {
         engine.submitExpiry(index, timestampMs, slots);
-        engine.applyPendingEntries();
+    }
+
+    @Override
+    public boolean pollEntries() {
+        engine.pollEntries();
+        if (workers != null) {
+            workers.startWork();
+            return false;
+        }
+        return engine.getPendingBytes() > 0 && applyForTimeSlice();
+    }
+
+    @Override
+    public long getPendingBytes() {
+        return engine.getPendingBytes();
+    }
+
+    @Override
+    public long getAppliedIndex() {
+        return engine.getAppliedIndex();
+    }
+
+    @Override
+    public long getAppliedIndex(int slot) {
+        return engine.getAppliedIndex(slot);
+    }
+
+    @Override
+    public long getLastChangeIndex(int slot) {
+        return engine.getLastChangeIndex(slot);
     }
 
     @Override
@@ -66,7 +123,7 @@ public record EngineStateMachine(MemoryEngine engine) implements StateMachine {
 
     @Override
     public boolean hasGarbage() {
-        return engine.hasGarbage();
+        return workers == null && engine.hasGarbage();
     }
 
     @Override
@@ -77,5 +134,20 @@ public record EngineStateMachine(MemoryEngine engine) implements StateMachine {
     @Override
     public long getDigest() {
         return engine.getDigest();
+    }
+
+    /** Returns whether entries remain. The slice ends early if only long ones do, so that recalls run between their steps. */
+    private boolean applyForTimeSlice() {
+        long startNanos = clock.getMonotonicNanos();
+        long previousBytes;
+        do {
+            previousBytes = engine.getPendingBytes();
+            firstPartition = (firstPartition + 1) % EngineState.PARTITION_COUNT;
+            var _ = engine.runApplyStep(firstPartition, MemoryEngine.STEP_BYTES);
+            engine.pollEntries();
+        } while (engine.getPendingBytes() > 0
+                && engine.getPendingBytes() < previousBytes
+                && clock.getMonotonicNanos() - startNanos < TIME_SLICE_NANOS);
+        return engine.getPendingBytes() > 0;
     }
 }

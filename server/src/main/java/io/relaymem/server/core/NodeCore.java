@@ -30,7 +30,7 @@ public final class NodeCore implements AutoCloseable {
             }
             ports.replicaListener().onEvent(event, detail);
         };
-        StateMachine stateMachine = ports.hook().decorate(new EngineStateMachine(engine));
+        StateMachine stateMachine = ports.hook().decorate(new EngineStateMachine(engine, ports));
         ReplicaPorts replicaPorts = new ReplicaPorts(
                 ports.clock(),
                 ports.random(),

@@ -17,6 +17,7 @@ public record NodePorts(
         Disk disk,
         BufferAllocator logAllocator,
         StorageExecutors executors,
+        ApplyThreads applyThreads,
         ReplicaListener replicaListener,
         StorageListener storageListener,
         StateMachineHook hook) {}

@@ -31,7 +31,7 @@ public record NodeReports(
 
     /** Returns the index that a recall in hash slot {@code slot} would return now. It requires that a view exists. */
     public long getAppliedIndex(int slot) {
-        return engineSource.get().getAppliedIndex();
+        return engineSource.get().getAppliedIndex(slot);
     }
 
     public ReportHeader createHeader(ReportView view) {

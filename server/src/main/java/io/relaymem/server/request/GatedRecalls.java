@@ -13,7 +13,10 @@ final class GatedRecalls {
 
     // Each side writes its own field before it reads the other, so no wake-up is lost.
     private volatile long awaitedIndex = NO_INDEX;
-    private volatile long appliedIndex;
+    private volatile long maxAppliedIndex;
+
+    /** Whether a partition may have advanced since the gates were last polled. */
+    private volatile boolean hasProgress;
 
     GatedRecalls(RequestScheduler scheduler) {
         this.scheduler = scheduler;
@@ -37,6 +40,9 @@ final class GatedRecalls {
     }
 
     void pollGates() {
+        if (hasProgress) {
+            hasProgress = false;
+        }
         for (int remaining = waitingRecalls.size(); remaining > 0; remaining--) {
             pollGate(waitingRecalls.remove());
         }
@@ -54,15 +60,13 @@ final class GatedRecalls {
         if (awaitedIndex != minIndex) {
             awaitedIndex = minIndex;
         }
-        return minIndex != NO_INDEX && appliedIndex >= minIndex ? 0 : Math.max(0, waitNanos);
+        return minIndex != NO_INDEX && hasProgress && maxAppliedIndex >= minIndex ? 0 : Math.max(0, waitNanos);
     }
 
     /** Returns whether the loop must wake up. Any thread may call it. */
     boolean recordAppliedIndex(long index) {
-        if (index == appliedIndex) {
-            return false;
-        }
-        appliedIndex = index;
+        maxAppliedIndex = index;
+        hasProgress = true;
         return index >= awaitedIndex;
     }
 }

@@ -102,7 +102,7 @@ public final class RequestScheduler {
         gatedRecalls.pollGate(pending);
     }
 
-    /** Wakes the loop if a {@link RecallGate} waits for {@code index}, the node's applied index. Any thread may call it. */
+    /** Reports that partitions have advanced, to at most {@code index}, for a waiting {@link RecallGate}. Any thread may call it. */
     public void onApplied(long index) {
         if (gatedRecalls.recordAppliedIndex(index)) {
             ports.loop().execute(() -> {});

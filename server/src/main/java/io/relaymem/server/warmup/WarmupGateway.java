@@ -17,13 +17,13 @@ import java.nio.ByteBuffer;
 final class WarmupGateway implements RequestGateway {
     private final NodeConfig config;
     private final IoLoop loop;
-    private final EngineStateMachine stateMachine;
+    private final MemoryEngine engine;
     private long lastIndex;
 
     WarmupGateway(NodeConfig config, IoLoop loop, MemoryEngine engine) {
         this.config = config;
         this.loop = loop;
-        stateMachine = new EngineStateMachine(engine);
+        this.engine = engine;
     }
 
     @Override
@@ -50,15 +50,15 @@ final class WarmupGateway implements RequestGateway {
 
     @Override
     public MemoryEngine getEngine() {
-        return stateMachine.engine();
+        return engine;
     }
 
     @Override
     public void submitWrite(WriteSubmission write) {
         ByteBuffer command = ByteBuffer.wrap(write.getCommand());
-        stateMachine.prefetchWrite(command, 0, command.limit());
-        write.complete(
-                stateMachine.applyWrite(1, ++lastIndex, System.currentTimeMillis(), command, 0, command.limit()));
+
+        write.complete(EngineStateMachine.toOutcome(
+                engine.applyWrite(1, ++lastIndex, System.currentTimeMillis(), command, 0, command.limit())));
     }
 
     @Override

@@ -5,14 +5,18 @@ import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.consensus.port.StateMachine;
 import io.relaymem.consensus.recovery.DivergedException;
 import io.relaymem.consensus.recovery.SupersededException;
+import io.relaymem.engine.MemoryEngine;
+import io.relaymem.server.core.ApplyThreads;
 import io.relaymem.server.core.NodeCore;
 import io.relaymem.server.core.NodeCoreConfig;
 import io.relaymem.server.core.NodePorts;
 import io.relaymem.server.core.StateMachineHook;
 import io.relaymem.server.probe.NodeReports;
 import io.relaymem.simulator.event.EventQueue;
+import io.relaymem.simulator.event.SeededRandom;
 import io.relaymem.storage.StorageException;
 import io.relaymem.storage.StorageExecutors;
+import io.relaymem.storage.snapshot.SnapshotContent;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -36,6 +40,11 @@ final class NodeProcess implements StateMachineHook {
     private final Deque<Runnable> inputs = new ArrayDeque<>();
     private final List<SimulatedExecutor> storageThreads;
     private final NodeReports probeReports;
+    private final @Nullable SimulatedApplyThreads applyThreads;
+
+    /** With apply threads, a second engine that applies each entry at its submission. */
+    private final @Nullable MemoryEngine sequentialEngine;
+
     private @Nullable NodeCore core;
     private long wakeUpNanos = NO_WAKE_UP;
     private boolean ended;
@@ -51,6 +60,11 @@ final class NodeProcess implements StateMachineHook {
                 settings.nodeCount(),
                 () -> getCore().getReplica().getReportView(),
                 () -> getCore().getEngine());
+        SeededRandom applyRandom = cluster.getApplyRandom();
+        this.applyThreads = applyRandom == null
+                ? null
+                : new SimulatedApplyThreads(node, applyRandom, () -> canRun() && !node.isApplyingStalled());
+        this.sequentialEngine = applyRandom == null ? null : new MemoryEngine(settings.engine());
         BooleanSupplier canUseDisk = () -> canRun() && !node.isDiskStalled();
         this.storageThreads = List.of(
                 new SimulatedExecutor(node, settings.walLatencyNanos(), canUseDisk),
@@ -63,7 +77,14 @@ final class NodeProcess implements StateMachineHook {
 
     @Override
     public StateMachine decorate(StateMachine engine) {
-        return new ObservedStateMachine(node, engine);
+        return new ObservedStateMachine(node, engine, sequentialEngine);
+    }
+
+    @Override
+    public SnapshotContent.Restore decorate(SnapshotContent.Restore restore) {
+        return sequentialEngine == null
+                ? restore
+                : new MirroredRestore(restore, sequentialEngine.beginStagedRestore(1));
     }
 
     @Override
@@ -87,6 +108,7 @@ final class NodeProcess implements StateMachineHook {
                 ByteBuffer::allocate,
                 new StorageExecutors(
                         this::enqueueInput, storageThreads.get(0), storageThreads.get(1), storageThreads.get(2)),
+                applyThreads == null ? ApplyThreads.NONE : applyThreads.toPort(),
                 (event, detail) -> cluster.notifyObservers(observer -> observer.onReplicaEvent(node, event, detail)),
                 this::onFatalError,
                 this);
@@ -122,10 +144,16 @@ final class NodeProcess implements StateMachineHook {
     void resumeThreads() {
         scheduleWakeUp(0);
         storageThreads.forEach(SimulatedExecutor::scheduleNextTask);
+        if (applyThreads != null) {
+            applyThreads.resumeThreads();
+        }
     }
 
     void endProcess() {
         ended = true;
+        if (sequentialEngine != null) {
+            sequentialEngine.close();
+        }
         if (core != null) {
             core.close();
         }

@@ -7,44 +7,101 @@ import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.StateMachine;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.consensus.state.AppliedState;
+import io.relaymem.engine.MemoryEngine;
+import io.relaymem.server.core.EngineStateMachine;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Passes every entry to the engine and reports it to the cluster. */
-record ObservedStateMachine(SimulatedNode node, StateMachine engine) implements StateMachine {
+/**
+ * Passes every entry to the engine and reports it to the cluster, with its result and the digest after it. On a node with
+ * apply threads, those come from {@code sequentialEngine}, which the engine must match. Any other node applies at once.
+ */
+record ObservedStateMachine(
+        SimulatedNode node, StateMachine engine, @Nullable MemoryEngine sequentialEngine) implements StateMachine {
     @Override
-    public void prefetchWrite(ByteBuffer buffer, int offset, int length) {
-        engine.prefetchWrite(buffer, offset, length - WriteAttempt.TRAILER_BYTES);
-    }
-
-    @Override
-    public WriteOutcome.Applied applyWrite(
-            long epoch, long index, long timestampMs, ByteBuffer buffer, int offset, int length) {
+    public void submitWrite(
+            long epoch,
+            long index,
+            long timestampMs,
+            ByteBuffer buffer,
+            int offset,
+            int length,
+            @Nullable Consumer<WriteOutcome.Applied> callback) {
         int commandLength = length - WriteAttempt.TRAILER_BYTES;
-        WriteOutcome.Applied result = engine.applyWrite(epoch, index, timestampMs, buffer, offset, commandLength);
         WriteAttempt attempt = node.getCluster().getWriteAttempt(buffer.getInt(offset + commandLength));
-        reportEntry(index, new AppliedEntry.Write(attempt, result));
-        return result;
+        Consumer<WriteOutcome.Applied> observer = result -> reportEntry(index, new AppliedEntry.Write(attempt, result));
+        if (sequentialEngine == null) {
+            List<WriteOutcome.Applied> results = new ArrayList<>(1);
+            engine.submitWrite(epoch, index, timestampMs, buffer, offset, commandLength, results::add);
+            applyPendingEntries();
+            results.forEach(callback == null ? observer : observer.andThen(callback));
+            return;
+        }
+        WriteOutcome.Applied expected = EngineStateMachine.toOutcome(
+                sequentialEngine.applyWrite(epoch, index, timestampMs, buffer, offset, commandLength));
+        observer.accept(expected);
+        Consumer<WriteOutcome.Applied> check = result -> requireSequentialValue("result", index, result, expected);
+        engine.submitWrite(
+                epoch,
+                index,
+                timestampMs,
+                buffer,
+                offset,
+                commandLength,
+                callback == null ? check : check.andThen(callback));
     }
 
     @Override
-    public void applyExpiry(long index, long timestampMs, int[] slots) {
-        engine.applyExpiry(index, timestampMs, slots);
-        reportEntry(index, null);
+    public void submitExpiry(long index, long timestampMs, int[] slots) {
+        engine.submitExpiry(index, timestampMs, slots);
+        applyAndReport(index, sequential -> sequential.submitExpiry(index, timestampMs, slots));
+    }
+
+    @Override
+    public boolean pollEntries() {
+        boolean wasIdle = engine.getPendingBytes() == 0;
+        boolean hasBacklog = engine.pollEntries();
+        if (sequentialEngine != null && !wasIdle && engine.getPendingBytes() == 0) {
+            requireSequentialValue(
+                    "digest", engine.getAppliedIndex(), engine.getDigest(), sequentialEngine.getDigest());
+        }
+        return hasBacklog;
+    }
+
+    @Override
+    public long getPendingBytes() {
+        return engine.getPendingBytes();
+    }
+
+    @Override
+    public long getAppliedIndex() {
+        return engine.getAppliedIndex();
+    }
+
+    @Override
+    public long getAppliedIndex(int slot) {
+        return engine.getAppliedIndex(slot);
+    }
+
+    @Override
+    public long getLastChangeIndex(int slot) {
+        return engine.getLastChangeIndex(slot);
     }
 
     @Override
     public void applySettings(long index, ByteBuffer buffer, int offset, int length) {
         engine.applySettings(index, buffer, offset, length);
-        reportEntry(index, null);
+        applyAndReport(index, sequential -> sequential.applySettings(index, buffer, offset, length));
     }
 
     @Override
     public void applyWallOffset(long index, long timestampMs, long offsetMs) {
         engine.applyWallOffset(index, timestampMs, offsetMs);
-        reportEntry(index, null);
+        applyAndReport(index, sequential -> sequential.applyWallOffset(index, timestampMs, offsetMs));
     }
 
     @Override
@@ -60,7 +117,7 @@ record ObservedStateMachine(SimulatedNode node, StateMachine engine) implements 
     @Override
     public void applyControl(long index) {
         engine.applyControl(index);
-        reportEntry(index, null);
+        applyAndReport(index, sequential -> sequential.applyControl(index));
     }
 
     @Override
@@ -94,6 +151,29 @@ record ObservedStateMachine(SimulatedNode node, StateMachine engine) implements 
         return engine.getDigest() ^ (node.isDigestDiverged() ? node.getNodeId() : 0);
     }
 
+    private void applyAndReport(long index, Consumer<MemoryEngine> submission) {
+        if (sequentialEngine == null) {
+            applyPendingEntries();
+        } else {
+            submission.accept(sequentialEngine);
+            sequentialEngine.applyPendingEntries();
+        }
+        reportEntry(index, null);
+    }
+
+    private void applyPendingEntries() {
+        while (engine.getPendingBytes() > 0) {
+            var _ = engine.pollEntries();
+        }
+    }
+
+    private void requireSequentialValue(String name, long index, Object actual, Object expected) {
+        if (!actual.equals(expected)) {
+            throw new AssertionError("%s has the %s %s at index %d, but applying in order gives %s"
+                    .formatted(node, name, actual, index, expected));
+        }
+    }
+
     private void reportEntry(long index, AppliedEntry.@Nullable Write write) {
         AppliedState applied = node.getState().getApplied();
         Position position = applied.getPosition();
@@ -115,6 +195,6 @@ record ObservedStateMachine(SimulatedNode node, StateMachine engine) implements 
                                                 .boxed()
                                                 .toList()
                                         : List.of(),
-                                engine.getDigest()));
+                                sequentialEngine == null ? engine.getDigest() : sequentialEngine.getDigest()));
     }
 }

@@ -46,6 +46,8 @@ public final class SimulatedCluster implements AutoCloseable {
     private @Nullable SimulatedRestore restore;
 
     /** Formats the disks. Add the observers, then call {@link #startNodes}. */
+    private @Nullable SeededRandom applyRandom;
+
     public SimulatedCluster(ClusterSettings settings, SeededRandom random) {
         this.settings = settings;
         this.random = random;
@@ -58,6 +60,16 @@ public final class SimulatedCluster implements AutoCloseable {
             nodes.add(new SimulatedNode(this, nodeId, Generation.INITIAL));
         }
         machines.addAll(nodes);
+    }
+
+    /** Gives each process that starts from now on apply threads, whose interleaving comes from {@code interleaving}. */
+    public void enableApplyThreads(SeededRandom interleaving) {
+        applyRandom = interleaving;
+    }
+
+    @Nullable
+    SeededRandom getApplyRandom() {
+        return applyRandom;
     }
 
     public void addObserver(ClusterObserver observer) {

@@ -1,19 +1,26 @@
 package io.relaymem.simulator.cluster;
 
+import io.relaymem.simulator.event.SeededRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 
-/** A storage thread. It runs its tasks in order, each after a random latency, while {@code canRun} holds. */
+/** A storage or apply thread. It runs its tasks in order, each after a random latency, while {@code canRun} holds. */
 final class SimulatedExecutor implements Executor {
     private final SimulatedNode node;
+    private final SeededRandom random;
     private final long latencyNanos;
     private final BooleanSupplier canRun;
     private final Deque<Runnable> tasks = new ArrayDeque<>();
     private boolean scheduled;
 
     SimulatedExecutor(SimulatedNode node, long latencyNanos, BooleanSupplier canRun) {
+        this(node, node.getCluster().getRandom(), latencyNanos, canRun);
+    }
+
+    SimulatedExecutor(SimulatedNode node, SeededRandom random, long latencyNanos, BooleanSupplier canRun) {
+        this.random = random;
         this.node = node;
         this.latencyNanos = latencyNanos;
         this.canRun = canRun;
@@ -29,7 +36,7 @@ final class SimulatedExecutor implements Executor {
         if (!scheduled && !tasks.isEmpty()) {
             scheduled = true;
             SimulatedCluster cluster = node.getCluster();
-            cluster.getEvents().scheduleEvent(cluster.getRandom().drawDuration(latencyNanos), this::runNextTask);
+            cluster.getEvents().scheduleEvent(random.drawDuration(latencyNanos), this::runNextTask);
         }
     }
 

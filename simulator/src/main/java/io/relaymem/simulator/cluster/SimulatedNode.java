@@ -42,6 +42,7 @@ public final class SimulatedNode {
     private boolean digestDiverged;
     private boolean diskStalled;
     private boolean snapshotsStalled;
+    private boolean applyingStalled;
 
     SimulatedNode(SimulatedCluster cluster, int id, Generation generation) {
         this.cluster = cluster;
@@ -255,6 +256,14 @@ public final class SimulatedNode {
         }
     }
 
+    /** While {@code stalled}, the apply threads, if there are any, run no step. */
+    public void setApplyingStalled(boolean stalled) {
+        applyingStalled = stalled;
+        if (process != null) {
+            process.resumeThreads();
+        }
+    }
+
     /** While {@code stalled}, no storage task finishes. */
     public void setDiskStalled(boolean stalled) {
         if (diskStalled != stalled) {
@@ -281,6 +290,10 @@ public final class SimulatedNode {
 
     boolean areSnapshotsStalled() {
         return snapshotsStalled;
+    }
+
+    boolean isApplyingStalled() {
+        return applyingStalled;
     }
 
     boolean isDiskStalled() {

@@ -23,6 +23,9 @@ final class SizesMatchModel extends Invariant {
 
     @Override
     public void onPolled(SimulatedNode node) {
+        if (node.getEngine().getPendingBytes() > 0) { // The partitions are at different indexes.
+            return;
+        }
         long index = node.getEngine().getAppliedIndex();
         EngineStatistics statistics = node.getEngine().getStatistics();
         Sizes actual = new Sizes(statistics.memoryCount(), statistics.namespaceCount(), statistics.logicalBytes());

@@ -54,6 +54,9 @@ public final class RandomRun {
             try {
                 ClockFaults clockFaults = new ClockFaults(cluster, seed);
                 clockFaults.startSteps();
+                if (hasApplyThreads(seed)) {
+                    cluster.enableApplyThreads(new SeededRandom(Long.reverse(seed)));
+                }
                 Script script = new Script(cluster);
                 boolean hadQuorum = runSchedule(script, clockFaults, seed);
                 coverage.recordState(hadQuorum ? RareState.LIVENESS_CHECKED : RareState.NO_QUORUM_LEFT);
@@ -91,6 +94,11 @@ public final class RandomRun {
     /** Decided by the number instead of a draw, so that these faults do not change the runs of other seeds. */
     private static boolean hasMaintenanceFaults(long seed) {
         return Math.floorMod(seed, 10) == 8;
+    }
+
+    /** The modulus is prime, so that these seeds include those of every other kind. */
+    private static boolean hasApplyThreads(long seed) {
+        return Math.floorMod(seed, 13) < 5;
     }
 
     private static boolean runSchedule(Script script, ClockFaults clockFaults, long seed) {

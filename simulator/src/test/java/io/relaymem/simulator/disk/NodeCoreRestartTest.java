@@ -17,6 +17,7 @@ import io.relaymem.consensus.request.WriteSubmission;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.engine.EngineOptions;
 import io.relaymem.engine.WriteCodec;
+import io.relaymem.server.core.ApplyThreads;
 import io.relaymem.server.core.NodeCore;
 import io.relaymem.server.core.NodeCoreConfig;
 import io.relaymem.server.core.NodePorts;
@@ -142,6 +143,7 @@ class NodeCoreRestartTest implements Clock {
                         fixture.disk,
                         ByteBuffer::allocate,
                         executors,
+                        ApplyThreads.NONE,
                         (event, detail) -> {},
                         listener,
                         StateMachineHook.NONE));

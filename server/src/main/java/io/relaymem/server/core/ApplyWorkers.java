@@ -1,0 +1,91 @@
+package io.relaymem.server.core;
+
+import io.relaymem.engine.MemoryEngine;
+import io.relaymem.engine.store.EngineState;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+
+/** Runs the engine's apply steps on the {@link ApplyThreads}, and frees garbage there while no entry can be applied. */
+final class ApplyWorkers {
+    private final MemoryEngine engine;
+    private final int stepBytes;
+    private final Executor replicaExecutor;
+    private final List<Worker> workers;
+    private final AtomicBoolean isPollRequested = new AtomicBoolean();
+
+    ApplyWorkers(MemoryEngine engine, ApplyThreads threads, Executor replicaExecutor) {
+        this.engine = engine;
+        this.stepBytes = threads.stepBytes();
+        this.replicaExecutor = replicaExecutor;
+        this.workers = IntStream.range(0, threads.executors().size())
+                .mapToObj(index -> new Worker(threads.executors().get(index), new SplittableRandom(index)))
+                .toList();
+    }
+
+    /** Runs on the replica's thread, after it has submitted entries. */
+    void startWork() {
+        if (engine.getPendingBytes() > 0 && engine.countRunnablePartitions() > 0) {
+            startIdleWorker();
+        } else if (engine.getPendingBytes() == 0 && engine.hasGarbage()) {
+            var _ = workers.getFirst().tryStart();
+        }
+    }
+
+    private void startIdleWorker() {
+        for (Worker worker : workers) {
+            if (worker.tryStart()) {
+                return;
+            }
+        }
+    }
+
+    /** The host polls the replica after each task of its executor. */
+    private void requestPoll() {
+        if (!isPollRequested.getAndSet(true)) {
+            replicaExecutor.execute(() -> isPollRequested.set(false));
+        }
+    }
+
+    private final class Worker implements Runnable {
+        private final Executor executor;
+
+        /** Selects where a step starts, so that all partitions get equal turns and workers rarely collide. */
+        private final SplittableRandom random;
+
+        private final AtomicBoolean isActive = new AtomicBoolean();
+
+        Worker(Executor executor, SplittableRandom random) {
+            this.executor = executor;
+            this.random = random;
+        }
+
+        boolean tryStart() {
+            if (isActive.get() || !isActive.compareAndSet(false, true)) {
+                return false;
+            }
+            executor.execute(this);
+            return true;
+        }
+
+        @Override
+        public void run() {
+            if (engine.runApplyStep(random.nextInt(EngineState.PARTITION_COUNT), stepBytes)) {
+                requestPoll();
+            } else if (equals(workers.getFirst()) && engine.freeGarbage()) {
+                executor.execute(this);
+                return;
+            }
+            // The check follows the store, so that entries submitted meanwhile find this worker idle or are seen here.
+            isActive.set(false);
+            int runnableCount = engine.countRunnablePartitions();
+            if (runnableCount > 0
+                    && tryStart()
+                    && runnableCount > 1) { // One step did not suffice, which repays the wake-up of a further worker.
+                startIdleWorker();
+            }
+        }
+    }
+}
