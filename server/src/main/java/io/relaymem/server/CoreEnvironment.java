@@ -28,6 +28,7 @@ import io.relaymem.storage.file.LocalDisk;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -72,7 +73,7 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
                         new LocalDisk(),
                         new BufferPreallocator(LogLimits.DEFAULT.chunkBytes(), allocationThread),
                         executors,
-                        new ApplyThreads(applyThreads, MemoryEngine.STEP_BYTES),
+                        new ApplyThreads(applyLoops.isEmpty() ? applyThreads : applyLoops, MemoryEngine.STEP_BYTES),
                         this,
                         this,
                         StateMachineHook.NONE));
@@ -82,6 +83,8 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
                 core.getDiagnosis().detail());
         return core;
     }
+
+    volatile List<? extends Executor> applyLoops = List.of();
 
     String getLoadProgress() {
         return loadProgress;

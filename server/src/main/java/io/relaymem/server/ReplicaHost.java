@@ -107,6 +107,10 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
         fileMaxMemoryBytes = value;
     }
 
+    void setApplyLoops(List<IoLoop> loops) {
+        environment.applyLoops = loops;
+    }
+
     void connectPeers() {
         transport.start();
     }
