@@ -155,3 +155,13 @@ the fix was also enabled only from the end of the faults: the same four download
 
 A longer timeout was rejected, because a slower disk exceeds any fixed one. A request that crosses its reply on the network
 still causes a second read.
+
+## Rebooted nodes confirmed a wrong clock
+
+A change to replication shifted the schedule of `ClockTest#rebootedNodesWaitForAQuorumBeforeTheyAdoptAnAnchor`, and a memory with a TTL
+of 60 s expired after 3 s. Node C's uptime was 100 s ahead. Its only recent samples came from two rebooted nodes, which have no
+anchor, yet they completed the majority that made C synchronized. When the partition healed, A and B elected C 35 ms before their
+next reports arrived. The test had passed only because another node won that election.
+
+A node is now synchronized only by the samples of a quorum that can commit, which the adoption of an anchor already required.
+`ClockTest#rebootedNodesDoNotConfirmTheWrongTimeOfANewLeader` catches the mutation `rebooted_nodes_confirm_the_time`.

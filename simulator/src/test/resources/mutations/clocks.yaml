@@ -167,3 +167,11 @@
     - in: consensus.time.ClusterClock
       from: "correctDriftWithinMedian(own, samples);"
       to: ""
+
+- name: rebooted_nodes_confirm_the_time
+  rule: Only the samples of a quorum confirm a node's cluster time
+  test: scenario.ClockTest#rebootedNodesDoNotConfirmTheWrongTimeOfANewLeader
+  edits:
+    - in: consensus.time.ClusterClock
+      from: "if (isConfirmed)"
+      to: "if (true)"

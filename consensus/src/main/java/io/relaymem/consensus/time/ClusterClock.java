@@ -117,13 +117,17 @@ public final class ClusterClock {
         long wallClockMs = samples.estimateWallClock(timeMs + wallOffsetMs).clampTime(own.wallClockMs());
         wallClockCorrectionMs = wallClockMs - own.wallClockMs();
         measuredWallOffsetMs = samples.estimateWallOffset(timeMs, wallOffsetMs).clampTime(wallOffsetMs);
-        synchronizedUntilMs = samples.getMajorityUptimeMs() + peerClocks.getAgeLimitMs();
+        // Rebooted nodes have no anchor with which to contradict this one, and others can elect it before they report.
+        boolean isConfirmed = isQuorum.test(samples::containsNode);
+        if (isConfirmed) {
+            synchronizedUntilMs = samples.getMajorityUptimeMs() + peerClocks.getAgeLimitMs();
+        }
         if (timeMs == own.clusterTimeMs()) {
             correctDriftWithinMedian(own, samples);
         }
     }
 
-    /** Returns whether recent samples of a majority confirm this node's cluster time. */
+    /** Returns whether recent samples of a quorum confirm this node's cluster time. */
     public boolean isSynchronized() {
         return clock.getUptimeMs() < synchronizedUntilMs;
     }

@@ -259,6 +259,30 @@ class ClockTest extends Scenario {
     }
 
     @Test
+    void rebootedNodesDoNotConfirmTheWrongTimeOfANewLeader() {
+        script.enterRaftPhase(A);
+        script.runFor(SECOND);
+        rememberMemory("minute", 60_000);
+        script.replicateLogs();
+        script.getNetwork().isolateNodes(C, D, E);
+        getNode(D).crashProcess(CrashKind.REBOOT);
+        getNode(E).crashProcess(CrashKind.REBOOT);
+        advanceMonotonicClock(C);
+        script.getCluster().startNodes();
+        script.runFor(3 * SECOND);
+
+        Interceptor reports =
+                holdMessages(MessageFilter.ofType(Message.PeerReport.class).from(A, B));
+        script.getNetwork().unblockLinks();
+        script.electLeader(C, Layer.RAFT);
+        exchangeMessages();
+        reports.stopIntercepting();
+        waitForLeader();
+
+        assertThat(findExpiryMs("minute")).isPresent();
+    }
+
+    @Test
     void rebootedNodesDoNotAdoptTheFirstAnchorThatArrives() {
         script.enterRaftPhase(A);
         script.runFor(SECOND);
