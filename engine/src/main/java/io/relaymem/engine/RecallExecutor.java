@@ -23,7 +23,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Runs one thread's recalls, and owns their reusable buffers. A short recall runs entirely under its shard's read lock.
- * A long one pins the namespace and releases the lock between steps, so the writer waits for one step at most.
+ * A long one pins the namespace and releases the lock between steps and while it parses metadata.
  */
 final class RecallExecutor {
     /** A larger result is copied to the sink under a pin instead of the lock. */
@@ -122,7 +122,7 @@ final class RecallExecutor {
                 scan.setExpiryTimeMs(memories.getExpiryTimeMs(namespace));
             }
             isComplete = namespace == NULL || scan.runStep(namespace, index);
-            if (isComplete && isSmall(scan.getResults())) {
+            if (isComplete && !scan.hasDeferredRecords() && isSmall(scan.getResults())) {
                 emitResults(scan, index, sink);
                 return true;
             }
@@ -131,6 +131,7 @@ final class RecallExecutor {
             shard.unlockRead();
         }
         try {
+            scan.testDeferredRecords();
             if (!isComplete) {
                 completeScan(scan, pin, sink);
             }
@@ -198,6 +199,7 @@ final class RecallExecutor {
             } finally {
                 pin.getShard().unlockRead();
             }
+            scan.testDeferredRecords();
         }
         scan.mergeRemovedRecords(removedRecords);
     }

@@ -155,7 +155,9 @@ final class PinnedScanTest {
         try {
             do {
                 applyRandomWrites();
+                scan.testDeferredRecords();
             } while (!scan.runPinnedStep(pin));
+            scan.testDeferredRecords();
             scan.mergeRemovedRecords(pin.getRemovedRecords());
             new RecallExecutor().emitResults(scan, pin.getIndex(), result);
         } finally {

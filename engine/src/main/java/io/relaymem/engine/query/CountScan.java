@@ -68,16 +68,29 @@ public final class CountScan implements Scan {
         long position = resumeRecord == NULL
                 ? VersionIndex.getLastPosition(namespace)
                 : VersionIndex.findPositionAtOrBefore(namespace, resumeRecord);
-        candidates.clear();
+
         for (int pageCount = 0;
                 position != VersionIndex.NO_POSITION && pageCount + candidates.size() < readsPerStep;
                 pageCount++) {
             position = VersionIndex.collectBackwards(
                     namespace, position, signature, readsPerStep - candidates.size(), candidates);
         }
-        countMatches(candidates);
+        if (filter == null) {
+            testDeferredRecords();
+        }
         resumeRecord = position == VersionIndex.NO_POSITION ? NULL : VersionIndex.getRecord(namespace, position);
         return resumeRecord == NULL;
+    }
+
+    @Override
+    public boolean hasDeferredRecords() {
+        return !candidates.isEmpty();
+    }
+
+    @Override
+    public void testDeferredRecords() {
+        countMatches(candidates);
+        candidates.clear();
     }
 
     /** A count cannot remove duplicates at the end, so it decides now which of the newly removed records it has seen. */

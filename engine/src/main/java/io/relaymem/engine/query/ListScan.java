@@ -43,6 +43,7 @@ public final class ListScan implements Scan {
     private long resumeRecord;
     private long expiryTimeMs = Expiry.NOTHING_EXPIRED;
     private boolean hasNextPage;
+    private boolean isIndexExhausted;
 
     /** Returns a rough upper estimate of the time to list by a tag that no memory has. */
     public static double estimateNanos(long namespace, RecallRequest.ListByTags request) {
@@ -70,6 +71,8 @@ public final class ListScan implements Scan {
         rewrittenRecords = null;
         maxPendingVersion = VersionHistory.ABSENT;
         hasNextPage = false;
+        isIndexExhausted = false;
+        candidates.clear();
         results.clear();
         return this;
     }
@@ -86,35 +89,62 @@ public final class ListScan implements Scan {
             if (!scanUnchangedRecords(namespace)) {
                 return false;
             }
-            if (cursor == null) {
-                return true;
+            if (cursor == null || hasDeferredRecords()) {
+                return cursor == null;
             }
             long minListVersion = results.size() > limit ? MemoryRecord.getVersion(results.getLong(limit)) : 0;
             rewrittenRecords =
                     new RewrittenRecordScan(cursor, cursor.selectBaseIndex(minListVersion), limit, this::matchesRecord);
         }
-        return rewrittenRecords.runStep(namespace, index, readsPerStep, prefetcher);
+        boolean isComplete = rewrittenRecords.collectCandidates(namespace, index, readsPerStep, candidates);
+        if (!readsMetadata()) {
+            testDeferredRecords();
+        }
+        return isComplete;
+    }
+
+    @Override
+    public boolean hasDeferredRecords() {
+        return !candidates.isEmpty();
+    }
+
+    @Override
+    public void testDeferredRecords() {
+        if (rewrittenRecords == null) {
+            addMatches(candidates, limit + 1);
+        } else {
+            MemoryRecord.prefetchHistories(candidates, prefetcher);
+            rewrittenRecords.addMatches(candidates);
+        }
+        candidates.clear();
+    }
+
+    private boolean readsMetadata() {
+        return filter != null && filter.readsMetadata();
     }
 
     private boolean scanUnchangedRecords(long namespace) {
-        long position = findStartPosition(namespace);
+        long position = isIndexExhausted ? VersionIndex.NO_POSITION : findStartPosition(namespace);
         readCount = 0;
         while (position != VersionIndex.NO_POSITION && results.size() <= limit) {
-            if (readCount >= readsPerStep) {
+            if (readCount >= readsPerStep || hasDeferredRecords()) {
                 resumeRecord = VersionIndex.getRecord(namespace, position);
                 return false;
             }
-            int batchSize = Math.min(readsPerStep, limit + 1 - results.size());
+            int batchSize = readsMetadata() ? readsPerStep : Math.min(readsPerStep, limit + 1 - results.size());
             position = collectCandidates(namespace, position, batchSize);
             readCount += candidates.size();
-            addMatches(candidates);
+            if (!readsMetadata()) {
+                testDeferredRecords();
+            }
         }
+        isIndexExhausted = position == VersionIndex.NO_POSITION;
         return true;
     }
 
     @Override
     public void mergeRemovedRecords(LongArrayList records) {
-        addMatches(records);
+        addMatches(records, Integer.MAX_VALUE);
         Set<Long> distinct = new TreeSet<>((left, right) -> MemoryRecord.compareVersionOrder(right, left));
         distinct.addAll(results);
         results.clear();
@@ -163,7 +193,6 @@ public final class ListScan implements Scan {
 
     /** Collects up to {@code maxCount} records whose signature matches, and returns the position to continue at. */
     private long collectCandidates(long namespace, long startPosition, int maxCount) {
-        candidates.clear();
         long position = startPosition;
         for (int pageCount = 0;
                 position != VersionIndex.NO_POSITION && candidates.size() < maxCount && readCount < readsPerStep;
@@ -179,9 +208,9 @@ public final class ListScan implements Scan {
         return position;
     }
 
-    private void addMatches(LongArrayList records) {
+    private void addMatches(LongArrayList records, int maxResultCount) {
         MemoryRecord.prefetchReplyFields(records, prefetcher);
-        for (int i = 0; i < records.size(); i++) {
+        for (int i = 0; i < records.size() && results.size() < maxResultCount; i++) {
             long record = records.getLong(i);
             if ((cursor == null || cursor.precedesRecord(record)) && matchesRecord(record)) {
                 results.add(record);

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Tests records against the {@link Filter} of one request. */
 final class RecordFilter {
-    /** Metadata has up to 16 KiB, so a step reads at most 1 MiB of it while the writer waits. */
+    /** Metadata has up to 16 KiB, so a scan reads at most 1 MiB of it between two checks of its deadline. */
     private static final int MAX_METADATA_READS_PER_STEP = 64;
 
     private static final double NANOS_PER_RECORD = 30;
@@ -41,6 +41,10 @@ final class RecordFilter {
         }
         return NANOS_PER_RECORD * Namespace.getMemoryCount(namespace)
                 + (filter.metadata().isEmpty() ? 0 : NANOS_PER_LOGICAL_BYTE * Namespace.getLogicalBytes(namespace));
+    }
+
+    boolean readsMetadata() {
+        return metadata != null;
     }
 
     boolean matchesRecord(long record) {

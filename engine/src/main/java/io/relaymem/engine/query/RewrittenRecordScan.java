@@ -2,7 +2,6 @@ package io.relaymem.engine.query;
 
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
-import io.relaymem.engine.offheap.Prefetcher;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.VersionHistory;
 import io.relaymem.engine.store.VersionIndex;
@@ -29,7 +28,6 @@ final class RewrittenRecordScan {
     private final long baseIndex;
     private final int limit;
     private final LongPredicate isMatch;
-    private final LongArrayList candidates = new LongArrayList();
 
     /** The first entries after the cursor, up to one more than {@link #limit}. */
     private final NavigableSet<ListEntry> entries = new TreeSet<>();
@@ -47,20 +45,19 @@ final class RewrittenRecordScan {
         this.isMatch = isMatch;
     }
 
-    /** Reads up to {@code maxCount} records of the state at {@code index}, and returns whether the scan is complete. */
-    boolean runStep(long namespace, long index, int maxCount, Prefetcher prefetcher) {
+    /** Collects up to {@code maxCount} records at {@code index} for {@link #addMatches}. Returns whether they are the last. */
+    boolean collectCandidates(long namespace, long index, int maxCount, LongArrayList candidates) {
         long position = resumeRecord == NULL
                 ? VersionIndex.findLastPositionUpTo(namespace, index)
                 : VersionIndex.findPositionAtOrBefore(namespace, resumeRecord);
         long basePosition = VersionIndex.findLastPositionUpTo(namespace, baseIndex);
-        candidates.clear();
+
         for (;
                 position > basePosition && candidates.size() < maxCount;
                 position = VersionIndex.getPreviousPosition(namespace, position)) {
             candidates.add(VersionIndex.getRecord(namespace, position));
         }
-        MemoryRecord.prefetchHistories(candidates, prefetcher);
-        addMatches(candidates);
+
         resumeRecord = position > basePosition ? VersionIndex.getRecord(namespace, position) : NULL;
         return resumeRecord == NULL;
     }

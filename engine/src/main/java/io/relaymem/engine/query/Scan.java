@@ -20,6 +20,17 @@ public interface Scan {
         return runStep(pin.getNamespace(), pin.getIndex());
     }
 
+    /** Returns whether the last step has left records for {@link #testDeferredRecords}. */
+    default boolean hasDeferredRecords() {
+        return false;
+    }
+
+    /**
+     * Follows each step, under the pin but without the lock. It runs the filters whose time depends on the size of the
+     * records, so that no write waits for them.
+     */
+    default void testDeferredRecords() {}
+
     /** Considers the records that the writer removed during the scan. A step may have seen some of them already. */
     void mergeRemovedRecords(LongArrayList records);
 

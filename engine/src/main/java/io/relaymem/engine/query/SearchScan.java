@@ -32,6 +32,7 @@ public final class SearchScan implements Scan {
     private final Prefetcher prefetcher = new Prefetcher();
     private final LongArrayList records = new LongArrayList();
     private final LongArrayList candidates = new LongArrayList();
+    private final LongArrayList deferredRecords = new LongArrayList();
     private final CandidateSelector selector = new CandidateSelector();
     private QueryVector query = new QueryVector(0);
     private @Nullable VectorIndex vectors;
@@ -72,6 +73,7 @@ public final class SearchScan implements Scan {
         endSlot = Integer.MAX_VALUE;
         mayRepeat = false;
         isSorted = false;
+        deferredRecords.clear();
         return this;
     }
 
@@ -103,6 +105,25 @@ public final class SearchScan implements Scan {
     public void mergeRemovedRecords(LongArrayList removedRecords) {
         mayRepeat = true;
         scoreRecords(removedRecords);
+        testDeferredRecords();
+    }
+
+    @Override
+    public boolean hasDeferredRecords() {
+        return !deferredRecords.isEmpty();
+    }
+
+    @Override
+    public void testDeferredRecords() {
+        for (int i = 0; i < deferredRecords.size(); i++) {
+            long record = deferredRecords.getLong(i);
+            int score = query.computeScore(MemoryRecord.getVectorAddress(record));
+            if (score >= topRecords.getMinScore()
+                    && Objects.requireNonNull(filter).matchesRecord(record)) {
+                offerRecord(record, score);
+            }
+        }
+        deferredRecords.clear();
     }
 
     @Override
@@ -157,9 +178,12 @@ public final class SearchScan implements Scan {
             if (MemoryRecord.getVersion(record) <= maxVersion
                     && !Expiry.isRecordExpired(record, expiryTimeMs)
                     && MemoryRecord.hasVector(record)
-                    && Tags.containsAll(record, tags)
-                    && (filter == null || filter.matchesRecord(record))) {
-                offerRecord(record, query.computeScore(MemoryRecord.getVectorAddress(record)));
+                    && Tags.containsAll(record, tags)) {
+                if (filter != null && filter.readsMetadata()) {
+                    deferredRecords.add(record);
+                } else if (filter == null || filter.matchesRecord(record)) {
+                    offerRecord(record, query.computeScore(MemoryRecord.getVectorAddress(record)));
+                }
             }
         }
     }
