@@ -1,0 +1,170 @@
+package io.relaymem.simulator.scenario;
+
+import static io.relaymem.api.RecallRequest.LINEARIZABLE;
+import static io.relaymem.simulator.event.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.relaymem.consensus.request.MigrationOutcome;
+import io.relaymem.consensus.request.Refusal;
+import io.relaymem.consensus.request.WriteOutcome;
+import io.relaymem.engine.EngineOptions;
+import io.relaymem.engine.WriteStatus;
+import io.relaymem.simulator.cluster.ClusterSettings;
+import io.relaymem.simulator.cluster.CrashKind;
+import io.relaymem.simulator.cluster.MigrationAttempt;
+import io.relaymem.simulator.cluster.RecallAttempt;
+import io.relaymem.simulator.cluster.WriteAttempt;
+import io.relaymem.simulator.event.SeededRandom;
+import io.relaymem.simulator.model.Requests;
+import io.relaymem.simulator.script.Script;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The partitions apply entries later than the replica submits them, and in any order. No client can tell. */
+class ApplyThreadsTest extends Scenario {
+    @Test
+    void recallWaitsOnlyForTheWritesOfItsSlot() {
+        startWithApplyThreads(ClusterSettings.DEFAULT);
+        getNode(B).setApplyingStalled(true);
+        commitWrites(A, 1);
+
+        RecallAttempt recall = script.submitRecall(B);
+        RecallAttempt otherRecall = script.getCluster().submitRecall(B, Requests.createList("other", LINEARIZABLE));
+        exchangeMessages();
+
+        assertThat(otherRecall.isServed()).isTrue();
+        requireAnswerOnlyAfterApplying(recall);
+    }
+
+    @Test
+    void recallWaitsForTheExpiryOfItsSlot() {
+        startWithApplyThreads(ClusterSettings.DEFAULT);
+        script.waitForAnswer(script.getCluster()
+                .submitWrite(
+                        A,
+                        Requests.createWrite(Script.NAMESPACE, "r", Requests.createRemember("m", "text", 500)),
+                        false));
+        script.runFor(SECOND / 4);
+        getNode(B).setApplyingStalled(true);
+        script.runFor(SECOND);
+
+        requireAnswerOnlyAfterApplying(script.submitRecall(B));
+    }
+
+    @Test
+    void recallWaitsUntilItsPartitionReachesMinIndex() {
+        startWithApplyThreads(ClusterSettings.DEFAULT);
+        getNode(B).setApplyingStalled(true);
+        submitWritesToManySlots();
+        long minIndex = getState(B).getApplied().getClientIndex();
+
+        requireAnswerOnlyAfterApplying(script.getCluster().submitRecall(B, Requests.createList("other", minIndex)));
+    }
+
+    @Test
+    void namespaceListingWaitsForAllPartitions() {
+        startWithApplyThreads(ClusterSettings.DEFAULT);
+        getNode(B).setApplyingStalled(true);
+        commitWrites(A, 1);
+
+        requireAnswerOnlyAfterApplying(
+                script.getCluster().submitRecall(B, Requests.createNamespaceListing(LINEARIZABLE)));
+    }
+
+    @Test
+    void slowApplyingCausesNoElectionAndEndsWritesAtTheirDeadline() {
+        startWithApplyThreads(ClusterSettings.DEFAULT);
+        script.allowElections();
+        long epoch = getNode(A).getView().epoch();
+        getNode(A).setApplyingStalled(true);
+
+        WriteAttempt write = script.submitWrite(A);
+        script.runFor(3 * SECOND);
+
+        assertThat(write.getOutcome()).isEqualTo(new WriteOutcome.Refused(Refusal.OUTCOME_UNKNOWN));
+        assertThat(getNode(B).getView().epoch()).isEqualTo(epoch);
+        getNode(A).setApplyingStalled(false);
+    }
+
+    @Test
+    void maxMemoryRefusesTheSameWritesOnAllNodes() {
+        startWithApplyThreads(ClusterSettings.DEFAULT.withEngine(EngineOptions.of(ClusterSettings.DIMENSION, 1_000)));
+
+        assertThat(submitWritesToManySlots())
+                .map(write -> WriteStatus.fromCode(((WriteOutcome.Applied) write.getOutcome()).status()))
+                .containsOnly(WriteStatus.OK, WriteStatus.MEMORY_FULL);
+    }
+
+    @Test
+    void digestCheckWaitsForAllPartitions() {
+        startWithApplyThreads(ClusterSettings.DEFAULT);
+        getNode(B).setApplyingStalled(true);
+        commitWrites(A, 1);
+        MigrationAttempt check = script.getCluster().submitMigration(A, null);
+        script.runFor(SECOND / 10);
+        getNode(B).setApplyingStalled(false);
+
+        assertThat(((MigrationOutcome.Checked) script.waitForAnswer(check).getOutcome()).nodes())
+                .allMatch(node -> node.comparison() == MigrationOutcome.Comparison.EQUAL);
+    }
+
+    @Test
+    void snapshotWaitsForAllPartitions() {
+        startWithApplyThreads(FREQUENT_SNAPSHOTS);
+        getNode(B).setApplyingStalled(true);
+        submitWritesToManySlots();
+        script.runFor(2 * SECOND);
+        assertThat(getNode(B).getReplica().getProgress().snapshotIndex())
+                .isLessThanOrEqualTo(getNode(B).getEngine().getAppliedIndex());
+
+        getNode(B).setApplyingStalled(false);
+        script.runFor(SECOND);
+
+        assertThat(getNode(B).getReplica().getProgress().snapshotIndex())
+                .isEqualTo(getNode(A).getEngine().getAppliedIndex());
+    }
+
+    @Test
+    void downloadedSnapshotIsLoadedOnlyAfterThePendingEntries() {
+        startWithApplyThreads(FREQUENT_SNAPSHOTS);
+        getNode(E).setApplyingStalled(true);
+        commitWrites(A, 1);
+        long submittedIndex = getState(E).getApplied().getClientIndex();
+        script.runOnly(A, B, C, D);
+        commitWrites(A, 60);
+        script.runFor(SECOND);
+        script.runAll().runFor(2 * SECOND);
+        script.requireStep(
+                "E downloads a snapshot",
+                getNode(E).getReplica().getProgress().downloadTotalBytes() > 0
+                        || getState(E).getApplied().getClientIndex() > submittedIndex);
+
+        // Loading restarts the log, whose buffers the pending entries still need.
+        assertThat(getState(E).getApplied().getClientIndex()).isEqualTo(submittedIndex);
+        getNode(E).setApplyingStalled(false);
+    }
+
+    private void startWithApplyThreads(ClusterSettings settings) {
+        useSettings(settings);
+        script.getCluster().enableApplyThreads(new SeededRandom(1));
+        script.getCluster().getNodes().forEach(node -> node.restartProcess(CrashKind.PROCESS));
+        script.enterRaftPhase(A);
+        script.replicateLogs();
+    }
+
+    private List<WriteAttempt> submitWritesToManySlots() {
+        List<WriteAttempt> writes = IntStream.range(0, 40)
+                .mapToObj(number -> script.getCluster().submitWrite(A, script.createWrite("n" + number), false))
+                .toList();
+        script.runFor(SECOND);
+        return writes;
+    }
+
+    private void requireAnswerOnlyAfterApplying(RecallAttempt recall) {
+        exchangeMessages();
+        assertThat(recall.isFinished()).isFalse();
+        recall.getNode().setApplyingStalled(false);
+        assertThat(script.waitForAnswer(recall).isServed()).isTrue();
+    }
+}

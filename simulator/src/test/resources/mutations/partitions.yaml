@@ -1,0 +1,93 @@
+- name: recall_ignores_pending_write
+  rule: A recall waits for the submitted writes of its slot
+  test: scenario.ApplyThreadsTest#recallWaitsOnlyForTheWritesOfItsSlot
+  edits:
+    - in: engine.EntryDispatcher
+      from: "lastChangeIndexes[slot % SLOT_BUCKET_COUNT] = submittedIndex;"
+      to: ""
+
+- name: recall_ignores_pending_expiry
+  rule: A recall waits for the submitted expiry of its slot
+  test: scenario.ApplyThreadsTest#recallWaitsForTheExpiryOfItsSlot
+  edits:
+    - in: engine.EntryDispatcher
+      from: "lastChangeIndexes[expiredSlot % SLOT_BUCKET_COUNT] = submittedIndex;"
+      to: ""
+
+- name: partition_reports_submitted_index
+  rule: A partition's index stays below its first pending task
+  test: scenario.ApplyThreadsTest#recallWaitsOnlyForTheWritesOfItsSlot
+  edits:
+    - in: engine.PartitionApplier
+      from: "firstTask == null ? publishedIndex : firstTask.previousIndex"
+      to: "publishedIndex"
+
+- name: recall_ignores_partition_index
+  rule: A recall waits until its partition has reached min_index
+  test: scenario.ApplyThreadsTest#recallWaitsUntilItsPartitionReachesMinIndex
+  edits:
+    - in: consensus.apply.SlotReads
+      from: "Math.max(getMinIndex(),"
+      to: "Math.max(0,"
+
+- name: listing_ignores_pending_entries
+  rule: A namespace listing waits for all partitions
+  test: scenario.ApplyThreadsTest#namespaceListingWaitsForAllPartitions
+  edits:
+    - in: consensus.apply.SlotReads
+      from: "state.getApplied().getClientIndex()"
+      to: "0"
+
+- name: committed_write_has_no_deadline
+  rule: A committed write that is not applied is answered at its deadline
+  test: scenario.ApplyThreadsTest#slowApplyingCausesNoElectionAndEndsWritesAtTheirDeadline
+  edits:
+    - in: consensus.write.WriteRouter
+      from: "write.isAnswered || write.abandonIfPastDeadline(nowNanos)"
+      to: "write.isAnswered"
+
+- name: pending_growth_is_not_counted
+  rule: A write runs in parallel only if no limit can refuse it
+  test: scenario.ApplyThreadsTest#maxMemoryRefusesTheSameWritesOnAllNodes
+  edits:
+    - in: engine.UsageBound
+      from: "Command.computeMaxGrowthBytes(task.getCommandLength()) +"
+      to: ""
+
+- name: serial_write_overtakes
+  rule: A write near a limit waits for all earlier tasks
+  test: scenario.ApplyThreadsTest#maxMemoryRefusesTheSameWritesOnAllNodes
+  edits:
+    - in: engine.EntryDispatcher
+      from: "task.isSerial ? taskCount : serialTaskCount"
+      to: "0"
+
+- name: digest_of_partitions_in_progress
+  rule: A digest check waits for all partitions
+  test: scenario.ApplyThreadsTest#digestCheckWaitsForAllPartitions
+  edits:
+    - in: consensus.apply.Applier
+      from: "SETTINGS_CHANGE, DIGEST_CHECK -> true"
+      to: "SETTINGS_CHANGE -> true"
+    - in: engine.MemoryEngine
+      from: "if (getPendingBytes() > 0)"
+      to: "if (false)"
+
+- name: snapshot_of_partitions_in_progress
+  rule: A snapshot waits for all partitions
+  test: scenario.ApplyThreadsTest#snapshotWaitsForAllPartitions
+  edits:
+    - in: consensus.snapshot.Snapshots
+      from: "idleExecutor.execute(() -> createSnapshot(compaction.needsSnapshot()));"
+      to: "createSnapshot(compaction.needsSnapshot());"
+    - in: engine.MemoryEngine
+      from: "if (getPendingBytes() > 0)"
+      to: "if (false)"
+
+- name: snapshot_replaces_pending_entries
+  rule: A downloaded snapshot is adopted only after the pending entries
+  test: scenario.ApplyThreadsTest#downloadedSnapshotIsLoadedOnlyAfterThePendingEntries
+  edits:
+    - in: consensus.snapshot.Snapshots
+      from: "idleExecutor.execute(() -> onCommitted(snapshot, committed))"
+      to: "onCommitted(snapshot, committed)"
