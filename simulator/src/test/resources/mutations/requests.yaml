@@ -133,3 +133,11 @@
     - in: consensus.write.WriteRouter
       from: "view.acceptsWrites() ? Refusal.OVERLOADED : unavailability"
       to: "unavailability"
+
+- name: memory_pauses_every_connection
+  rule: A lack of request memory pauses only the connections above their share
+  test: request.IsolationTest#pipelinesThatFillTheMemoryDoNotPauseASmallConnection
+  edits:
+    - in: server.request.RequestAdmission
+      from: "session.inFlightBytes * activeConnectionCount >= maxInFlightBytes / 2"
+      to: "true"

@@ -57,7 +57,7 @@ public final class ClientSession {
     /** Returns whether the connection must stop reading requests, and if so records that backpressure. */
     public boolean checkBackpressure() {
         boolean isFull = replies.getOpenSlotCount() >= MAX_OPEN_REPLIES
-                || (order.hasBlockedRequests() && scheduler.admission.isMemoryHalfFull())
+                || (order.hasBlockedRequests() && scheduler.admission.exceedsMemoryShare(this))
                 || inFlightBytes >= MAX_REQUEST_HEAP_BYTES
                 || getUnsentBytes() >= MAX_REPLY_BYTES;
         if (isFull) {

@@ -38,8 +38,10 @@ final class RequestAdmission {
         return admitted ? null : Refusals.OVERLOADED;
     }
 
-    boolean isMemoryHalfFull() {
-        return inFlightBytes >= maxInFlightBytes / 2;
+    /** Returns whether half of the memory is in use, and {@code session} has at least an equal share of that half. */
+    boolean exceedsMemoryShare(ClientSession session) {
+        return inFlightBytes >= maxInFlightBytes / 2
+                && session.inFlightBytes * activeConnectionCount >= maxInFlightBytes / 2;
     }
 
     boolean isEmpty() {

@@ -111,6 +111,12 @@ final class SimulatedLoop implements ReplicaPort {
         busyUntilNanos = getNanos() + durationNanos;
     }
 
+    /** Frees the direct memory of held replies and of those from workers, after the process has ended. */
+    void releaseBuffers() {
+        connections.forEach(SimulatedConnection::close);
+        List.copyOf(tasks).forEach(Runnable::run);
+    }
+
     void scheduleIteration(long delayNanos) {
         if (events.getNowNanos() + delayNanos < wakeUpNanos) {
             wakeUpNanos = events.getNowNanos() + delayNanos;

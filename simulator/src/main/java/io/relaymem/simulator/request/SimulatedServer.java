@@ -89,7 +89,10 @@ public final class SimulatedServer implements ClusterObserver {
 
     @Override
     public void onStopped(SimulatedNode stoppedNode) {
-        running &= !stoppedNode.equals(node);
+        if (running && stoppedNode.equals(node)) {
+            running = false;
+            loops.forEach(SimulatedLoop::releaseBuffers);
+        }
     }
 
     void executeOnWorker(Runnable task) {

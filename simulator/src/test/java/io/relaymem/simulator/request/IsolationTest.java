@@ -66,6 +66,19 @@ class IsolationTest extends RequestScenario {
         assertThat(call.getLatencyNanos()).isLessThan(5 * MILLISECOND);
     }
 
+    @Test
+    void pipelinesThatFillTheMemoryDoNotPauseASmallConnection() {
+        script.getNetwork().isolateNodes(LEADER_ID);
+        for (int count = 0; count < 2; count++) {
+            sendCalls(server.openConnection(Protocol.RESP_ORDERED), 2_000, this::createChainCall);
+        }
+        SimulatedConnection smallConnection = server.openConnection(Protocol.RESP_ORDERED);
+        sendCalls(smallConnection, 10, this::createChainCall);
+        script.runFor(10 * MILLISECOND);
+
+        assertThat(smallConnection.isInputPaused()).isFalse();
+    }
+
     private void assertQuickRecalls(SimulatedConnection quietConnection) {
         for (int count = 0; count < 50; count++) {
             Call call = quietConnection.sendCall(createRecall("quiet"));
