@@ -80,6 +80,7 @@ final class ClusterRouter {
         drainQueue(leaderQueue, call -> selectWriteNode(call, nowNanos), nowNanos);
         if (!anyNodeQueue.isEmpty()) {
             probePolicy.updateReachability();
+            hedgePolicy.setRoundTrip(probePolicy.getRoundTripNanos());
             drainQueue(anyNodeQueue, call -> selectServingNode(call, nowNanos), nowNanos);
             probeSender.sendOpenRound(nowNanos);
         }

@@ -2,7 +2,7 @@ package io.relaymem.client.core;
 
 import java.util.concurrent.TimeUnit;
 
-/** Decides when a slow recall is also sent to a second node. */
+/** Decides when a slow recall is also sent to a second node, and when a probe has timed out. */
 final class HedgePolicy {
     private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -11,6 +11,12 @@ final class HedgePolicy {
 
     private final Budget budget = new Budget(0.05, 512);
     private final MovingMedian latency = new MovingMedian(MIN_DELAY_NANOS, STEP_DIVISOR);
+    private long roundTripNanos;
+
+    /** The round trip is known long before the median has converged. */
+    void setRoundTrip(long roundTripNanos) {
+        this.roundTripNanos = roundTripNanos;
+    }
 
     void recordLatency(long latencyNanos) {
         latency.addSample(latencyNanos);
@@ -18,7 +24,8 @@ final class HedgePolicy {
     }
 
     long getDelayNanos() {
-        return Math.clamp(MEDIAN_MULTIPLE * latency.getValue(), MIN_DELAY_NANOS, MAX_DELAY_NANOS);
+        return Math.max(
+                2 * roundTripNanos, Math.clamp(MEDIAN_MULTIPLE * latency.getValue(), MIN_DELAY_NANOS, MAX_DELAY_NANOS));
     }
 
     boolean tryAcquireToken() {

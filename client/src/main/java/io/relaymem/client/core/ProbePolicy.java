@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Decides for one cluster whether to probe, whom, and for how long. These choices affect only speed. */
+/** Decides for one cluster whether to probe, and whom. These choices affect only speed. */
 final class ProbePolicy {
     /** From this round trip on, waiting for a node costs more than waking all of them. */
     private static final long SLOW_NETWORK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -83,8 +83,8 @@ final class ProbePolicy {
         return isNetworkSlow() ? SLOW_NETWORK_MODE : ProbeMode.ONCE;
     }
 
-    long computeTimeoutNanos(long hedgeDelayNanos) {
-        return Math.max(hedgeDelayNanos, 2 * roundTripNanos);
+    long getRoundTripNanos() {
+        return roundTripNanos;
     }
 
     @Nullable

@@ -52,7 +52,7 @@ final class ProbeSender {
         ProbeRound round = openRound;
         if (round != null) {
             openRound = null;
-            policy.selectTargets(round.pendingNodes, soleServer, getTimeoutNanos(), nowNanos);
+            policy.selectTargets(round.pendingNodes, soleServer, hedgePolicy.getDelayNanos(), nowNanos);
             sendRound(round, namespaces.getNames());
             namespaces.clear();
             sentRounds.addLast(round);
@@ -81,16 +81,12 @@ final class ProbeSender {
 
     /** Passes each round whose timeout has passed without all replies to {@code action}, once. */
     void removeOverdueRounds(long nowNanos, Consumer<ProbeRound> action) {
-        long timeoutNanos = getTimeoutNanos();
+        long timeoutNanos = hedgePolicy.getDelayNanos();
         while (!sentRounds.isEmpty() && nowNanos - sentRounds.getFirst().sentNanos() > timeoutNanos) {
             ProbeRound round = sentRounds.removeFirst();
             if (!round.pendingNodes.isEmpty()) {
                 action.accept(round);
             }
         }
-    }
-
-    private long getTimeoutNanos() {
-        return policy.computeTimeoutNanos(hedgePolicy.getDelayNanos());
     }
 }
