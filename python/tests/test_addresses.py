@@ -5,7 +5,7 @@ import socket
 import pytest
 
 from relaymem import Client, _refresher
-from scripted_cluster import ACKNOWLEDGEMENT, ScriptedCluster, ScriptedNode, wait_until
+from scripted_cluster import ACKNOWLEDGEMENT, ScriptedCluster, ScriptedNode, encode_error, wait_until
 
 
 class CountingCluster(ScriptedCluster):
@@ -50,6 +50,23 @@ def test_failed_connection_triggers_a_refresh(cluster, monkeypatch):
         cluster.replace_node(2)
 
         assert client.forget("u1", "m1").count == 1
+
+
+def test_outdated_list_does_not_remove_a_working_leader(cluster, monkeypatch):
+    monkeypatch.setattr(_refresher, "_MAX_INTERVAL_S", 0.01)
+    unlisted = ScriptedCluster(1)
+    unlisted.create_reply = lambda node, command: (
+        ACKNOWLEDGEMENT if b"m1" in command else cluster.create_reply(node, command)
+    )
+    cluster.replies = [encode_error(f"MOVED 1 {unlisted.nodes[0].address}")]
+    with Client(cluster.nodes[0].address) as client:
+        client.forget("u1", "m1")
+        cluster.listing_count = 0
+        wait_until(lambda: cluster.listing_count > 1)
+        cluster.replies = [encode_error("CLUSTERDOWN NO_LEADER election")]
+
+        assert client.forget("u1", "m1").count == 1
+    unlisted.stop()
 
 
 def test_names_are_resolved_again(cluster, monkeypatch):

@@ -110,6 +110,10 @@ class Node:
         exclusion_s = min(self._exclusion_s, _BASE_EXCLUSION_S) if is_write else self._exclusion_s
         return time.monotonic() < self._failure_time + exclusion_s
 
+    def has_failed(self) -> bool:
+        """Return whether the last attempt on this node failed."""
+        return self._exclusion_s > 0
+
     def record_failure(self) -> None:
         # Attempts that fail together count once.
         if not self.is_excluded(is_write=False):

@@ -103,6 +103,8 @@ class Topology:
             if cluster := self._clusters_by_ranges.get(ranges):
                 old_nodes = {node.address: node for node in cluster.nodes}
                 nodes = {address: old_nodes.get(address) or Node(address, self._credentials) for address in addresses}
+                # The list may be old, so an unlisted node stays until it fails.
+                nodes |= {address: node for address, node in old_nodes.items() if not node.has_failed()}
                 cluster.nodes = [nodes[address] for address in sorted(nodes)]
                 cluster.leader = nodes.get(cluster.leader.address, nodes[addresses[0]])
         self._index_members()

@@ -4,18 +4,21 @@ import io.relaymem.api.RequestException;
 import io.relaymem.client.core.ClusterLayout;
 import io.relaymem.client.core.Discovery;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Repeats the discovery, which blocks and resolves names, on its own thread: periodically, and soon after a failure. */
 final class LayoutRefresher {
-    private static final Duration MIN_INTERVAL = Duration.ofSeconds(1);
-    private static final Duration MAX_INTERVAL = Duration.ofSeconds(30);
+    private static final long PERIOD_MS = 30_000;
+    private static final long MIN_DELAY_MS = 1_000;
+
+    /** While a node is merely down, its clients must not cost the others a TLS handshake every second. */
+    private static final long MAX_DELAY_MS = 8_000;
 
     private final List<InetSocketAddress> seeds;
     private final ClientOptions options;
@@ -58,23 +61,28 @@ final class LayoutRefresher {
 
     private void runLoop() {
         try {
+            long delayMs = MIN_DELAY_MS;
             while (true) {
-                Thread.sleep(MIN_INTERVAL);
-                var _ = requests.tryAcquire(MAX_INTERVAL.minus(MIN_INTERVAL).toMillis(), TimeUnit.MILLISECONDS);
+                Thread.sleep(delayMs);
+                boolean requested = requests.tryAcquire(PERIOD_MS - delayMs, TimeUnit.MILLISECONDS);
                 requests.drainPermits();
-                refreshLayout();
+                Set<InetSocketAddress> previousAddresses = Set.copyOf(listAddresses());
+                boolean unchanged = tryRefreshLayout() && previousAddresses.containsAll(listAddresses());
+                delayMs = requested && unchanged ? Math.min(2 * delayMs, MAX_DELAY_MS) : MIN_DELAY_MS;
             }
         } catch (InterruptedException _) {
             // The client was closed.
         }
     }
 
-    private void refreshLayout() {
+    private boolean tryRefreshLayout() {
         try {
             clusters = Discovery.discoverClusters(listAddresses(), options);
             listener.accept(clusters);
+            return true;
         } catch (RequestException _) {
             // The requests themselves report that no node answers.
+            return false;
         }
     }
 }
