@@ -31,3 +31,8 @@ campaigned above it, and its refusal deposed that candidate at the moment of its
 
 The slowest run at 500 ms now takes 9,590 ms. The rule applies only after three elections without a stable leader, so it does not
 delay an ordinary failover.
+
+It has a cost. One of 10,000 seeds on a later schedule missed the liveness check's 4.68 s by about 0.3 s: the rule added 0.93 s for a
+rival that had already given up, and three downloads from one source then needed 1,056 reads of 3 ms. Backing off only after a
+refusal gave 2,520, 3,600 and 5,560 ms above, with no timeout, but that seed still failed: the downloads then began on a snapshot
+that was being replaced, and its 694 obsolete requests went through the store. Answering those without the store is untested.
