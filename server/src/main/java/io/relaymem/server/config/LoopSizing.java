@@ -5,8 +5,8 @@ public final class LoopSizing {
     /** The system property with a node's share of the CPUs, if it runs on the same CPUs as other nodes. */
     public static final String CPU_SHARE_PROPERTY = "relaymem.cpuShare";
 
-    /** With fewer CPUs, the replica cannot have a loop of its own, and a second loop mostly adds wake-ups. */
-    private static final int MIN_CPUS_FOR_SEVERAL_LOOPS = 4;
+    /** With fewer CPUs, a loop on each one serves a third more requests. */
+    private static final int MIN_CPUS_FOR_SPARE_CPU = 3;
 
     /** Each further loop makes the batches of the others smaller. */
     private static final int MAX_DEFAULT_LOOP_COUNT = 8;
@@ -19,6 +19,8 @@ public final class LoopSizing {
 
     /** Leaves one of {@code cpuCount} CPUs to the WAL, snapshots and the compiler. */
     public static int chooseLoopCount(int cpuCount) {
-        return cpuCount < MIN_CPUS_FOR_SEVERAL_LOOPS ? 1 : Math.min(cpuCount - 1, MAX_DEFAULT_LOOP_COUNT);
+        return cpuCount < MIN_CPUS_FOR_SPARE_CPU
+                ? Math.max(1, cpuCount)
+                : Math.min(cpuCount - 1, MAX_DEFAULT_LOOP_COUNT);
     }
 }
