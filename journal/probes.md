@@ -54,6 +54,30 @@ Provisional answers cost 9 to 25% more executions.
   over 1% of the recalls take the barrier. The likely cause is that fsync times differ, so a majority often holds a write that the serving node has not synced and does not wait for.
   Waiting for appended writes might cure that; it was not tried.
 
+## On real nodes
+
+Five nodes with 5 CPUs each on one 32-core machine, at c11d4bb, with the Java client and the local delay. **One run each**; p99 varies by about 0.5 ms between runs.
+No answer was wrong and no request failed. On a slow network the client sends 75% of its recalls to the leader and uses `REPEAT`.
+
+| Run | Recall p50, p99 | Nodes' CPU per request |
+|---|---|---|
+| `steady`, 3,500/s, 10 ms | **1.01, 1.37** round trips | 437 µs |
+| with `ONCE` | 1.01, 1.62 | 430 µs |
+| without preferring the leader | 1.01, 1.45 | 449 µs |
+| plain client, through the barrier | 2.03, 2.33 | 483 µs |
+| `main-job`, 35,000/s, 2 ms | 2.54, **4.16** ms | 101 µs |
+| `steady`, 35,000/s, 2 ms | 2.51, 4.01 ms | 96 µs |
+| with `ONCE` | 2.53, 4.48 ms | 96 µs |
+| without preferring the leader | 2.46, 3.89 ms | 103 µs |
+| release f513f7e | 6.21, 8.57 ms | 116 µs |
+| `steady`, 280,000/s, loopback | 0.96, 2.30 ms | **27.2 µs** |
+| without probes (3% steal time) | 1.70, 6.50 ms | 33.2 µs |
+| 6de8c85, the earlier barrier, in an earlier series | 0.97, 1.67 ms | 35.4 µs |
+
+At 10 ms the simulation was within 0.04 round trips of the run without leader preference. `REPEAT` was expected to be unnecessary beside the leader's report, and stays
+because it gains 0.25 round trips for no measurable CPU. On loopback the `replica` threads fall from 13.2 to 6.3 µs, 1.5% of the recalls are
+repeated at the leader, and 0.04% take the barrier. Probes show no gain in latency there over the earlier barrier.
+
 ## Checks
 
 - `ReportsConfirmNoStaleState` asks all machines after every commit and every change of a report, in every scenario and seed. It needs no lucky schedule of a client.
