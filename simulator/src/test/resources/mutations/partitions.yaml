@@ -29,6 +29,9 @@
     - in: consensus.apply.SlotReads
       from: "Math.max(getMinIndex(),"
       to: "Math.max(0,"
+    - in: engine.RecallExecutor
+      from: "if (index < minIndex)"
+      to: "if (false)"
 
 - name: listing_ignores_pending_entries
   rule: A namespace listing waits for all partitions
