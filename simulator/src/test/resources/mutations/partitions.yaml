@@ -94,3 +94,43 @@
     - in: consensus.snapshot.Snapshots
       from: "idleExecutor.execute(() -> onCommitted(snapshot, committed))"
       to: "onCommitted(snapshot, committed)"
+
+- name: partial_forget_is_visible
+  rule: No recall sees a part of a forget by filter
+  test: scenario.ApplyThreadsTest#longForgetByFilterIsAtomicAndPrecedesLaterWritesOfItsSlot
+  edits:
+    - in: engine.RecallExecutor
+      from: "shard.isIncomplete(namespace)"
+      to: "false"
+
+- name: slot_passes_its_unfinished_write
+  rule: A slot's index stays below its unfinished forget by filter
+  test: scenario.ApplyThreadsTest#longForgetByFilterIsAtomicAndPrecedesLaterWritesOfItsSlot
+  edits:
+    - in: engine.PartitionApplier
+      from: "unfinished.slot == slot"
+      to: "false"
+
+- name: preliminary_count_stays
+  rule: A repeat of a long forget by filter returns its final count
+  test: scenario.ApplyThreadsTest#longForgetByFilterIsAtomicAndPrecedesLaterWritesOfItsSlot
+  edits:
+    - in: engine.store.RequestIdPartition
+      from: "if (entry != NULL)"
+      to: "if (false)"
+
+- name: write_overtakes_in_its_slot
+  rule: Only writes of other slots overtake a forget by filter
+  test: scenario.ApplyThreadsTest#longForgetByFilterIsAtomicAndPrecedesLaterWritesOfItsSlot
+  edits:
+    - in: engine.WriteTask
+      from: "slot != otherSlot &&"
+      to: ""
+
+- name: listing_mixes_indexes
+  rule: A namespace listing undoes the changes of partitions that are ahead
+  test: scenario.ApplyThreadsTest#namespaceListingOmitsWhatOnlySomePartitionsHaveApplied
+  edits:
+    - in: engine.store.NamespaceChanges
+      from: "retainedChanges.forEach(listener);"
+      to: ""

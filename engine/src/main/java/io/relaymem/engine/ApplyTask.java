@@ -2,6 +2,7 @@ package io.relaymem.engine;
 
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryStore;
+import java.util.Arrays;
 
 /**
  * The work of one log entry in one partition. The submitting thread creates it, the partition's writer runs it, and the
@@ -39,6 +40,9 @@ abstract class ApplyTask {
     /** Works for about {@code budgetBytes}, or until an indivisible change ends. Returns whether the task is finished. */
     abstract boolean runStep(EngineState state, MemoryStore memories, int budgetBytes);
 
+    /** Returns whether this task may run while an earlier forget by filter in {@code slot} is unfinished. */
+    abstract boolean canOvertake(int slot, int dimension);
+
     int getCommandLength() {
         return 0;
     }
@@ -59,6 +63,11 @@ abstract class ApplyTask {
         Expiry(int partition, long index, long timestampMs, int[] slots) {
             super(partition, index, timestampMs);
             this.slots = slots;
+        }
+
+        @Override
+        boolean canOvertake(int slot, int dimension) {
+            return Arrays.stream(slots).noneMatch(ownSlot -> ownSlot == slot);
         }
 
         @Override
@@ -86,6 +95,11 @@ abstract class ApplyTask {
         @Override
         int getWrittenBytes() {
             return writtenBytes;
+        }
+
+        @Override
+        boolean canOvertake(int slot, int dimension) {
+            return true;
         }
 
         @Override

@@ -75,8 +75,7 @@ final class EntryDispatcher {
         recordTimestamp(timestampMs);
         int slot = Command.readSlot(command);
         lastChangeIndexes[slot % SLOT_BUCKET_COUNT] = submittedIndex;
-        WriteTask task =
-                new WriteTask(EngineState.getPartition(slot), epoch, submittedIndex, timestampMs, command, callback);
+        WriteTask task = new WriteTask(slot, epoch, submittedIndex, timestampMs, command, callback);
         boolean isWithinLimits = usage.reserveGrowth(task, state.getSettings());
         boolean mayChangeVersion2Ids = lastVersion2Index > state.getAppliedIndex() || progress.canVersion2IdsShrink();
         task.isSerial = !isWithinLimits || mayChangeVersion2Ids;

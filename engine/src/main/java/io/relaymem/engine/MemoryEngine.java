@@ -194,7 +194,7 @@ public final class MemoryEngine implements AutoCloseable {
 
     /** Returns the lowest index that a later recall in {@code slot} can return. Any thread may call this. */
     public long getAppliedIndex(int slot) {
-        return partitions.getApplier(EngineState.getPartition(slot)).getAppliedIndex();
+        return partitions.getApplier(EngineState.getPartition(slot)).getAppliedIndex(slot);
     }
 
     /** Returns an index at or above the last pending entry that can change a namespace in {@code slot}. */
@@ -213,7 +213,7 @@ public final class MemoryEngine implements AutoCloseable {
     }
 
     /**
-     * Sends the namespace's state at its partition's applied index to {@code sink}. Any thread may run recalls.
+     * Sends the namespace's state at its slot's applied index to {@code sink}. Any thread may run recalls.
      *
      * @throws RequestException before the first call to the sink, if the cursor is malformed, {@code minIndex} is not
      *     applied, a restore is in progress, or a long forget by filter is changing the namespace

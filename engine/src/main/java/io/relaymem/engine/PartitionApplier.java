@@ -11,8 +11,12 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
-/** Runs the tasks of one partition in order. The thread that holds its permit is the partition's writer. */
+/**
+ * Runs the tasks of one partition in order, except that those of other slots overtake a long forget by filter. The thread
+ * that holds its permit is the partition's writer.
+ */
 final class PartitionApplier {
     /** What each task frees of forgotten namespaces, in addition to a multiple of what a write can allocate. */
     private static final int RECLAIMED_BYTES_PER_TASK = 8 << 10;
@@ -31,7 +35,10 @@ final class PartitionApplier {
     /** A task leaves the queue after its last change, and before the locks of its changes are released. */
     private final Queue<ApplyTask> tasks = new ConcurrentLinkedQueue<>();
 
-    private boolean isFirstTaskStarted;
+    /** The write that has left {@link #tasks} and needs more steps. Nothing is freed or moved until it is finished. */
+    private volatile @Nullable WriteTask longTask;
+
+    private long highestIndex;
 
     PartitionApplier(EngineState state, MemoryStore memories, SnapshotPlanner snapshots, ApplyProgress progress) {
         this.state = state;
@@ -47,19 +54,23 @@ final class PartitionApplier {
     }
 
     /**
-     * Returns the index through which this partition has applied the log, which also advances over the entries of other
-     * partitions. Under a shard's read lock, it is the index of that shard's state. Any thread may call this.
+     * Returns the index through which the log is applied to {@code slot}, which also advances over the entries of other
+     * partitions. Under a shard's read lock, it is the index of the slot's namespaces in that shard. Any thread may call this.
      */
-    long getAppliedIndex() {
+    long getAppliedIndex(int slot) {
         long publishedIndex = progress.getPublishedIndex();
         ApplyTask firstTask = tasks.peek();
+        WriteTask unfinished = longTask;
+        if (unfinished != null && unfinished.slot == slot) {
+            return unfinished.previousIndex;
+        }
         return firstTask == null ? publishedIndex : firstTask.previousIndex;
     }
 
     /** Returns whether {@link #tryRunTasks} would run a task. */
     boolean isRunnable() {
         ApplyTask firstTask = tasks.peek();
-        return firstTask != null && isAvailable() && progress.canRun(firstTask);
+        return ((firstTask != null && progress.canRun(firstTask)) || longTask != null) && isAvailable();
     }
 
     /** Runs tasks for about {@code budgetBytes}, unless the partition has a writer. Returns the cost, or 0 if none ran. */
@@ -80,7 +91,7 @@ final class PartitionApplier {
             return false;
         }
         try {
-            if (isFirstTaskStarted) {
+            if (longTask != null) {
                 return false;
             }
             if (!memories.getNamespaces().hasBlockedReader()) {
@@ -110,22 +121,25 @@ final class PartitionApplier {
     private int runTasks(int budgetBytes) {
         List<ApplyTask> finishedTasks = new ArrayList<>();
         releaseSnapshotPages(partition);
-        int costBytes = 0;
-        for (ApplyTask task; costBytes < budgetBytes && (task = tasks.peek()) != null && progress.canRun(task); ) {
-            if (!isFirstTaskStarted) {
-                startTask(task);
-            }
-            boolean isFinished = task.runStep(state, memories, budgetBytes);
-            if (isFinished) {
-                finishTask(task);
-                finishedTasks.add(task);
+        WriteTask unfinished = longTask;
+        // A long task leaves the caller's budget to the others.
+        int costBytes = unfinished == null ? 0 : 1;
+        if (unfinished != null) {
+            if (runStep(unfinished, budgetBytes)) {
+                finishedTasks.add(unfinished);
+                longTask = null;
             }
             memories.publishChanges();
-            if (!isFinished) {
-                // A long task leaves the caller's budget to the following partitions.
-                costBytes++;
-                break;
+        }
+        for (ApplyTask task; costBytes <= budgetBytes && (task = tasks.peek()) != null && canStart(task); ) {
+            prepareTask(task);
+            if (runStep(task, budgetBytes)) {
+                finishedTasks.add(task);
+            } else {
+                longTask = (WriteTask) task;
             }
+            tasks.remove();
+            memories.publishChanges();
             costBytes += task.getCostBytes();
         }
         memories.signalGarbage();
@@ -135,31 +149,40 @@ final class PartitionApplier {
         return costBytes;
     }
 
-    private void startTask(ApplyTask task) {
-        isFirstTaskStarted = true;
+    private boolean canStart(ApplyTask task) {
+        WriteTask unfinished = longTask;
+        return progress.canRun(task) && (unfinished == null || task.canOvertake(unfinished.slot, state.getDimension()));
+    }
+
+    private void prepareTask(ApplyTask task) {
         if (task.isSerial) {
             releaseSnapshotPages(RequestIdTable.VERSION_2_PARTITION);
         }
-
-        // A write frees more than it stores, so garbage does not accumulate on a node that is never idle.
-        memories.freeGarbage(2L * task.getWrittenBytes(), RECLAIMED_BYTES_PER_TASK + 2L * task.getWrittenBytes());
-        memories.compactForWrite(task.getCommandLength());
-        memories.getNamespaces().getChanges().setChangeIndex(task.index);
+        if (longTask == null) {
+            // A write frees more than it stores, so garbage does not accumulate on a node that is never idle.
+            memories.freeGarbage(2L * task.getWrittenBytes(), RECLAIMED_BYTES_PER_TASK + 2L * task.getWrittenBytes());
+            memories.compactForWrite(task.getCommandLength());
+        }
         if (task instanceof WriteTask write && !write.isDecoded()) {
             prefetchWrites();
         }
-        task.addedBytes = -getUsedBytes(task);
-        task.addedResultCount = -getResultCount(task);
     }
 
-    private void finishTask(ApplyTask task) {
+    /** Returns whether {@code task} is finished. */
+    private boolean runStep(ApplyTask task, int budgetBytes) {
+        memories.getNamespaces().getChanges().setChangeIndex(task.index);
+        task.addedBytes -= getUsedBytes(task);
+        task.addedResultCount -= getResultCount(task);
+        boolean isFinished = task.runStep(state, memories, budgetBytes);
         task.addedBytes += getUsedBytes(task);
         task.addedResultCount += getResultCount(task);
         if (task.isSerial) {
             progress.setCanVersion2IdsShrink(requestIds.canVersion2IdsShrink(state.getSettings()));
         }
-        isFirstTaskStarted = false;
-        tasks.remove();
+        // What is freed next may have expired through a task that overtook this one.
+        highestIndex = Math.max(highestIndex, task.index);
+        memories.getNamespaces().getChanges().setChangeIndex(highestIndex);
+        return isFinished;
     }
 
     /** Returns the bytes that count towards max-memory in the partitions that {@code task} can change. */

@@ -3,6 +3,7 @@ package io.relaymem.engine;
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
 import io.relaymem.api.ErrorCode;
+import io.relaymem.api.HashSlots;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.RequestException;
 import io.relaymem.engine.query.CountScan;
@@ -102,7 +103,8 @@ final class RecallExecutor {
     /** Returns false, without a call to {@code sink}, if a write has changed the namespace only in part. */
     private boolean tryScanNamespace(Partitions partitions, RecallRequest request, RecallSink sink) {
         EngineState state = partitions.getState();
-        MemoryStore memories = state.findStore(request.namespace());
+        int slot = HashSlots.computeSlot(request.namespace());
+        MemoryStore memories = state.getStores().get(EngineState.getPartition(slot));
         Scan scan = beginScan(state, memories, request);
         view.setWallOffsetMs(state.getWallOffset().getOffsetMs());
         long nameHash = memories.getNamespaces().hashName(request.namespace());
@@ -112,7 +114,7 @@ final class RecallExecutor {
         shard.lockRead();
         try {
             requireOpen(memories);
-            long index = partitions.getApplier(memories.getPartition()).getAppliedIndex();
+            long index = partitions.getApplier(memories.getPartition()).getAppliedIndex(slot);
             requireMinIndex(index, ListCursor.computeMinIndex(request));
             long namespace = memories.findUnexpiredNamespace(request.namespace(), nameHash);
             if (shard.isIncomplete(namespace)) {

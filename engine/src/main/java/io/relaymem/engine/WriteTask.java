@@ -22,6 +22,7 @@ final class WriteTask extends ApplyTask {
     /** A larger command can hold its shard's lock for over 0.1 ms. */
     private static final int LARGE_COMMAND_BYTES = 32 << 10;
 
+    final int slot;
     private final long epoch;
     private final UnsafeBuffer encodedCommand;
     private final @Nullable Consumer<ApplyResult> callback;
@@ -31,17 +32,19 @@ final class WriteTask extends ApplyTask {
     private @Nullable Command decodedCommand;
 
     private @Nullable Transaction transaction;
+    private boolean hasPreliminaryResult;
     private WriteStatus status = WriteStatus.OK;
     private @Nullable ApplyResult result;
 
     WriteTask(
-            int partition,
+            int slot,
             long epoch,
             long index,
             long timestampMs,
             UnsafeBuffer encodedCommand,
             @Nullable Consumer<ApplyResult> callback) {
-        super(partition, index, timestampMs);
+        super(EngineState.getPartition(slot), index, timestampMs);
+        this.slot = slot;
         this.epoch = epoch;
         this.encodedCommand = encodedCommand;
         this.callback = callback;
@@ -50,6 +53,11 @@ final class WriteTask extends ApplyTask {
     @Override
     int getCommandLength() {
         return encodedCommand.capacity();
+    }
+
+    @Override
+    boolean canOvertake(int otherSlot, int dimension) {
+        return slot != otherSlot && !isLarge(decodeCommand(dimension));
     }
 
     boolean isDecoded() {
@@ -81,7 +89,7 @@ final class WriteTask extends ApplyTask {
             result = createResult(WriteStatus.INVALID_COMMAND, 0);
             return true;
         }
-        boolean isLarge = getCommandLength() > LARGE_COMMAND_BYTES || command.isForgetAll();
+        boolean isLarge = isLarge(command);
         if (isLarge) {
             memories.beginLargeWrite(command.namespace());
         }
@@ -114,13 +122,21 @@ final class WriteTask extends ApplyTask {
                     command.mutations(), byteCount -> canAddBytes(state, byteCount + fingerprintBytes));
         }
         if (!transaction.runStep(budgetBytes)) {
+            if (!isSerial && !hasPreliminaryResult) {
+                // Later writes can now overtake this one, but results must enter the table in log order.
+                state.getRequestIds().addResult(command, timestampMs, status.getCode(), epoch, index, 0);
+                hasPreliminaryResult = true;
+            }
             return null;
         }
         boolean isUnchanged = status != WriteStatus.OK || transaction.getCount() == 0;
         if (isUnchanged && !canAddBytes(state, fingerprintBytes)) {
             return createResult(WriteStatus.MEMORY_FULL, 0);
         }
-        if (status != WriteStatus.MEMORY_FULL) {
+        if (hasPreliminaryResult) {
+            state.getRequestIds()
+                    .replaceResult(command, timestampMs, status.getCode(), epoch, index, transaction.getCount());
+        } else if (status != WriteStatus.MEMORY_FULL) {
             state.getRequestIds()
                     .addResult(command, timestampMs, status.getCode(), epoch, index, transaction.getCount());
         }
@@ -155,6 +171,10 @@ final class WriteTask extends ApplyTask {
         boolean isTableFull =
                 isSerial && requestIds.getResultCount() >= state.getSettings().maxRequestIdCount();
         return isTableFull ? createResult(WriteStatus.OVERLOADED, 0) : null;
+    }
+
+    private boolean isLarge(@Nullable Command command) {
+        return getCommandLength() > LARGE_COMMAND_BYTES || (command != null && command.hasForgetByFilter());
     }
 
     private boolean canAddBytes(EngineState state, long byteCount) {

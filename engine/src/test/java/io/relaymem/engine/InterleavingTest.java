@@ -22,17 +22,27 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class InterleavingTest {
     private static final int ENTRY_COUNT = 1_200;
 
-    @ParameterizedTest(name = "seed {0}, {1} namespaces, {2} ids, max-memory {3}, mass expiry {4}")
+    @ParameterizedTest(name = "seed {0}, {1} namespaces, {2} ids, max-memory {3}, mass expiry {4}, one partition {5}")
     @CsvSource({
-        "1, 40, 3, 100000000, false",
-        "2, 60, 1, 100000000, true",
-        "3, 30, 8, 12000, false",
-        "4, 9, 200, 60000, true"
+        "1, 40, 3, 100000000, false, false",
+        "2, 60, 1, 100000000, true, false",
+        "3, 30, 8, 12000, false, false",
+        "4, 9, 200, 60000, true, false",
+        "5, 12, 100, 100000000, false, true",
+        "6, 12, 100, 100000000, true, true"
     })
     void resultsAndDigestsEqualThoseOfSequentialApplying(
-            long seed, int namespaceCount, int idCount, long maxMemoryBytes, boolean hasMassExpiry) {
+            long seed,
+            int namespaceCount,
+            int idCount,
+            long maxMemoryBytes,
+            boolean hasMassExpiry,
+            boolean hasOnePartition) {
         SplittableRandom random = new SplittableRandom(seed);
         RequestGenerator generator = new RequestGenerator(random, 2, namespaceCount, idCount);
+        if (hasOnePartition) {
+            generator.useOnePartition();
+        }
         if (hasMassExpiry) {
             generator.enableMassExpiry();
         }
@@ -94,7 +104,7 @@ final class InterleavingTest {
     }
 
     @Test
-    void longForgetByFilterDelaysNoOtherPartitionAndIsNeverVisibleInPart() {
+    void longForgetByFilterDelaysNoOtherSlotAndIsNeverVisibleInPart() {
         try (EngineDriver driver = new EngineDriver(EngineDriver.createOptions(2))) {
             MemoryEngine engine = driver.engine;
             int partition = EngineState.computePartition(toBytes("large"));
@@ -115,23 +125,27 @@ final class InterleavingTest {
                             JsonRequestParser.parseFilter(toBytes("{\"tags\":{\"all\":[\"t0\"]}}"))),
                     results);
             submitWrite(engine, 4, other, Requests.createRemember("a", "text", null), results);
+            submitWrite(engine, 5, neighbor, Requests.createRemember("b", "text", null), results);
+            submitWrite(engine, 6, "large", Requests.createForget("m0"), results);
             while (engine.getStatistics().memoryCount() > 900) {
                 engine.runApplyStep(EngineState.computePartition(toBytes(other)), 1_000);
                 engine.pollEntries();
             }
 
-            assertThat(results).extracting(ApplyResult::index).containsExactly(4L);
+            assertThat(results).extracting(ApplyResult::index).containsExactly(4L, 5L);
             assertThat(engine.getAppliedIndex()).isEqualTo(2);
             assertThat(engine.getAppliedIndex(HashSlots.computeSlot(toBytes(other))))
-                    .isEqualTo(4);
-            assertThat(driver.recall(Requests.createGet(neighbor, "a")).memories)
+                    .isEqualTo(6);
+            assertThat(engine.getAppliedIndex(HashSlots.computeSlot(toBytes("large"))))
+                    .isEqualTo(2);
+            assertThat(driver.recall(Requests.createGet(neighbor, "b")).memories)
                     .hasSize(1);
             assertThat(engine.isExpensive(Requests.createGet("large", "m1"))).isTrue();
             assertThatThrownBy(() -> driver.recall(Requests.createGet("large", "m1")))
                     .hasMessageContaining("forget by filter");
 
             engine.applyPendingEntries();
-            assertThat(results.getLast().count()).isEqualTo(500);
+            assertThat(results).extracting(ApplyResult::count).containsExactly(1, 1, 500, 0);
             assertThat(driver.listAll("large", 1_000)).hasSize(500);
             assertThat(engine.isExpensive(Requests.createGet("large", "m1"))).isFalse();
         }

@@ -8,6 +8,7 @@ import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.api.filter.Filter;
+import io.relaymem.engine.store.EngineState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ final class RequestGenerator {
     private final List<WriteRequest> history = new ArrayList<>();
     private float[] previousVector;
     private boolean isMassExpiryEnabled;
+    private List<String> namespacesOfOnePartition;
 
     RequestGenerator(RandomGenerator random, int dimension, int namespaceCount, int idCount) {
         this.random = random;
@@ -34,6 +36,14 @@ final class RequestGenerator {
     /** Gives nearly every memory a time to live, and puts the namespaces in three hash slots. */
     void enableMassExpiry() {
         isMassExpiryEnabled = true;
+    }
+
+    void useOnePartition() {
+        namespacesOfOnePartition = IntStream.iterate(0, number -> number + 1)
+                .mapToObj(number -> "n" + number)
+                .filter(name -> EngineState.computePartition(toBytes(name)) == 0)
+                .limit(namespaceCount)
+                .toList();
     }
 
     /** Returns a new write, a retry, or a write that reuses a request id. */
@@ -92,6 +102,9 @@ final class RequestGenerator {
 
     String nextNamespace() {
         int number = random.nextInt(namespaceCount);
+        if (namespacesOfOnePartition != null) {
+            return namespacesOfOnePartition.get(number);
+        }
         return "n" + number + (isMassExpiryEnabled ? "{" + number % 3 + "}" : "");
     }
 

@@ -113,6 +113,15 @@ public record Command(
         return !mutations.isEmpty() && mutations.getFirst().isForgetAll();
     }
 
+    public boolean hasForgetByFilter() {
+        for (int i = 0; i < mutations.size(); i++) {
+            if (mutations.get(i).kind() == Mutation.Kind.FORGET_MATCHING) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public int getSlot() {
         return ((slottedKey[1] << Byte.SIZE) | Byte.toUnsignedInt(slottedKey[0])) & (HashSlots.SLOT_COUNT - 1);
     }

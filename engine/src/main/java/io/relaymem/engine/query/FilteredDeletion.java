@@ -14,7 +14,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
  * Forgets the memories of a namespace that satisfy a filter, in bounded steps of its partition's writer. It first collects
- * them, without a lock, and then deletes them. Nothing else changes the partition between two steps.
+ * them, without a lock, and then deletes them. Nothing else changes the namespace between two steps.
  */
 public final class FilteredDeletion {
     // A step's budget is in bytes of commands. These are the sizes of commands that take as long to apply.

@@ -85,6 +85,13 @@ public final class IndexedLog {
         digest += hashBytes(StableHash.HASHER, entry, entryBytes);
     }
 
+    /** Runs {@code change}, which keeps the key, on an entry that no snapshot has included. */
+    void updateEntry(long entry, Runnable change) {
+        digest -= hashBytes(StableHash.HASHER, entry, entryBytes);
+        change.run();
+        digest += hashBytes(StableHash.HASHER, entry, entryBytes);
+    }
+
     long getFirstEntry() {
         return entries.getHeadAddress();
     }

@@ -111,6 +111,16 @@ final class RequestIdPartition {
         }
     }
 
+    void replaceResult(Command command, long timestampMs, int status, long epoch, long index, int count) {
+        long entry = results.findEntry(layout.getKey(command));
+        if (entry != NULL) {
+            results.updateEntry(entry, () -> {
+                layout.writeResult(entry, command, status, epoch, index, count);
+                ResultLayout.setTimestampMs(entry, timestampMs);
+            });
+        }
+    }
+
     /** Evicts up to {@code maxCount} results beyond {@code capacity}, and returns how many became fingerprints. */
     int evictResults(int maxCount, long capacity, EvictionPolicy policy) {
         int fingerprintCount = 0;

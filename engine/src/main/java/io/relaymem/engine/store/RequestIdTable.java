@@ -136,6 +136,11 @@ public final class RequestIdTable implements SummarySection {
         partition.addFingerprintCount(getFingerprintBytes(command) / Fingerprints.BYTES);
     }
 
+    /** Corrects the result of a current command, unless it is evicted. Its position in the order of eviction stays. */
+    public void replaceResult(Command command, long timestampMs, int status, long epoch, long index, int count) {
+        getSlotPartition(command).replaceResult(command, timestampMs, status, epoch, index, count);
+    }
+
     /** Runs the evictions of a current command in its own partition. */
     public void evictResults(Command command, EvictionPolicy policy) {
         evictFromPartition(getSlotPartition(command), EVICTIONS_PER_WRITE, policy.getPartitionCapacity(), policy);

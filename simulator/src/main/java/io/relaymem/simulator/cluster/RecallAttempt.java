@@ -63,7 +63,7 @@ public final class RecallAttempt extends Attempt<RecallAttempt.Outcome> implemen
     }
 
     /** Reads the present state of {@code node}. */
-    static Served executeRecall(SimulatedNode node, RecallRequest request) {
+    public static Served executeRecall(SimulatedNode node, RecallRequest request) {
         return new Collector().executeRecall(node, request);
     }
 

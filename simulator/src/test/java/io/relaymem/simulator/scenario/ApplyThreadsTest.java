@@ -3,11 +3,16 @@ package io.relaymem.simulator.scenario;
 import static io.relaymem.api.RecallRequest.LINEARIZABLE;
 import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.relaymem.api.HashSlots;
+import io.relaymem.api.Operation;
+import io.relaymem.api.filter.Filter;
 import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.engine.EngineOptions;
+import io.relaymem.engine.MemoryEngine;
 import io.relaymem.engine.WriteStatus;
 import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.cluster.CrashKind;
@@ -40,11 +45,7 @@ class ApplyThreadsTest extends Scenario {
     @Test
     void recallWaitsForTheExpiryOfItsSlot() {
         startWithApplyThreads(ClusterSettings.DEFAULT);
-        script.waitForAnswer(script.getCluster()
-                .submitWrite(
-                        A,
-                        Requests.createWrite(Script.NAMESPACE, "r", Requests.createRemember("m", "text", 500)),
-                        false));
+        script.waitForAnswer(submitWrite("expiring", Requests.createRemember("m", "text", 500)));
         script.runFor(SECOND / 4);
         getNode(B).setApplyingStalled(true);
         script.runFor(SECOND);
@@ -143,6 +144,60 @@ class ApplyThreadsTest extends Scenario {
         // Loading restarts the log, whose buffers the pending entries still need.
         assertThat(getState(E).getApplied().getClientIndex()).isEqualTo(submittedIndex);
         getNode(E).setApplyingStalled(false);
+    }
+
+    @Test
+    void longForgetByFilterIsAtomicAndPrecedesLaterWritesOfItsSlot() {
+        startWithApplyThreads(ClusterSettings.DEFAULT);
+        Operation[] batch = IntStream.range(0, 400)
+                .mapToObj(number -> new Operation.Remember(
+                        Requests.toBytes("m" + number),
+                        Requests.toBytes("text"),
+                        List.of(Requests.toBytes(number == 0 ? "kept" : "old")),
+                        null,
+                        null,
+                        Operation.NO_TTL,
+                        Operation.ANY_VERSION))
+                .toArray(Operation[]::new);
+        script.waitForAnswer(submitWrite("batch", batch));
+        script.runFor(SECOND / 10);
+        MemoryEngine engine = getNode(B).getEngine();
+        long previousIndex = engine.getAppliedIndex();
+        getNode(B).setApplyingStalled(true);
+        Operation forget = new Operation.ForgetMatching(Filter.ALL.withAllTags(List.of(Requests.toBytes("old"))));
+        submitWrite("forget", forget);
+        submitWrite("later", new Operation.Forget(Requests.toBytes("m99"), /* ifVersion= */ 0));
+        submitWrite("forget", forget);
+        script.runFor(SECOND / 2);
+
+        getNode(B).setApplyingStalled(false);
+        script.runUntil("B has deleted a part", () -> engine.getStatistics().memoryCount() < 400);
+
+        assertThat(engine.getAppliedIndex(HashSlots.computeSlot(Requests.toBytes(Script.NAMESPACE))))
+                .isEqualTo(previousIndex);
+        assertThatThrownBy(() ->
+                        RecallAttempt.executeRecall(getNode(B), Requests.createList(Script.NAMESPACE, LINEARIZABLE)))
+                .hasMessageContaining("forget by filter");
+    }
+
+    @Test
+    void namespaceListingOmitsWhatOnlySomePartitionsHaveApplied() {
+        startWithApplyThreads(ClusterSettings.DEFAULT);
+        getNode(B).setApplyingStalled(true);
+        submitWritesToManySlots();
+        MemoryEngine engine = getNode(B).getEngine();
+        long namespaceCount = engine.getStatistics().namespaceCount();
+        RecallAttempt.Served expected = RecallAttempt.executeRecall(getNode(B), Requests.createNamespaceListing(0));
+
+        getNode(B).setApplyingStalled(false);
+        script.runUntil("a partition is ahead", () -> engine.getStatistics().namespaceCount() > namespaceCount);
+
+        assertThat(RecallAttempt.executeRecall(getNode(B), Requests.createNamespaceListing(0)))
+                .isEqualTo(expected);
+    }
+
+    private WriteAttempt submitWrite(String requestId, Operation... operations) {
+        return script.getCluster().submitWrite(A, Requests.createWrite(Script.NAMESPACE, requestId, operations), false);
     }
 
     private void startWithApplyThreads(ClusterSettings settings) {
