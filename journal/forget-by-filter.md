@@ -32,7 +32,7 @@ The step is not bounded. CPU time of the writer on an 8-vCPU virtual machine at 
 Prefetching the index entries of 16 deletions at a time gave 483 and 520 ms for the last case, within the noise, and was
 dropped. On three real nodes, deleting 500,000 of 1,000,000 answered `OUTCOME_UNKNOWN` after 1.2 s, applied once, and caused one
 election. Deleting 50,000 of 100,000 took 374 ms and caused none. A filter that matches everything detaches the namespace
-instead: 104 ms for 500,000. Applying off the consensus thread would remove the election.
+instead: 104 ms for 500,000. The deletion has since been divided into steps: see `parallel-apply.md`.
 
 ## A mistake
 
