@@ -14,11 +14,7 @@ final class ProbePolicy {
     private static final long MAX_LEADER_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
     /** One recall in this many ignores the preference for the leader, so that its successor has compiled code. */
-    private static final int FOLLOWER_RECALL_PERIOD = Integer.getInteger("relaymem.probes.followerPeriod", 4);
-
-    private static final ProbeMode SLOW_NETWORK_MODE =
-            ProbeMode.valueOf(System.getProperty("relaymem.probes.mode", "REPEAT"));
-    private static final String WIDTH = System.getProperty("relaymem.probes.width", "auto");
+    private static final int FOLLOWER_RECALL_PERIOD = 4;
 
     private static final long LEADER_AVOIDANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long WIDENING_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -80,7 +76,7 @@ final class ProbePolicy {
     }
 
     ProbeMode getMode() {
-        return isNetworkSlow() ? SLOW_NETWORK_MODE : ProbeMode.ONCE;
+        return isNetworkSlow() ? ProbeMode.REPEAT : ProbeMode.ONCE;
     }
 
     long getRoundTripNanos() {
@@ -109,8 +105,7 @@ final class ProbePolicy {
      * the fastest others up to a majority. {@code soleServer} serves all recalls of the round, and reports with them.
      */
     void selectTargets(List<Node> targets, @Nullable Node soleServer, long timeoutNanos, long nowNanos) {
-        boolean probesAll =
-                (WIDTH.equals("auto") ? isNetworkSlow() : WIDTH.equals("all")) || wideningEndNanos - nowNanos > 0;
+        boolean probesAll = isNetworkSlow() || wideningEndNanos - nowNanos > 0;
         int timelyCount = soleServer == null ? 0 : 1;
         for (Node node : nodes) {
             if (isCandidate(node, soleServer) && (probesAll || node.hasOutput() || node.equals(leader))) {
