@@ -139,6 +139,10 @@ final class EntryDispatcher {
         return pendingBytes;
     }
 
+    boolean isCongested() {
+        return usage.isMostlyReserved(state.getSettings());
+    }
+
     long getSubmittedIndex() {
         return submittedIndex;
     }

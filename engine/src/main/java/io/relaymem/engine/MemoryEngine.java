@@ -99,6 +99,11 @@ public final class MemoryEngine implements AutoCloseable {
         return dispatcher.getPendingBytes();
     }
 
+    /** Returns whether more entries should wait, because a longer backlog could reach max-memory and so run serially. */
+    public boolean isCongested() {
+        return dispatcher.isCongested();
+    }
+
     /** Submits a write and applies it on the calling thread. */
     public ApplyResult applyWrite(long epoch, long index, long timestampMs, ByteBuffer buffer, int offset, int length) {
         List<ApplyResult> results = new ArrayList<>(1);

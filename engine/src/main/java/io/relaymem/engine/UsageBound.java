@@ -10,7 +10,11 @@ import io.relaymem.engine.store.RequestIdTable;
  * collected task exactly, and a pending write with the most that it can add. No other task adds anything.
  */
 final class UsageBound {
+    /** This much may always be pending, so that a full state still applies writes in batches. */
+    private static final long MIN_RESERVABLE_BYTES = 256 << 10;
+
     private long usedBytes;
+    private long reservedBytes;
     private long resultCount;
 
     UsageBound(EngineState state) {
@@ -20,16 +24,21 @@ final class UsageBound {
 
     /** Counts a pending write. Returns true if no limit can refuse it, whatever the earlier pending tasks do. */
     boolean reserveGrowth(WriteTask task, Settings settings) {
-        usedBytes += computeMaxGrowthBytes(task);
+        reservedBytes += computeMaxGrowthBytes(task);
         resultCount++;
-        return usedBytes <= settings.maxMemoryBytes() && resultCount <= settings.maxRequestIdCount();
+        return usedBytes + reservedBytes <= settings.maxMemoryBytes() && resultCount <= settings.maxRequestIdCount();
+    }
+
+    /** Returns whether the pending writes have reserved over half of the free memory. */
+    boolean isMostlyReserved(Settings settings) {
+        return reservedBytes > MIN_RESERVABLE_BYTES && 2 * reservedBytes > settings.maxMemoryBytes() - usedBytes;
     }
 
     void recordFinishedTask(ApplyTask task) {
         usedBytes += task.addedBytes;
         resultCount += task.addedResultCount;
         if (task instanceof WriteTask write) {
-            usedBytes -= computeMaxGrowthBytes(write);
+            reservedBytes -= computeMaxGrowthBytes(write);
             resultCount--;
         }
     }

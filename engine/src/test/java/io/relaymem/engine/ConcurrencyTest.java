@@ -8,6 +8,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,7 +73,7 @@ final class ConcurrencyTest {
         while (!isWriterDone) {
             if (!engine.runApplyStep(random.nextInt(EngineState.PARTITION_COUNT), 1 << random.nextInt(16))
                     && !engine.freeGarbage()) {
-                Thread.yield();
+                LockSupport.parkNanos(1);
             }
         }
     }
@@ -113,7 +114,7 @@ final class ConcurrencyTest {
                 observations.add(new Observation(request, result));
             }
             while (!isWriterDone && driver.engine.getAppliedIndex() <= result.index) {
-                Thread.yield();
+                LockSupport.parkNanos(1);
             }
         } while (!isWriterDone && observations.size() < MAX_RECALLS_PER_READER);
         return observations;

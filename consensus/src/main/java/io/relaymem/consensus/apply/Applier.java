@@ -154,7 +154,9 @@ public final class Applier {
         };
         long maxPendingBytes =
                 needsIdleStateMachine ? 0 : state.getContext().getLimits().unappliedBytes();
-        return stateMachine.getPendingBytes() <= maxPendingBytes && !idleActions.isDraining();
+        return stateMachine.getPendingBytes() <= maxPendingBytes
+                && !stateMachine.isCongested()
+                && !idleActions.isDraining();
     }
 
     private void applyControlEntry(Layer layer, Entry entry) {

@@ -40,6 +40,9 @@ public interface StateMachine {
     /** Returns the size of the submitted entries that {@link #pollEntries} has not found applied. */
     long getPendingBytes();
 
+    /** Returns whether more pending entries would slow the applying. It is false while the state machine is idle. */
+    boolean isCongested();
+
     /** Returns an index through which all entries are applied. */
     long getAppliedIndex();
 

@@ -104,8 +104,9 @@ public record Command(
 
     /** Returns an upper bound of the logical bytes that a command of {@code length} bytes adds. */
     public static long computeMaxGrowthBytes(int length) {
-        int maxMutationCount = Math.min(MAX_MUTATION_COUNT, length / MemoryBody.HEADER_BYTES);
-        return length + (long) maxMutationCount * MemoryBody.FIXED_LOGICAL_BYTES;
+        int headerBytes = Mutation.HEADER_BYTES + MemoryBody.HEADER_BYTES;
+        int maxMutationCount = Math.min(MAX_MUTATION_COUNT, length / headerBytes);
+        return length + (long) maxMutationCount * (MemoryBody.FIXED_LOGICAL_BYTES - headerBytes);
     }
 
     /** Returns whether this is a forget-all, with or without a filter. */

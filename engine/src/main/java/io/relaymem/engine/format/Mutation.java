@@ -30,7 +30,7 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, Mem
     private static final int TIMES_BYTES = 3 * Long.BYTES;
 
     /** The kind, the flags and the body's length. The times, the time to live, the condition and the body follow. */
-    private static final int HEADER_BYTES = 6;
+    static final int HEADER_BYTES = 6;
 
     private static final int FLAGS = 1;
     private static final int BODY_LENGTH = 2;

@@ -67,6 +67,11 @@ public final class EngineStateMachine implements StateMachine {
     }
 
     @Override
+    public boolean isCongested() {
+        return engine.isCongested();
+    }
+
+    @Override
     public long getAppliedIndex() {
         return engine.getAppliedIndex();
     }

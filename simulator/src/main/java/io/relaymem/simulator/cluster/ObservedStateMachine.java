@@ -78,6 +78,11 @@ record ObservedStateMachine(
     }
 
     @Override
+    public boolean isCongested() {
+        return engine.isCongested();
+    }
+
+    @Override
     public long getAppliedIndex() {
         return engine.getAppliedIndex();
     }
