@@ -32,5 +32,24 @@ Node 1 of three processes got a substituted class that drops one namespace's wri
 - `backup create` chose node 1, warned, and exited with 0. The restored cluster lacked the acknowledged write. The command now
   refuses an unresolved source if another reporting node is not unresolved, and takes that one. Refusing every backup during a
   difference was dropped: an operator wants one most before replacing a disk.
-- Not fixed: after a transfer to node 1 and a compaction, a wiped node 2 got node 1's state. The next check cleared node 1 and named
-  the intact node 3. A node with the verdict `DIFFERENT` would have to neither lead nor send snapshots.
+- After a transfer to node 1 and a compaction, a wiped node 2 got node 1's state. The next check cleared node 1 and named
+  the intact node 3.
+
+## Quarantine
+
+| Option | Verdict |
+|---|---|
+| Exit and keep the files, as a node with a forked log does | Smallest, but the node can no longer answer the check that found it, and no check can clear it. A replayed verdict would stop the disk that replaced it. Three nodes have no quorum after a reboot of all, which needs all three. Not built. |
+| Mark the disk `stale` | Rejoining restores the log, not the state, and would make it `current` again. Not built. |
+| Keep voting, but neither lead, serve nor send snapshots | Chosen. The log does not depend on the state machine. A wrong quarantine costs one check. |
+
+- The verdict is in the hard state, because the Raft log records verdicts only before the fence.
+- Reports are sent once, so peers repeat a `DigestConflict` to the node.
+- A quarantined process that has not seen a majority contradict its own latest digest asks for a check. The interval doubles: each
+  disputed check adds an entry to a log that is not compacted before the fence.
+- Refusing snapshots alone is not live. A lagging candidate for the lease picks the quarantined node as the source of its fetch, and
+  waits. Granting only to candidates with at least its own log failed 6 of 400 seeds: with unverified or stale peers, the quorum needs
+  this node. It now serves its log, and refuses the pre-vote and the grant only to a candidate that would need its snapshot.
+- Cost: with three nodes, one quarantined and one down, the third cannot be elected if its log is the shorter one.
+- Seed 20,776 of 800 then wiped one of three disks while the second lagged, so five committed entries were only in the quarantined
+  snapshot. Neither choice is safe. The cluster waits for `recover`, which the simulator runs in exactly that state.

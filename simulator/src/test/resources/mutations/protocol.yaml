@@ -119,8 +119,8 @@
   test: scenario.LegacyFetchTest#replyToAnEndedFetchIsIgnored
   edits:
     - in: consensus.election.QuorumRound
-      from: "acceptFetchProgress(reply.roundId()) && fetch.mergeReply(reply)"
-      to: "fetch.mergeReply(reply) && acceptFetchProgress(reply.roundId())"
+      from: "if (!isInStage(Stage.FETCHING, reply.roundId())) {"
+      to: "if (!isInStage(Stage.FETCHING, reply.roundId())) { fetch.mergeReply(reply);"
 
 - name: fetch_truncates_first
   rule: A fetch truncates only on a conflict

@@ -43,6 +43,15 @@ class DigestDifferenceTest {
         StateCorruption.corruptState(cluster, 3);
         assertOneLineError(runCommand("migrate", "check", "--dir", cluster.getDirectory()), "nodes: [3]");
 
+        Polling.waitUntil(
+                "the quarantine of node 3",
+                TIMEOUT,
+                () -> !cluster.getAdmin(3).getStatus().servesRecalls());
+        assertThat(cluster.getAdmin(3).getStatus().json().get("warnings").toString())
+                .contains("quarantined");
+        assertOneLineError(
+                runCommand("recover", "declare-current", "--dir", cluster.getDirectory(), "--node", 3),
+                "is quarantined");
         // The snapshots cover the check, so no node repeats it after the restart.
         runCommand("compact", "--dir", cluster.getDirectory()).requireOutput();
         cluster.killNodes(1, 2, 3);

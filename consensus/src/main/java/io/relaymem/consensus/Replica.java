@@ -208,6 +208,7 @@ public final class Replica {
             case Message.ChunkRequest request -> snapshots.onChunkRequest(sender, request);
             case Message.ChunkReply reply -> snapshots.onChunkReply(reply);
             case Message.ControlRequest request -> controlRequests.onRequest(request);
+            case Message.DigestConflict conflict -> digests.onConflict(conflict);
             case Message.DigestReport report -> digests.onReport(sender, report);
         }
     }
@@ -270,6 +271,7 @@ public final class Replica {
     /** Trusts this node's disk on the operator's word. Acknowledged writes that no reachable node holds are lost. */
     public void declareCurrent() {
         rejoin.declareCurrent();
+        digests.overrideVerdict();
     }
 
     /** Gives a node id to a new machine. From then on, no node that learns of it counts the old machine. */
@@ -315,6 +317,9 @@ public final class Replica {
      */
     public long poll() {
         boolean hasApplyBacklog = !snapshots.isLoading() && applier.applyBatch();
+        if (state.isQuarantined()) {
+            enforceQuarantine();
+        }
         slotReads.allowAppliedReads();
         long nowNanos = context.getNowNanos();
         peers.sendReportIfDue(nowNanos);
@@ -397,6 +402,17 @@ public final class Replica {
         digests.discardReports(nodeId);
     }
 
+    /** Resigns even without a successor: the majority that contradicts this node can elect one. */
+    private void enforceQuarantine() {
+        reads.refuseWaitingReads();
+        for (Layer layer : Layer.values()) {
+            transferLeadership(layer, _ -> true);
+            if (state.isLeader(layer)) {
+                state.clearLeader(layer, "its state differs from a majority's");
+            }
+        }
+    }
+
     private void runTimers(long nowNanos) {
         nextTimersNanos = nowNanos + context.getTimeouts().heartbeatNanos() / 2;
         boolean isIdle = appliedIndexAtTimers == state.getApplied().getClientIndex();
@@ -410,6 +426,7 @@ public final class Replica {
         state.getLog(Layer.RAFT).freeIdleMemory();
         rejoin.requestEntries();
         digests.requestEntries();
+        digests.notifyDifferingNodes();
         migrationRequests.requestEntries();
         settingsRequests.requestEntries(nowNanos);
         transfers.requestTransfers(views.getView());

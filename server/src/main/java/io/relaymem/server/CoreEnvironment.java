@@ -103,7 +103,8 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
     public void onEvent(Event event, String detail) {
         events.countEvent(event);
         switch (event) {
-            case DISK_SUPERSEDED, HISTORY_CONFLICT, ORIGIN_CONFLICT, DIVERGED -> LOGGER.warn("{} {}", event, detail);
+            case DISK_SUPERSEDED, HISTORY_CONFLICT, ORIGIN_CONFLICT, DIVERGED, QUARANTINE_STARTED ->
+                LOGGER.warn("{} {}", event, detail);
             default -> LOGGER.info("{} {}", event, detail);
         }
     }

@@ -325,7 +325,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
             return new NodeReport(
                     config,
                     LOADING_VIEW,
-                    new ReplicaProgress(0, 0, 0, 0, 0, 0, 0, 0, ClockStatus.INITIAL, 0, null, null, List.of()),
+                    new ReplicaProgress(0, 0, 0, 0, 0, 0, 0, false, 0, ClockStatus.INITIAL, 0, null, null, List.of()),
                     new EngineStatistics(0, 0, 0, config.settings().maxMemoryBytes(), 0, 0, 0, 0, 0, 0),
                     EngineOptions.of(
                                     config.settings().dimension(),

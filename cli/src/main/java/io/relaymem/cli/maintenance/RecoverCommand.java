@@ -63,7 +63,7 @@ public final class RecoverCommand {
             @Mixin ReportOutput output) {
         AdminClient admin = node.openAdmin(credentials);
         NodeStatus status = admin.getStatus();
-        if (status.isDiskCurrent()) {
+        if (status.isDiskCurrent() && !status.isQuarantined()) {
             output.printReport(status.json(), "Node " + status.node() + " is already current.");
             return;
         }
@@ -76,6 +76,10 @@ public final class RecoverCommand {
     }
 
     private static String describeRisk(NodeStatus status) {
+        if (status.isQuarantined()) {
+            return "node " + status.node()
+                    + " is quarantined, because a majority had another state. If it is declared current, its state can reach clients and replace that of other nodes.";
+        }
         String quorumState = status.findQuorumProblem()
                 .map(problem -> "Start every other node that still has its disk first (" + problem + ").")
                 .orElse("The node reports no quorum problem, so it should catch up without this command.");

@@ -111,4 +111,8 @@ public record NodeStatus(
                 .min(Comparator.comparing(name -> DiskStatus.valueOf(name.toUpperCase(Locale.ROOT))))
                 .orElseThrow();
     }
+
+    public boolean isQuarantined() {
+        return json.path("quarantined").asBoolean();
+    }
 }

@@ -118,7 +118,9 @@ public final class SlotReads {
         }
 
         void finishWait() {
-            if (state.getStatus(Layer.LEGACY) == DiskStatus.CURRENT && !isLoadingSnapshot.getAsBoolean()) {
+            if (state.getStatus(Layer.LEGACY) == DiskStatus.CURRENT
+                    && !isLoadingSnapshot.getAsBoolean()
+                    && !state.isQuarantined()) {
                 read.allow();
             } else {
                 read.refuse(Refusal.RECOVERING);

@@ -159,6 +159,7 @@ public final class Election {
         boolean granted = !supportsOther(candidateId)
                 && !state.getSyncQueue().isStalled()
                 && !round.isProgressing(nowNanos)
+                && state.canSupplyLog(request.logEnd())
                 && rules.acceptsCandidateLog(request.logEnd());
         // Of two nodes that ask at the same time, the higher id yields, so that they do not split the vote.
         if (granted && (preVotes == null || candidateId < context.getNodeId())) {

@@ -35,11 +35,16 @@ public final class LegacyFetch {
     public static void serveRequest(
             ReplicaState state, int nodeId, Message.Fetch request, @Nullable SnapshotDescriptor snapshot) {
         EntryLog log = state.getLog(Layer.LEGACY);
-        if (!log.contains(request.target()) || state.getSnapshotReads().isStalled()) {
+        if (!log.contains(request.target())
+                || state.getSnapshotReads().isStalled()
+                || !state.canSupplyLog(request.target())) {
             return;
         }
         ReplicaContext context = state.getContext();
         long previousIndex = Math.min(request.previousIndex(), request.target().index());
+        if (state.isQuarantined()) {
+            previousIndex = Math.max(previousIndex, log.getBase().index());
+        }
         if (previousIndex < log.getBase().index()) {
             context.send(
                     nodeId,
@@ -61,6 +66,10 @@ public final class LegacyFetch {
         context.reportEvent(
                 ReplicaListener.Event.FETCH_STARTED,
                 "kind=" + kind + " source=" + sourceId + " targetIndex=" + target.index());
+    }
+
+    long getPreviousIndex() {
+        return previousIndex;
     }
 
     Position getTarget() {

@@ -80,8 +80,8 @@ public final class QuorumRound {
 
     /** Answers {@code request} once everything that this node has recorded is durable. */
     public static void sendReply(ReplicaState state, int nodeId, Message.RoundRequest request, boolean granted) {
-        if (state.getSnapshotReads().isStalled()) {
-            // A reply could make this node the source of the fetch again.
+        if (state.getSnapshotReads().isStalled() || !state.canSupplyLog(request.logEnd())) {
+            // A reply could make this node the source of a fetch that it cannot serve.
             return;
         }
         Message reply = createReply(state, request.kind(), request.roundId(), granted);
@@ -158,8 +158,14 @@ public final class QuorumRound {
     }
 
     public void onFetchReply(Message.FetchReply reply) {
-        if (acceptFetchProgress(reply.roundId()) && fetch.mergeReply(reply)) {
+        if (!isInStage(Stage.FETCHING, reply.roundId())) {
+            return;
+        }
+        long previousIndex = fetch.getPreviousIndex();
+        if (fetch.mergeReply(reply)) {
             complete(fetch.getTarget());
+        } else if (fetch.getPreviousIndex() != previousIndex) {
+            progressNanos = context.getNowNanos();
         }
     }
 

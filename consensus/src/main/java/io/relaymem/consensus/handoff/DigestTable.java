@@ -33,6 +33,7 @@ public final class DigestTable {
     private final ReplicaState state;
     private final ReplicaContext context;
     private final ControlRequests controlRequests;
+    private final StateQuarantine quarantine;
 
     /** Client-visible index to node id to digest. */
     private final TreeMap<Long, Map<Integer, Long>> digestsByIndex = new TreeMap<>();
@@ -50,6 +51,7 @@ public final class DigestTable {
         this.state = state;
         this.context = state.getContext();
         this.controlRequests = controlRequests;
+        this.quarantine = new StateQuarantine(state);
         this.recorded = new DigestVerdicts(context.getNodeCount());
         this.known = new DigestVerdicts(context.getNodeCount());
         this.hasUncheckedDisk = state.getHardState().getLowestStatus() == DiskStatus.STALE;
@@ -58,6 +60,7 @@ public final class DigestTable {
     /** Reports this node's digest, just after it applied the check at {@code index}. */
     public void onCheckApplied(long index, long token) {
         hasUncheckedDisk &= token != context.incarnation();
+        quarantine.onCheckApplied(token);
         Message.DigestReport report =
                 new Message.DigestReport(index, context.ports().stateMachine().getDigest());
         context.broadcast(report);
@@ -72,8 +75,28 @@ public final class DigestTable {
                     ReplicaListener.Event.DIGEST_MISMATCH, "index=" + report.index() + " digests=" + digests);
         }
         deriveVerdicts(report.index(), digests);
+        updateQuarantine();
         if (digestsByIndex.size() > MAX_CHECK_COUNT) {
             digestsByIndex.pollFirstEntry();
+        }
+    }
+
+    public void onConflict(Message.DigestConflict conflict) {
+        known.mergeVerdict(context.getNodeId(), new Verdict(conflict.generation(), conflict.index(), Result.DIFFERENT));
+        updateQuarantine();
+    }
+
+    public void overrideVerdict() {
+        quarantine.overrideVerdict();
+    }
+
+    /** Reports are sent once, so a differing node may have missed those of the majority. */
+    public void notifyDifferingNodes() {
+        for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
+            Verdict verdict = getKnownVerdict(nodeId);
+            if (verdict.result() == Result.DIFFERENT && nodeId != context.getNodeId()) {
+                context.send(nodeId, new Message.DigestConflict(verdict.generation(), verdict.index()));
+            }
         }
     }
 
@@ -86,9 +109,10 @@ public final class DigestTable {
         for (DigestVerdicts verdicts : List.of(recorded, known)) {
             verdicts.mergeEncoded(entry.buffer().slice(entry.getPayloadOffset(), entry.getPayloadLength()));
         }
+        updateQuarantine();
     }
 
-    /** Asks for the unrecorded verdicts, and for a check of a disk that has replaced one with a difference. */
+    /** Asks for the unrecorded verdicts, and for a check of a state that may have replaced one with a difference. */
     public void requestEntries() {
         if (hasUnrecordedVerdict()) {
             if (state.isRaftKnownEnabled()) {
@@ -100,9 +124,10 @@ public final class DigestTable {
                 controlRequests.requestEntry(Layer.LEGACY, EntryType.RAFT_ENABLED, 0);
             }
         }
-        if (hasUncheckedDisk && known.getVerdict(context.getNodeId()).isBlocking()) {
+        if ((hasUncheckedDisk && known.getVerdict(context.getNodeId()).isBlocking())
+                || (quarantine.isCheckDue() && !hasSeenOwnDifference())) {
             controlRequests.requestEntry(
-                    controlRequests.getHistoryLayer(), EntryType.DIGEST_CHECK, context.incarnation());
+                    controlRequests.getHistoryLayer(), EntryType.DIGEST_CHECK, quarantine.getCheckToken());
         }
     }
 
@@ -157,6 +182,20 @@ public final class DigestTable {
             }
         }
         return new MigrationOutcome.Checked(index, nodes, listUnresolvedNodes());
+    }
+
+    private void updateQuarantine() {
+        quarantine.onVerdict(getKnownVerdict(context.getNodeId()));
+    }
+
+    /** Returns whether a majority contradicts the latest digest that this process has reported. */
+    private boolean hasSeenOwnDifference() {
+        int nodeId = context.getNodeId();
+        return digestsByIndex.descendingMap().values().stream()
+                .filter(digests -> digests.containsKey(nodeId))
+                .findFirst()
+                .flatMap(digests -> findMajorityDigest(digests).filter(digest -> !digest.equals(digests.get(nodeId))))
+                .isPresent();
     }
 
     private Optional<Long> findMajorityDigest(Map<Integer, Long> digests) {

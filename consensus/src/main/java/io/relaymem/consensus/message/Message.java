@@ -121,6 +121,9 @@ public sealed interface Message {
     /** The sender's state digest at the client-visible {@code index} of a digest check. */
     record DigestReport(long index, long digest) implements Message {}
 
+    /** Tells the receiver's machine {@code generation} that a majority contradicted its digest at {@code index}. */
+    record DigestConflict(int generation, long index) implements Message {}
+
     /** Tells the receiver's process {@code incarnation} that it and the sender have applied different entries. */
     record HistoryConflict(long incarnation) implements Message {}
 

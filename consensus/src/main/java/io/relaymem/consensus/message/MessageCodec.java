@@ -50,7 +50,8 @@ public final class MessageCodec {
         PEER_REPORT,
         RESIGNATION,
         TRANSFER_REQUEST,
-        HISTORY_CONFLICT
+        HISTORY_CONFLICT,
+        DIGEST_CONFLICT
     }
 
     private MessageCodec() {}
@@ -246,6 +247,8 @@ public final class MessageCodec {
                         .putEnum(request.layer())
                         .putLong(request.epoch())
                         .putInt(request.targetId());
+            case Message.DigestConflict conflict ->
+                out.putEnum(Tag.DIGEST_CONFLICT).putInt(conflict.generation()).putLong(conflict.index());
             case Message.DigestReport report ->
                 out.putEnum(Tag.DIGEST_REPORT).putLong(report.index()).putLong(report.digest());
         }
@@ -339,6 +342,7 @@ public final class MessageCodec {
             case RESIGNATION -> new Message.Resignation(in.getLayer(), in.getLong(), in.getInt());
             case HISTORY_CONFLICT -> new Message.HistoryConflict(in.getLong());
             case TRANSFER_REQUEST -> new Message.TransferRequest(in.getLayer(), in.getLong(), in.getInt());
+            case DIGEST_CONFLICT -> new Message.DigestConflict(in.getInt(), in.getLong());
             case DIGEST_REPORT -> new Message.DigestReport(in.getLong(), in.getLong());
         };
     }

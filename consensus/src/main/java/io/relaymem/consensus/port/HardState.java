@@ -16,10 +16,20 @@ public record HardState(
         DiskStatus legacyStatus,
         DiskStatus raftStatus,
         Generations generations,
-        DiskGenerations diskGenerations) {
+        DiskGenerations diskGenerations,
+        DigestVerdict digestVerdict) {
     /** The state of a newly formatted disk. */
     public static final HardState INITIAL = new HardState(
-            0, 0, 0, 0, false, DiskStatus.CURRENT, DiskStatus.CURRENT, Generations.INITIAL, DiskGenerations.INITIAL);
+            0,
+            0,
+            0,
+            0,
+            false,
+            DiskStatus.CURRENT,
+            DiskStatus.CURRENT,
+            Generations.INITIAL,
+            DiskGenerations.INITIAL,
+            DigestVerdict.NONE);
 
     public long getEpoch(Layer layer) {
         return layer == Layer.LEGACY ? legacyEpoch : raftTerm;
@@ -75,6 +85,10 @@ public record HardState(
         return copyWith(copy -> copy.generations = value);
     }
 
+    public HardState withDigestVerdict(DigestVerdict value) {
+        return copyWith(copy -> copy.digestVerdict = value);
+    }
+
     private HardState copyWith(Consumer<Builder> change) {
         Builder copy = new Builder();
         change.accept(copy);
@@ -92,6 +106,7 @@ public record HardState(
         DiskStatus raftStatus = raftStatus();
         Generations generations = generations();
         DiskGenerations diskGenerations = diskGenerations();
+        DigestVerdict digestVerdict = digestVerdict();
 
         HardState build() {
             return new HardState(
@@ -103,7 +118,8 @@ public record HardState(
                     legacyStatus,
                     raftStatus,
                     generations,
-                    diskGenerations);
+                    diskGenerations,
+                    digestVerdict);
         }
     }
 }

@@ -29,6 +29,8 @@ public interface ReplicaListener {
         SNAPSHOT_INSTALLED,
         WAL_RELEASED,
         DIGEST_MISMATCH,
+        QUARANTINE_STARTED,
+        QUARANTINE_ENDED,
         CLOCK_ANCHORED,
         WALL_CLOCK_STEPPED,
         ORIGIN_CONFLICT,

@@ -67,7 +67,9 @@ public final class ReadBarrier {
 
     public void submit(ReadSubmission read) {
         long minIndex = read.getMinIndex();
-        if (state.getStatus(Layer.LEGACY) != DiskStatus.CURRENT || isLoadingSnapshot.getAsBoolean()) {
+        if (state.getStatus(Layer.LEGACY) != DiskStatus.CURRENT
+                || isLoadingSnapshot.getAsBoolean()
+                || state.isQuarantined()) {
             read.refuse(Refusal.RECOVERING);
         } else if (state.getOrigins().isUnconfirmed()) {
             read.refuse(Refusal.NO_QUORUM);

@@ -29,6 +29,7 @@ final class ChunkServer {
     private final Deque<PendingRead> queuedReads = new ArrayDeque<>();
 
     private final BooleanSupplier isStoreBusy;
+    private final ReplicaState state;
     private final ReplicaContext context;
     private final SnapshotReads reads;
     private final SnapshotStore store;
@@ -39,6 +40,7 @@ final class ChunkServer {
     /** {@code isStoreBusy} tells whether this node writes or loads a snapshot. */
     ChunkServer(ReplicaState state, BooleanSupplier isStoreBusy) {
         this.isStoreBusy = isStoreBusy;
+        this.state = state;
         this.context = state.getContext();
         this.reads = state.getSnapshotReads();
         this.store = context.ports().snapshots();
@@ -52,7 +54,7 @@ final class ChunkServer {
     }
 
     void onChunkRequest(int nodeId, Message.ChunkRequest request) {
-        if (reads.isStalled()) {
+        if (reads.isStalled() || state.isQuarantined()) {
             return;
         }
         transferEndNanos = context.getNowNanos() + context.getTimeouts().getContactNanos();

@@ -163,7 +163,7 @@ public final class Snapshots implements StorageCommands {
 
     @Override
     public void readBackup(long snapshotId, long offset, Consumer<byte @Nullable []> callback) {
-        if (latest != null && latest.id() == snapshotId) {
+        if (latest != null && latest.id() == snapshotId && !state.isQuarantined()) {
             server.readBackup(latest, offset, callback);
         } else {
             callback.accept(null);

@@ -112,9 +112,19 @@ public final class ReplicaState {
         this.acceptsClients = acceptsClients;
     }
 
+    /** Returns whether a majority contradicts this node's state, which must then reach no peer and no client. */
+    public boolean isQuarantined() {
+        return hardState.digestVerdict().different();
+    }
+
+    /** Returns false if a log that ends at {@code peerEnd} would need the snapshot of this quarantined node. */
+    public boolean canSupplyLog(Position peerEnd) {
+        return !isQuarantined() || peerEnd.isAtLeast(getLog(peerEnd.layer()).getBase());
+    }
+
     /** Returns whether this node campaigns, and whether a leader may resign in its favour. */
     public boolean mayLead() {
-        return !stopping && acceptsClients && !hasDiskFault() && !logPressure.yieldsLeadership();
+        return !stopping && acceptsClients && !isQuarantined() && !hasDiskFault() && !logPressure.yieldsLeadership();
     }
 
     /** Returns whether this process has heard from a lease holder that was committing with a current majority. */

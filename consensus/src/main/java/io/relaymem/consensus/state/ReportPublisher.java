@@ -164,6 +164,7 @@ public final class ReportPublisher {
         return !mayHoldUnappliedJump
                 && state.getDurableLegacyStatus() == DiskStatus.CURRENT
                 && state.getHardState().legacyStatus() == DiskStatus.CURRENT
+                && !state.isQuarantined()
                 && !state.getOrigins().isUnconfirmed();
     }
 

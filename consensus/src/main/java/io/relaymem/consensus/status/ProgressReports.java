@@ -58,6 +58,7 @@ public final class ProgressReports {
                 snapshots.getDownloadedBytes(),
                 snapshots.getDownloadTotalBytes(),
                 digests.findKnownDifference(),
+                state.isQuarantined(),
                 views.getPauseCount(),
                 peers.getClock().getStatus(),
                 Math.max(0, committedCount - applied.getHistoryIndex()),

@@ -141,6 +141,7 @@ public final class ViewPublisher {
         return state.getStatus(Layer.LEGACY) == DiskStatus.CURRENT
                 && !snapshots.isLoading()
                 && !state.getOrigins().isUnconfirmed()
+                && !state.isQuarantined()
                 && hasBarrierQuorum(nowNanos)
                 && peers.getApplyLag(nowNanos) <= ReadBarrier.MAX_LAG;
     }

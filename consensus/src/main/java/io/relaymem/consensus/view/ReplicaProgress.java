@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param downloadedBytes the received part of the snapshot in transfer
  * @param downloadTotalBytes the size of the snapshot in transfer, or 0 if there is none
  * @param digestDifferenceIndex the index of the digest check whose difference blocks a handoff, or 0
+ * @param quarantined whether a majority contradicts this node's digest, so that it neither leads nor serves
  * @param pauseCount how often the replica did not run for longer than a view is valid
  * @param lagEntries the committed entries that are not applied; across a jump, that is no difference of indexes
  * @param originConflict which nodes are refused because they were initialized from another state, or null
@@ -23,6 +24,7 @@ public record ReplicaProgress(
         long downloadedBytes,
         long downloadTotalBytes,
         long digestDifferenceIndex,
+        boolean quarantined,
         long pauseCount,
         ClockStatus clock,
         long lagEntries,

@@ -96,7 +96,13 @@ public final class WriteRouter {
                 && position.epoch() == batchEnd.epoch()) {
             PendingWrite write = appended.removeFirst();
             committed.add(write);
-            return write::answer;
+            return result -> {
+                if (state.isQuarantined()) {
+                    write.refuse(Refusal.OUTCOME_UNKNOWN);
+                } else {
+                    write.answer(result);
+                }
+            };
         }
         return null;
     }

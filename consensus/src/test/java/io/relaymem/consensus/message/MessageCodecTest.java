@@ -130,6 +130,7 @@ class MessageCodecTest {
                         new SnapshotDescriptor(
                                 2, 3, new SnapshotMetadata(raft, 7, true, fence, true, -8, NUMBERING, HISTORY))),
                 new Message.HistoryConflict(9),
+                new Message.DigestConflict(2, 9),
                 new Message.ChunkRequest(1, 2),
                 new Message.ChunkReply(1, 2, new byte[] {5, 6}),
                 new Message.Barrier(1, new long[] {2, 3}),

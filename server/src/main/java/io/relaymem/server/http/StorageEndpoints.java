@@ -133,7 +133,7 @@ final class StorageEndpoints {
                         exchange,
                         new RequestException(
                                 ErrorCode.NOT_FOUND,
-                                "snapshot_id %d was replaced or has no offset %d; begin the backup again"
+                                "snapshot_id %d was replaced or has no offset %d, or this node is quarantined (see its status); begin the backup again"
                                         .formatted(snapshotId, offset)));
             } else {
                 exchange.getLoop().execute(() -> exchange.sendBytes(BINARY_HEADERS, chunk));

@@ -46,7 +46,7 @@ public final class Refusals {
         return switch (refusal) {
             case NO_LEADER -> "no node accepts writes at the moment; the request was not applied";
             case NO_QUORUM -> "this node cannot reach a quorum; the request was not applied";
-            case RECOVERING -> "this node is catching up after a restart; use another node";
+            case RECOVERING -> "this node is catching up after a restart, or is quarantined; use another node";
             case REPLICA_BEHIND -> "this node has not yet applied the index that the recall needs";
             case INDEX_LOST ->
                 "min_index or cursor names an index that was lost when this cluster was restored from a backup; repeat the recall without it";

@@ -3,13 +3,16 @@ package io.relaymem.server.status;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The problems of a node that serves nevertheless. Each completes the sentence "node N ...". */
+/** The problems that an operator must correct. Each completes the sentence "node N ...". */
 final class NodeWarnings {
     private NodeWarnings() {}
 
     /** Any token can read them, so they quote nothing from the tokens file. */
     static List<String> listWarnings(NodeReport report) {
         List<String> warnings = new ArrayList<>();
+        if (report.progress().quarantined()) {
+            warnings.add("is quarantined, because its state digest differs from a majority's (replace its disk)");
+        }
         if (report.tokens().fileInvalid()) {
             warnings.add("cannot read or parse its tokens_file (see its log)");
         } else if (report.tokens().fileOutdated()) {

@@ -40,6 +40,7 @@ public final class StatusJson {
                 .put("log_bytes", report.progress().logBytes());
         long differenceIndex = report.progress().digestDifferenceIndex();
         status.put("digest_difference_index", differenceIndex == 0 ? null : Long.valueOf(differenceIndex));
+        status.put("quarantined", report.progress().quarantined());
         status.putObject("clock")
                 .put("offset_ms", report.progress().clock().offsetMs())
                 .put("cluster_offset_ms", report.progress().clock().clusterOffsetMs());

@@ -1,6 +1,8 @@
 package io.relaymem.simulator.random;
 
+import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.MigrationAttempt;
@@ -27,16 +29,22 @@ final class DigestDifference {
     void runPrefix() {
         SeededRandom random = cluster.getRandom();
         SimulatedNode raftLeader = schedule.drawNode();
-        schedule.drawNode().setDigestDiverged(true);
+        SimulatedNode differing = schedule.drawNode();
+        differing.setDigestDiverged(true);
         if (random.nextBoolean()) {
             script.enterShadowPhase(schedule.drawNode().getId(), raftLeader.getId());
         } else {
             script.enterLegacyPhase(schedule.drawNode().getId());
         }
         MigrationAttempt check = cluster.submitMigration(schedule.drawNode().getId(), null);
-        script.runUntil(
-                "Raft is enabled", () -> raftLeader.getState().getApplied().isRaftEnabled());
-        script.electLeader(raftLeader.getId(), Layer.RAFT);
+        if (raftLeader.equals(differing) || differing.isLeader(Layer.LEGACY)) {
+            // The differing node resigns, and cannot be elected.
+            script.allowElections();
+        } else {
+            script.runUntil(
+                    "Raft is enabled", () -> raftLeader.getState().getApplied().isRaftEnabled());
+            script.electLeader(raftLeader.getId(), Layer.RAFT);
+        }
         script.waitForAnswer(check);
         for (int nodeId : schedule.drawGroup(
                 schedule.drawNode(), 1 + random.nextInt(cluster.getNodes().size()))) {
@@ -49,9 +57,19 @@ final class DigestDifference {
         for (MigrationStep step : List.of(MigrationStep.START, MigrationStep.HANDOFF)) {
             script.waitForAnswer(cluster.submitMigration(schedule.drawNode().getId(), step));
         }
-        cluster.getNodes().stream()
-                .filter(SimulatedNode::isDigestDiverged)
-                .forEach(node -> node.setDigestDiverged(false));
+        cluster.getNodes().stream().filter(SimulatedNode::isDigestDiverged).forEach(this::endDifference);
+        check.requireEqualDigests(cluster.getNodes());
         check.requireProgress();
+    }
+
+    /** If a disk fault has left committed entries only in the differing snapshot, only an operator may decide to use it. */
+    private void endDifference(SimulatedNode differing) {
+        differing.setDigestDiverged(false);
+        Position base = differing.getState().getLog(Layer.LEGACY).getBase();
+        if (cluster.getNodes().stream()
+                .noneMatch(node ->
+                        !node.equals(differing) && node.getState().getEnd().isAtLeast(base))) {
+            differing.callReplica(Replica::declareCurrent);
+        }
     }
 }

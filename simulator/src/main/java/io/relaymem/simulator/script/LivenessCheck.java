@@ -108,11 +108,15 @@ public final class LivenessCheck {
                                         > nowMs - node.getEngine().getWallOffsetMs()));
         waitUntil(
                 "all nodes have applied the history and agree on the phase and the leader", () -> haveConverged(nodes));
+        requireEqualDigests(nodes);
+        requireCorrectWriteTime(nodes.getFirst());
+    }
+
+    public void requireEqualDigests(List<SimulatedNode> nodes) {
         retryUntil(
                 "a digest check finds " + nodes.size() + " equal digests",
                 () -> cluster.submitMigration(nodes.getFirst().getId(), null),
                 check -> countEqualDigests(check) >= nodes.size());
-        requireCorrectWriteTime(nodes.getFirst());
     }
 
     /** Requires that the operator can complete the migration from the present phase, through any of {@code nodes}. */

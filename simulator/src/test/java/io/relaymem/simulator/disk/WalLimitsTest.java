@@ -8,6 +8,7 @@ import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.port.DigestVerdict;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.port.WriteAheadLog;
 import io.relaymem.consensus.view.DiskStatus;
@@ -48,7 +49,8 @@ class WalLimitsTest {
                 DiskStatus.UNVERIFIED,
                 DiskStatus.STALE,
                 Generations.INITIAL.merge(7, new Generation(2, "host 1 2 3")),
-                DiskGenerations.INITIAL.withGeneration(3, 1L << 33));
+                DiskGenerations.INITIAL.withGeneration(3, 1L << 33),
+                new DigestVerdict(11, true));
         process.storage.getWal().appendHardState(expected);
         process.syncWal();
 

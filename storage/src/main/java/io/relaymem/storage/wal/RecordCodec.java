@@ -5,6 +5,7 @@ import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.port.DigestVerdict;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.port.WalRecordSink;
 import io.relaymem.consensus.view.DiskStatus;
@@ -16,12 +17,12 @@ final class RecordCodec {
 
     static final int ENTRIES_HEADER_BYTES = 2 + 3 * Long.BYTES + 2 * Integer.BYTES;
 
-    /** The hard state of release 0.1.0, without disk generations. */
+    /** The hard state of release 0.1.0, without disk generations and digest verdict. */
     private static final byte HARD_STATE_V1 = 1;
 
     private static final byte ENTRIES = 2;
     private static final byte HARD_STATE = 3;
-    private static final int HARD_STATE_BYTES = 4 + 3 * Long.BYTES + Integer.BYTES;
+    private static final int HARD_STATE_BYTES = 5 + 4 * Long.BYTES + Integer.BYTES;
 
     private RecordCodec() {}
 
@@ -40,6 +41,8 @@ final class RecordCodec {
         output.put((byte) state.raftStatus().ordinal());
         state.generations().encode(output);
         state.diskGenerations().encode(output);
+        output.putLong(state.digestVerdict().index());
+        output.put((byte) (state.digestVerdict().different() ? 1 : 0));
     }
 
     static void encodeEntries(Position previous, long commitIndex, EntryBatch entries, ByteBuffer output) {
@@ -73,7 +76,8 @@ final class RecordCodec {
                 statuses[input.get()],
                 statuses[input.get()],
                 Generations.decode(input),
-                type == HARD_STATE ? DiskGenerations.decode(input) : DiskGenerations.INITIAL);
+                type == HARD_STATE ? DiskGenerations.decode(input) : DiskGenerations.INITIAL,
+                type == HARD_STATE ? new DigestVerdict(input.getLong(), input.get() != 0) : DigestVerdict.NONE);
     }
 
     private static void decodeEntries(ByteBuffer input, WalRecordSink sink) {

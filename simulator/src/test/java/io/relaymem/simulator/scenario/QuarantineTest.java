@@ -1,0 +1,233 @@
+package io.relaymem.simulator.scenario;
+
+import static io.relaymem.simulator.event.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.relaymem.api.RecallRequest;
+import io.relaymem.consensus.Replica;
+import io.relaymem.consensus.config.SnapshotLimits;
+import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.request.Refusal;
+import io.relaymem.consensus.request.WriteOutcome;
+import io.relaymem.simulator.cluster.ClusterSettings;
+import io.relaymem.simulator.cluster.CrashKind;
+import io.relaymem.simulator.cluster.RecallAttempt;
+import io.relaymem.simulator.cluster.WriteAttempt;
+import io.relaymem.simulator.model.Requests;
+import io.relaymem.simulator.network.Interceptor;
+import io.relaymem.simulator.network.MessageFilter;
+import io.relaymem.simulator.script.LivenessCheck;
+import io.relaymem.simulator.script.Script;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A majority contradicts the digest of node E, whose state must then reach no peer and no client. */
+class QuarantineTest extends Scenario {
+    @BeforeEach
+    void injectDifference() {
+        useSettings(ClusterSettings.DEFAULT.withSnapshotLimits(new SnapshotLimits(1000, 1000, 1000, 1 << 20, 0)));
+        getNode(E).setDigestDiverged(true);
+    }
+
+    @AfterEach
+    void resolveDifferences() {
+        script.getCluster().getNodes().forEach(node -> node.setDigestDiverged(false));
+        new LivenessCheck(script)
+                .endFaults()
+                .requireEqualDigests(script.getCluster().getNodes());
+    }
+
+    @Test
+    void differingLeaderResignsBothLayersAndIsNotElectedAgain() {
+        script.enterShadowPhase(E, E);
+
+        checkDigests();
+
+        for (Layer layer : Layer.values()) {
+            assertThat(getNode(E).isLeader(layer)).isFalse();
+            long epoch = getState(E).getEpoch(layer);
+            script.startElection(E, layer);
+            exchangeMessages();
+            assertThat(getState(E).getEpoch(layer)).isEqualTo(epoch);
+        }
+        script.commitWrite(getNode(A).getView().leader());
+    }
+
+    @Test
+    void differingNodeServesNothingAfterAllNodesRestart() {
+        script.enterRaftPhase(A);
+        checkDigests();
+        commitWrites(A, 40);
+        holdMessages(MessageFilter.ofType(Message.ControlRequest.class));
+
+        script.getCluster().getNodes().forEach(node -> node.restartProcess(CrashKind.PROCESS));
+        script.electLeader(A, Layer.RAFT);
+        script.runFor(SECOND);
+
+        assertNothingIsServed();
+    }
+
+    @Test
+    void waitingRecallIsRefused() {
+        script.enterRaftPhase(A);
+        RecallAttempt recall = script.getCluster()
+                .submitRecall(
+                        E,
+                        Requests.createList(
+                                Script.NAMESPACE, getState(E).getApplied().getClientIndex() + 2));
+
+        checkDigests();
+        commitWrites(A, 2);
+
+        assertThat(script.waitForAnswer(recall).isServed()).isFalse();
+    }
+
+    @Test
+    void writeThatIsAppliedAfterTheVerdictGetsNoResult() {
+        script.enterRaftPhase(E);
+        Interceptor reports = holdVerdictsOfE();
+        checkDigests();
+        Interceptor replies =
+                holdMessages(MessageFilter.ofType(Message.AppendReply.class).to(E));
+        WriteAttempt write = script.submitWrite(E);
+        exchangeMessages();
+
+        deliverHeldMessages(reports, E);
+        replies.stopIntercepting();
+
+        assertThat(script.waitForAnswer(write).getOutcome())
+                .isEqualTo(new WriteOutcome.Refused(Refusal.OUTCOME_UNKNOWN));
+    }
+
+    @Test
+    void downloadFromTheDifferingNodeEnds() {
+        script.enterRaftPhase(E);
+        commitWrites(E, 60);
+        Interceptor requests =
+                holdMessages(MessageFilter.ofType(Message.ChunkRequest.class).to(E));
+        restartWithEmptyDisk(B);
+        script.runUntil("node B downloads from node E", requests::hasPackets);
+        script.getCluster().submitMigration(A, null);
+        exchangeMessages();
+        Interceptor chunks =
+                holdMessages(MessageFilter.ofType(Message.ChunkReply.class).from(E));
+
+        deliverHeldMessages(requests, E);
+        waitUntilCurrent(B, Layer.RAFT);
+
+        assertThat(chunks.getPackets()).isEmpty();
+    }
+
+    @Test
+    void laggingCandidateFetchesFromAnIntactNode() {
+        getNode(E).setDigestDiverged(false);
+        getNode(A).setDigestDiverged(true);
+        script.enterShadowPhase(C, C);
+        script.waitForAnswer(script.getCluster().submitMigration(C, null));
+        script.runOnly(A, C, D, E);
+        commitWrites(C, 100);
+        getNode(C).crashProcess(CrashKind.PROCESS);
+        script.runOnly(A, B, D, E).runFor(2 * SECOND);
+        Interceptor lateGrants =
+                holdMessages(MessageFilter.ofType(Message.RoundReply.class).from(E));
+
+        script.startElection(B, Layer.LEGACY);
+        exchangeMessages();
+        deliverHeldMessages(lateGrants, B);
+
+        script.runFor(5 * SECOND);
+        assertThat(getNode(B).isLeader(Layer.LEGACY)).isTrue();
+    }
+
+    @Test
+    void nodeThatMissedTheReportsIsNotified() {
+        script.enterRaftPhase(A);
+        holdMessages(MessageFilter.ofType(Message.DigestReport.class).to(E));
+
+        checkDigests();
+
+        assertNothingIsServed();
+    }
+
+    @Test
+    void differingNodeStillCountsInQuorums() {
+        script.enterRaftPhase(C);
+        checkDigests();
+
+        script.runOnly(A, B, E).electLeader(A, Layer.RAFT);
+
+        script.commitWrite(A);
+        assertThat(script.waitForAnswer(script.submitRecall(B)).isServed()).isTrue();
+    }
+
+    @Test
+    void checkWithoutAMajorityDigestStartsAndEndsNoQuarantine() {
+        script.enterRaftPhase(A);
+        checkDigests();
+        getNode(A).setDigestDiverged(true);
+        getNode(B).setDigestDiverged(true);
+
+        checkDigests();
+
+        script.commitWrite(A);
+        assertThat(script.waitForAnswer(script.submitRecall(B)).isServed()).isTrue();
+        assertNothingIsServed();
+    }
+
+    @Test
+    void restartThatRepairsTheStateEndsTheQuarantineDespiteLostReports() {
+        script.enterRaftPhase(A);
+        checkDigests();
+        Interceptor reports = holdVerdictsOfE();
+
+        getNode(E).setDigestDiverged(false);
+        getNode(E).restartProcess(CrashKind.PROCESS);
+        script.runUntil(
+                "node E runs a check",
+                () -> reports.getPackets().stream()
+                        .anyMatch(packet -> packet.message() instanceof Message.DigestReport));
+        script.replicateLogs();
+        reports.stopIntercepting();
+
+        script.runUntil("node E serves", () -> getNode(E).getView().servesRecalls());
+    }
+
+    @Test
+    void onlyCopyOfCommittedWritesIsUsedOnlyOnTheOperatorsCommand() {
+        script.enterRaftPhase(A);
+        checkDigests();
+        script.runOnly(A, B, E);
+        commitWrites(A, 100);
+        restartWithEmptyDisk(A);
+        restartWithEmptyDisk(B);
+        script.runAll().allowElections();
+
+        script.runFor(10 * SECOND);
+        assertThat(script.getCluster().getNodes()).noneMatch(node -> node.isLeader(Layer.RAFT));
+        getNode(E).callReplica(Replica::declareCurrent);
+
+        waitUntilCurrent(A, Layer.RAFT);
+    }
+
+    private Interceptor holdVerdictsOfE() {
+        return holdMessages(packet -> packet.receiver() == E
+                && (packet.message() instanceof Message.DigestReport
+                        || packet.message() instanceof Message.DigestConflict));
+    }
+
+    private void checkDigests() {
+        script.waitForAnswer(script.getCluster().submitMigration(A, null));
+        script.replicateLogs();
+    }
+
+    private void assertNothingIsServed() {
+        assertThat(getNode(E).getView().servesRecalls()).isFalse();
+        assertThat(getNode(E).getReplica().getReportView()).isNull();
+        for (long minIndex : new long[] {RecallRequest.LINEARIZABLE, 0}) {
+            RecallAttempt recall = script.getCluster().submitRecall(E, Requests.createList(Script.NAMESPACE, minIndex));
+            assertThat(script.waitForAnswer(recall).isServed()).isFalse();
+        }
+    }
+}
