@@ -141,3 +141,11 @@
     - in: server.request.RequestAdmission
       from: "session.inFlightBytes * activeConnectionCount >= maxInFlightBytes / 2"
       to: "true"
+
+- name: request_is_read_during_suspension
+  rule: A connection is not read until its suspended recalls have resumed
+  test: request.DeadlineTest#requestAfterASuspensionGetsNoCreditForIt
+  edits:
+    - in: server.request.ClientSession
+      from: "|| !suspendedRecalls.isEmpty();"
+      to: ";"

@@ -59,7 +59,9 @@ public final class ClientSession {
         boolean isFull = replies.getOpenSlotCount() >= MAX_OPEN_REPLIES
                 || (order.hasBlockedRequests() && scheduler.admission.exceedsMemoryShare(this))
                 || inFlightBytes >= MAX_REQUEST_HEAP_BYTES
-                || getUnsentBytes() >= MAX_REPLY_BYTES;
+                || getUnsentBytes() >= MAX_REPLY_BYTES
+                // A request that is read before a suspension ends would get the credit for all of it.
+                || !suspendedRecalls.isEmpty();
         if (isFull) {
             credit.recordBackpressure(scheduler.getNowNanos());
         }

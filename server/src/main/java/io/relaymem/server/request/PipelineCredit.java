@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class PipelineCredit {
     /** A connection earns no credit for steps before it has this many unanswered ordered requests. */
-    static final int LONG_PIPELINE_COUNT = 64;
+    private static final int LONG_PIPELINE_COUNT = 64;
 
     /** The rest of a longer step counts towards the timeouts. */
     private static final long MAX_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -42,7 +42,8 @@ final class PipelineCredit {
     }
 
     /**
-     * Ends a step: the connection's oldest request is answered. A refusal earns nothing, so a pipeline of any length fails in time without a leader.
+     * Ends a step: the connection's oldest request is answered. A refusal earns nothing, so a pipeline of any length
+     * fails in time without a leader.
      */
     void recordStep(boolean served, long nowNanos) {
         if (served && isLongPipeline) {

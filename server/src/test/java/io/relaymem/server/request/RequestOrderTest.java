@@ -66,6 +66,7 @@ class RequestOrderTest {
                     case "getLoop" -> loop;
                     case "getEngine" -> servingEngine;
                     case "isLoaded" -> true;
+                    case "getProbeReports" -> null;
                     case "submitWrite", "submitRead" -> submissions.add(arguments[0]);
                     default -> throw new UnsupportedOperationException(method.getName());
                 });

@@ -105,6 +105,20 @@ class DeadlineTest extends RequestScenario {
     }
 
     @Test
+    void requestAfterASuspensionGetsNoCreditForIt() {
+        connection.sendCall(createRecall("a"));
+        script.runFor(MILLISECOND / 20);
+        connection.setReadsReplies(false);
+        script.runFor(SECOND);
+        script.getNetwork().isolateNodes(LEADER_ID);
+        connection.setReadsReplies(true);
+        Call write = connection.sendCall(createWrite("a"));
+        server.runUntilIdle();
+
+        assertThat(write.getLatencyNanos()).isBetween(SECOND, 2 * SECOND);
+    }
+
+    @Test
     void leaderReportsATimeoutBeforeItsNextBatchAsOverload() {
         List<WriteAttempt> writes = new ArrayList<>();
         while (writes.size() < 900) {
