@@ -8,17 +8,22 @@ thread. It had its own deadline, a second one in the replica, and a limit of 650
 
 ## Removals
 
-Each pair ran once, on 32 AMD EPYC vCPUs, with five CPUs and four loops for each node. The noise of a p99 is about 0.5 ms.
+Each pair ran once, on 32 AMD EPYC vCPUs, with five CPUs and four loops for each node unless noted. The noise of a p99 is about 0.5 ms.
 
 | Removed | Last commit with it; removal | Workload | With | Without |
 |---|---|---|---|---|
 | Burst queue | 3fa213a; e30c2df | 26 s of `main-job` at 600,000/s | Recall p99 10.0 ms, 42 ms in the second of the kill; **3.9% steal time** | 5.3 and 26 ms; 0.7% |
-| Overflow thread | e30c2df; f810503 | Off from three loops on | Not measured | |
+| Overflow thread | e30c2df; f810503 | `steady --saturate`, two CPUs and one loop | 631,043/s, 11.3 µs a request | 486,071/s, 11.7 µs |
 | Prefetch across recalls | f810503; 30d0d0c | `steady --saturate`, 8 s | 890,557/s, 19.7 µs a request; 1.2% steal time | 927,406/s, 18.7 µs; 0.7% |
-| Prefetch across writes | 30d0d0c; 8c8a792, restored by d993aa8 | `write-only` | Not measured on nodes | |
+| Prefetch across writes | 30d0d0c; 8c8a792, restored by d993aa8 | `write-only --saturate` | 218,121/s (7f5a77c) | 191,350/s |
 
-The steal time spoils the first pair, so it shows no gain but also no loss. The write prefetch stays on the strength of
-[the engine's benchmark](engine-write-path.md).
+- The steal time spoils the first pair: it shows no gain, but cannot exclude a small one.
+- **Wrong guess:** the overflow thread did gain on a node with two CPUs of its own. A second loop gains as much, at more CPU time: 650,256/s and
+  14.1 µs on c11d4bb, which also has later changes. So the thread stays removed.
+- The write prefetch gains 14%, and stays.
+
+The single path raised `steady --saturate` from 882,263/s and 18.8 µs a request (6ebdaf5) to 939,258/s and 17.7 µs (2f82887). That is one run each, and
+the rates above scatter almost as much.
 
 ## The queue
 
@@ -65,6 +70,17 @@ tested the removed rule; its replacement asserts the same deadline for a client 
   next batch got that error. The single deadline probably exposed this, because a request can now reach the replica with 150 ms left instead of 350. 1d2a88e answers `OVERLOADED`.
 - Seven reports of a revived memory were a false alarm. The checker dated what a write found expired one index too early.
 
+`ChaosCommandTest` on cd061a2, at a load average of about 35, had one reply after 2.26 s among 164,472. It was a single HTTP recall, and its node had sent
+no reply to that period's requests for 0.69 s shortly before. That is the [known violation](answer-bound.md#what-remains); the old code was not run under that load.
+Seeds 83445 and 91733 pass on d374fd4 and 8 quiet cores.
+
+## What the simulator found
+
+- With half of the request memory in use, every connection with a blocked request was paused. A small stream aged in its socket and was answered after
+  2.3 s. Only connections above their share now pause (de316f8). The first guess, that backpressure kept the credit for too long, changed nothing.
+- Seed 32835, the one failure in 130,000 on d374fd4: a request that was read just before a suspension ended got the credit for all of it. A real connection
+  resumes its recalls before it reads, but `ClientSession` no longer relies on that.
+
 ## Large writes
 
 A 4 MB batch is one entry, so no scheduling lets another write pass it. Only their frequency can be limited.
@@ -74,3 +90,14 @@ A 4 MB batch is one entry, so no scheduling lets another write pass it. Only the
 | Delay the start | Not built. Later writes of the namespace must then wait too, and use up their timeouts. |
 | Refuse above a rate | Not built. A bulk load must get backpressure, not errors. |
 | Delay the reply (de32db7) | Chosen. It slows only a client that waits for its replies, and counts on each loop separately. |
+
+`noisy-user` at 35,000/s, one run each. Cells have the other users' recall and write p99 in ms.
+
+| Code | Whole run | Counts | 4 MB batches | Lists | Expiry |
+|---|---|---|---|---|---|
+| f513f7e, with a TTL instead of an expiry time | 18.0; 82.4 | 3.8; 7.0 | 55.6; 129 | 3.9; 7.8 | 4.6; 6.9 |
+| 2f82887, the single path | 10.8; 36.6 | 3.5; 7.7 | 18.8; 48.9 | 3.0; 5.3 | 3.7; 7.8 |
+| c11d4bb, with the throttle and with probes | 2.7; **18.6** | 3.3; 8.3 | 2.5; 30.3 | 1.8; 5.1 | 1.3; 8.8 |
+
+**Writes still miss 15 ms.** Half the rate would probably pass the whole run, but only by making the same delays rarer, and its replies would take over a
+second. The delay itself falls only if a large entry is sent, synced and applied in pieces between other writes.
