@@ -6,7 +6,7 @@ LAUNCHER=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/../relaymem
 readonly LAUNCHER
 
 declare -A options=(
-  [--systems]="relaymem,redis,sofajraft,etcd"
+  [--systems]="relaymem,redis,valkey,sofajraft,etcd"
   [--workloads]="steady,point,many-clients,write-only"
   [--loads]="saturate,limits"
   [--repeats]=3
@@ -16,7 +16,7 @@ duration_options=()
 print_usage() {
   cat <<USAGE
 Usage: peers/compare.sh [OPTION]... [-- BENCH_OPTION...] > reports.jsonl
-  --systems LIST    Default: ${options[--systems]}. Also redis-id-only.
+  --systems LIST    Default: ${options[--systems]}. Each +NAME adds the option --NAME, as in redis+id-only.
   --workloads LIST  Default: ${options[--workloads]}.
   --loads LIST      saturate, limits (the highest rate within them) or requests/s. Default: ${options[--loads]}.
   --repeats N       Default: ${options[--repeats]}.
@@ -34,7 +34,7 @@ run_benchmark() {
   case $system in
     relaymem) arguments=(bench) ;;
     redis-id-only) arguments=(peers redis --id-only) ;;
-    *) arguments=(peers "$system") ;;
+    *) read -ra arguments <<<"peers ${system//+/ --}" ;;
   esac
   case $load in
     saturate) arguments+=(--saturate) ;;

@@ -3,6 +3,7 @@ package io.relaymem.peers;
 import io.relaymem.peers.etcd.EtcdPeer;
 import io.relaymem.peers.plot.PlotCommand;
 import io.relaymem.peers.redis.RedisPeer;
+import io.relaymem.peers.redis.RedisProduct;
 import io.relaymem.peers.sofajraft.SofaJraftPeer;
 import java.util.Objects;
 import picocli.CommandLine;
@@ -22,7 +23,8 @@ public final class PeersMain {
 
     static CommandLine createCommandLine() {
         return new CommandLine(new PeersMain())
-                .addSubcommand("redis", new PeerCommand(new RedisPeer()))
+                .addSubcommand("redis", createRedisCommand(RedisProduct.REDIS))
+                .addSubcommand("valkey", createRedisCommand(RedisProduct.VALKEY))
                 .addSubcommand("sofajraft", new PeerCommand(new SofaJraftPeer()))
                 .addSubcommand("etcd", new PeerCommand(new EtcdPeer()))
                 .addSubcommand(new PlotCommand())
@@ -31,5 +33,10 @@ public final class PeersMain {
                     command.getErr().println("error: " + Objects.requireNonNullElse(exception.getMessage(), exception));
                     return 1;
                 });
+    }
+
+    private static CommandLine createRedisCommand(RedisProduct product) {
+        RedisPeer peer = new RedisPeer(product);
+        return new CommandLine(new PeerCommand(peer)).addMixin("peer", peer);
     }
 }

@@ -62,4 +62,14 @@ class PeersMainTest {
         assertThat(runCommand("redis", "--workload", "main-job")).isOne();
         assertThat(output.toString()).contains("kill_leader is not supported for Redis");
     }
+
+    @Test
+    void rejectsFollowerFailureIfWritesWaitForAllReplicas() {
+        String events = "events=[{\"at_seconds\": 1, \"action\": \"kill_follower\"}]";
+
+        assertThat(runCommand("valkey", "--replica-recalls", "--workload", "point", "--set", events))
+                .isOne();
+        assertThat(output.toString())
+                .contains("kill_follower is not supported for Valkey", "writes while any replica is down");
+    }
 }

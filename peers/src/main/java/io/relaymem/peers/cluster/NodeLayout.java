@@ -7,10 +7,17 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** The directories and loopback addresses of the five nodes, and the CPU count that sizes their event loops. */
-public record NodeLayout(Path directory, int basePort, int machineCpuCount) {
+/** The directories and loopback addresses of the five nodes, and the CPU count of each. */
+public record NodeLayout(Path directory, int basePort, int nodeCpuCount) {
     public static final int NODE_COUNT = 5;
     public static final String HOST = "127.0.0.1";
+
+    private static final int MAX_IO_THREAD_COUNT = 8;
+
+    /** Leaves one CPU of a node to its background threads, as relaymem does. */
+    public int countIoThreads() {
+        return Math.clamp(nodeCpuCount - 1L, 1, MAX_IO_THREAD_COUNT);
+    }
 
     public Path getDataDirectory(int nodeIndex) {
         return directory.resolve("node" + nodeIndex);

@@ -21,6 +21,11 @@ public interface Peer {
     /** Returns true if it elects a leader by itself, and followers serve linearizable reads. */
     boolean hasConsensus();
 
+    /** Without consensus, this requires every node for each write. */
+    default boolean servesRecallsOnFollowers() {
+        return hasConsensus();
+    }
+
     /** Returns the command line of a node, after installing its program if necessary. */
     List<String> prepareCommand(NodeLayout layout, int nodeIndex);
 

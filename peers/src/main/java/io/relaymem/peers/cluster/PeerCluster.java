@@ -45,13 +45,17 @@ public final class PeerCluster implements Target {
         this.workload = workload;
         this.cpus = cpus;
         try {
-            layout = new NodeLayout(
-                    Files.createTempDirectory("relaymem-peer-"),
-                    basePort,
-                    Runtime.getRuntime().availableProcessors());
+            layout = new NodeLayout(Files.createTempDirectory("relaymem-peer-"), basePort, countNodeCpus(cpus));
         } catch (IOException e) {
             throw new BenchException("cannot create the data directory: " + e, e);
         }
+    }
+
+    /** Nodes that share all CPUs with each other and the generator count a sixth of them. */
+    private static int countNodeCpus(CpuAssignment cpus) {
+        return cpus.nodes().isEmpty()
+                ? Runtime.getRuntime().availableProcessors() / (NODE_COUNT + 1)
+                : cpus.getNodeCpus(0).getCpuCount();
     }
 
     /** Returns once a node accepts writes. */
@@ -76,7 +80,8 @@ public final class PeerCluster implements Target {
 
     private static void requireSupport(Peer peer, Action action) {
         boolean supported = switch (action) {
-            case HANDOFF, KILL_FOLLOWER, RESTART -> true;
+            case HANDOFF, RESTART -> true;
+            case KILL_FOLLOWER -> peer.hasConsensus() || !peer.servesRecallsOnFollowers();
             case KILL_LEADER -> peer.hasConsensus();
             default -> false;
         };
@@ -141,8 +146,9 @@ public final class PeerCluster implements Target {
     @Override
     public Driver openDriver(EventLoop loop, DriverOptions driverOptions) {
         int leader = waitForLeader();
-        List<Integer> servingNodes =
-                peer.hasConsensus() ? IntStream.range(0, NODE_COUNT).boxed().toList() : List.of(leader);
+        List<Integer> servingNodes = peer.servesRecallsOnFollowers()
+                ? IntStream.range(0, NODE_COUNT).boxed().toList()
+                : List.of(leader);
         List<List<BatchConnection>> connections = servingNodes.stream()
                 .map(layout::getClientAddress)
                 .map(address -> Stream.generate(() -> peer.openConnection(loop, address, workload))

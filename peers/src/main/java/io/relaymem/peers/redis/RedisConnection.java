@@ -55,11 +55,13 @@ final class RedisConnection extends RespConnection {
             """.formatted(EXPLORATION_FACTOR);
 
     private final boolean maintainIndexes;
+    private final int appliedReplicaCount;
     private boolean functionLoaded;
 
-    RedisConnection(EventLoop loop, InetSocketAddress address, boolean maintainIndexes) {
+    RedisConnection(EventLoop loop, InetSocketAddress address, boolean maintainIndexes, int appliedReplicaCount) {
         super(loop, address);
         this.maintainIndexes = maintainIndexes;
+        this.appliedReplicaCount = appliedReplicaCount;
     }
 
     @Override
@@ -74,8 +76,8 @@ final class RedisConnection extends RespConnection {
         } else {
             commands.addAll(createPlainWrites(calls));
         }
-        // WAIT shortens the wait for the replicas' reports. Without a timeout, a reply implies the requested count.
-        commands.add(List.of("WAIT", SYNCED_REPLICA_COUNT, 0));
+        // WAIT also makes the replicas report at once. Without a timeout, a reply implies the requested count.
+        commands.add(List.of("WAIT", appliedReplicaCount, 0));
         commands.add(List.of("WAITAOF", 0, SYNCED_REPLICA_COUNT, 0));
         return sendCommands(commands);
     }

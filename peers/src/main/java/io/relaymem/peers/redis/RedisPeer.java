@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.channel.EventLoop;
 import io.relaymem.bench.workload.Workload;
-import io.relaymem.peers.cluster.CondaPackage;
 import io.relaymem.peers.cluster.NodeLayout;
 import io.relaymem.peers.cluster.Peer;
 import io.relaymem.peers.driver.BatchConnection;
@@ -15,27 +14,56 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
 
-/** Redis as one primary, which serves all requests, and four replicas. docs/peers.md explains the settings. */
+/** Redis or Valkey as one primary and four replicas, and a picocli mixin. docs/peers.md explains the settings. */
 public final class RedisPeer implements Peer {
-    private static final CondaPackage PACKAGE = new CondaPackage("redis-server", "8.8.0");
     private static final int PRIMARY_INDEX = 0;
-    private static final int CORES_PER_IO_THREAD = 8;
-    private static final int MAX_IO_THREAD_COUNT = 8;
+
+    private final RedisProduct product;
+
+    @Option(
+            names = "--io-threads",
+            paramLabel = "N",
+            defaultValue = "${env:RELAYMEM_REDIS_IO_THREADS}",
+            description =
+                    "I/O threads of each node that serves clients, including its main thread. Default: its CPUs less one.")
+    private @Nullable Integer ioThreadCount;
+
+    @Option(
+            names = "--replica-recalls",
+            description = "Spread recalls over all five nodes. A write then waits for all four replicas.")
+    private boolean replicaRecalls;
+
+    public RedisPeer(RedisProduct product) {
+        this.product = product;
+    }
 
     @Override
     public String getName() {
-        return "Redis " + PACKAGE.version();
+        return product.formatName()
+                + (replicaRecalls ? ", replica recalls" : "")
+                + (ioThreadCount == null ? "" : ", io-threads " + ioThreadCount);
     }
 
     @Override
     public String describeMissingGuarantees() {
-        return "automatic failover, linearizable reads (a read can see a write that is not durable), exact search, deduplication of retries, log compaction";
+        return "automatic failover, linearizable reads (a read can see a write that is not durable), "
+                + (replicaRecalls ? "monotonic reads, writes while any replica is down, " : "")
+                + (supportsSearch() ? "exact search" : "search")
+                + ", deduplication of retries, log compaction";
     }
 
     @Override
     public boolean supportsSearch() {
-        return true;
+        return product.hasVectorSets;
+    }
+
+    @Override
+    public boolean servesRecallsOnFollowers() {
+        return replicaRecalls;
     }
 
     @Override
@@ -54,10 +82,12 @@ public final class RedisPeer implements Peer {
         settings.put("auto-aof-rewrite-percentage", 0);
         settings.put("repl-diskless-sync-delay", 0);
         settings.put("latency-tracking", "no");
+        if (nodeIndex == PRIMARY_INDEX || replicaRecalls) {
+            settings.put("io-threads", Objects.requireNonNullElse(ioThreadCount, layout.countIoThreads()));
+        }
         if (nodeIndex == PRIMARY_INDEX) {
             // Three replicas are the majority that syncs, so no read waits for an fsync on the primary's main thread.
             settings.put("appendfsync", "no");
-            settings.put("io-threads", chooseIoThreadCount(layout));
         } else {
             settings.put("appendfsync", "always");
             settings.put(
@@ -65,14 +95,15 @@ public final class RedisPeer implements Peer {
                     NodeLayout.HOST + " "
                             + layout.getClientAddress(PRIMARY_INDEX).getPort());
         }
-        List<String> command = new ArrayList<>(List.of(PACKAGE.installProgram().toString()));
+        List<String> command =
+                new ArrayList<>(List.of(product.getPackage().installProgram().toString()));
         settings.forEach((name, value) -> command.addAll(List.of("--" + name, value.toString())));
         return command;
     }
 
-    private static String chooseIoThreadCount(NodeLayout layout) {
-        int count = Math.clamp(layout.machineCpuCount() / CORES_PER_IO_THREAD, 1, MAX_IO_THREAD_COUNT);
-        return System.getenv().getOrDefault("RELAYMEM_REDIS_IO_THREADS", Integer.toString(count));
+    /** Returns how many replicas must have applied a write, so that no later recall misses it. */
+    private int countAppliedReplicas() {
+        return replicaRecalls ? NodeLayout.NODE_COUNT - 1 : RedisConnection.SYNCED_REPLICA_COUNT;
     }
 
     @Override
@@ -85,12 +116,13 @@ public final class RedisPeer implements Peer {
                             .lines()
                             .filter(line -> line.contains("state=online"))
                             .count()
-                    >= RedisConnection.SYNCED_REPLICA_COUNT;
+                    >= countAppliedReplicas();
         }
     }
 
     @Override
     public BatchConnection openConnection(EventLoop loop, InetSocketAddress address, Workload workload) {
-        return new RedisConnection(loop, address, workload.listWeight() + workload.searchWeight() > 0);
+        return new RedisConnection(
+                loop, address, workload.listWeight() + workload.searchWeight() > 0, countAppliedReplicas());
     }
 }

@@ -20,8 +20,6 @@ import org.slf4j.LoggerFactory;
 
 /** One process of a hash map that SOFAJRaft replicates. Its arguments are a {@link NodeLayout} and the node index. */
 public final class MapNode {
-    private static final int CORES_PER_EVENT_LOOP = 8;
-
     private MapNode() {}
 
     public static void main(String[] arguments) {
@@ -46,9 +44,8 @@ public final class MapNode {
         MapStateMachine stateMachine = new MapStateMachine(getLeaderFile(layout, nodeIndex));
         Node node = startRaft(layout, nodeIndex, stateMachine);
         ThreadLocal<CommandBatcher> batchers = ThreadLocal.withInitial(() -> new CommandBatcher(node, stateMachine));
-        int loopCount = Math.ceilDiv(layout.machineCpuCount(), CORES_PER_EVENT_LOOP);
         new ServerBootstrap()
-                .group(new MultiThreadIoEventLoopGroup(loopCount, EpollIoHandler.newFactory()))
+                .group(new MultiThreadIoEventLoopGroup(layout.countIoThreads(), EpollIoHandler.newFactory()))
                 .channel(EpollServerSocketChannel.class)
                 .childHandler(RespCodec.createInitializer(batchers::get))
                 .bind(layout.getClientAddress(nodeIndex))

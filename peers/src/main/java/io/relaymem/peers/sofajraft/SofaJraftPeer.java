@@ -60,7 +60,7 @@ public final class SofaJraftPeer implements Peer {
         command.addAll(List.of(
                 layout.directory().toString(),
                 Integer.toString(layout.basePort()),
-                Integer.toString(layout.machineCpuCount()),
+                Integer.toString(layout.nodeCpuCount()),
                 Integer.toString(nodeIndex)));
         return command;
     }
