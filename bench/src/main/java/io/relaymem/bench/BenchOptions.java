@@ -10,6 +10,7 @@ import io.relaymem.bench.run.RunSettings;
 import io.relaymem.bench.spi.BackgroundResult;
 import io.relaymem.bench.spi.CpuAssignment;
 import io.relaymem.bench.spi.TargetFactory;
+import io.relaymem.bench.workload.ClientType;
 import io.relaymem.bench.workload.Workload;
 import io.relaymem.bench.workload.Workloads;
 import io.relaymem.cluster.CpuSet;
@@ -33,6 +34,7 @@ public final class BenchOptions {
     private static final long MAX_RATE = 100_000_000;
     private static final int MAX_THREAD_COUNT = 256;
     private static final long RATE_PER_THREAD = 150_000;
+    private static final long PLAIN_CLIENT_RATE_PER_THREAD = 25_000;
     private static final int CORES_PER_THREAD = 4;
 
     @Option(
@@ -182,7 +184,8 @@ public final class BenchOptions {
         }
         double peakRate = rate
                 * workload.bursts().stream().mapToDouble(Workload.Burst::factor).reduce(1, Math::max);
-        return Math.clamp((long) Math.ceil(peakRate / RATE_PER_THREAD), 1, maxThreadCount);
+        long ratePerThread = workload.client() == ClientType.PLAIN ? PLAIN_CLIENT_RATE_PER_THREAD : RATE_PER_THREAD;
+        return Math.clamp((long) Math.ceil(peakRate / ratePerThread), 1, maxThreadCount);
     }
 
     /** The built-in workloads, for help and shell completion. */

@@ -5,12 +5,10 @@ import io.relaymem.api.Request;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.bench.spi.Completion;
 import io.relaymem.client.core.Refusal;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /** One request of a plain client, with its timeouts, redirects and retries. */
 final class PlainCall {
-    private static final long TIMEOUT_MS = 200;
     private static final long BACKOFF_MS = 20;
     private static final int MAX_TRY_COUNT = 4;
     private static final int MAX_REDIRECTS_PER_TRY = 5;
@@ -24,14 +22,6 @@ final class PlainCall {
     /** An attempt of this write ended without proof that it will not commit. */
     private boolean mayCommit;
 
-    /** One transmission of a call. Its timeout is pending for as long as its reply is of use. */
-    record Attempt(PlainCall call, Future<?> timeout) {
-        /** Returns false if the attempt has already timed out. */
-        boolean tryFinish() {
-            return timeout.cancel(false);
-        }
-    }
-
     PlainCall(PlainClient client, Request request, Completion completion) {
         this.client = client;
         this.request = request;
@@ -41,7 +31,11 @@ final class PlainCall {
     void startTry() {
         tryCount++;
         redirectCount = 0;
-        sendTo(client.chooseConnection());
+        if (client.isClosed()) {
+            failTry(new Refusal(ErrorCode.NO_QUORUM, "the client is closed", 0));
+        } else {
+            sendTo(client.chooseConnection());
+        }
     }
 
     void followRedirect(String target) {
@@ -62,15 +56,13 @@ final class PlainCall {
     void failTry(Refusal refusal) {
         mayCommit |= refusal.code() == ErrorCode.OUTCOME_UNKNOWN;
         if (refusal.code().isRetryable() && tryCount < MAX_TRY_COUNT && !client.isClosed()) {
-            var _ = client.getLoop().schedule(this::startTry, BACKOFF_MS, TimeUnit.MILLISECONDS);
+            var _ = client.getDriver().loop.schedule(this::startTry, BACKOFF_MS, TimeUnit.MILLISECONDS);
         } else {
             completion.onFailed(mayCommit ? ErrorCode.OUTCOME_UNKNOWN : refusal.code(), refusal.message());
         }
     }
 
     private void sendTo(PlainConnection connection) {
-        Runnable onTimeout = () -> failUnanswered("no reply within " + TIMEOUT_MS + " ms");
-        connection.sendAttempt(
-                new Attempt(this, client.getLoop().schedule(onTimeout, TIMEOUT_MS, TimeUnit.MILLISECONDS)));
+        connection.sendAttempt(client.getDriver().timeouts.startAttempt(this));
     }
 }

@@ -1,6 +1,5 @@
 package io.relaymem.bench.plain;
 
-import io.netty.channel.EventLoop;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -12,12 +11,13 @@ final class PlainClient {
 
     private final PlainDriver driver;
     private final PlainConnection[] connections;
+    private int readyCount;
     private boolean closed;
 
     PlainClient(PlainDriver driver, int nodeCount) {
         this.driver = driver;
         connections = new PlainConnection[nodeCount];
-        Arrays.setAll(connections, driver::openConnection);
+        Arrays.setAll(connections, nodeIndex -> driver.openConnection(this, nodeIndex));
     }
 
     /** Called outside the event loop, before the first request. Returns false if a node did not respond. */
@@ -27,13 +27,16 @@ final class PlainClient {
 
     /** Returns a random one of the established connections, or a new connection to a random node if there is none. */
     PlainConnection chooseConnection() {
+        if (readyCount == connections.length) {
+            return connections[ThreadLocalRandom.current().nextInt(readyCount)];
+        }
         PlainConnection choice = null;
-        int readyCount = 0;
+        int candidateCount = 0;
         for (int nodeIndex = 0; nodeIndex < connections.length; nodeIndex++) {
             PlainConnection connection = connections[nodeIndex];
             if (connection.isReady()) {
-                readyCount++;
-                choice = ThreadLocalRandom.current().nextInt(readyCount) == 0 ? connection : choice;
+                candidateCount++;
+                choice = ThreadLocalRandom.current().nextInt(candidateCount) == 0 ? connection : choice;
             } else if (connection.getAgeNanos() > RECONNECT_INTERVAL_NANOS) {
                 reconnectIfClosed(nodeIndex);
             }
@@ -52,13 +55,17 @@ final class PlainClient {
 
     private PlainConnection reconnectIfClosed(int nodeIndex) {
         if (connections[nodeIndex].isClosed() && !closed) {
-            connections[nodeIndex] = driver.openConnection(nodeIndex);
+            connections[nodeIndex] = driver.openConnection(this, nodeIndex);
         }
         return connections[nodeIndex];
     }
 
-    EventLoop getLoop() {
-        return driver.getLoop();
+    void addReadyCount(int change) {
+        readyCount += change;
+    }
+
+    PlainDriver getDriver() {
+        return driver;
     }
 
     boolean isClosed() {

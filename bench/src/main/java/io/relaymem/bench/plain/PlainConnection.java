@@ -1,44 +1,47 @@
 package io.relaymem.bench.plain;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.buffer.ByteBuf;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.WriteResult;
-import io.relaymem.bench.plain.PlainCall.Attempt;
 import io.relaymem.client.core.Protocol;
 import io.relaymem.client.core.RecallReply;
 import io.relaymem.client.core.Refusal;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.List;
+import io.relaymem.client.core.RespProtocol;
+import java.net.InetSocketAddress;
+import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** An ordered, pipelined RESP connection. It stays open after a timeout, and discards the late reply. */
-final class PlainConnection extends ChannelInboundHandlerAdapter implements Protocol.ReplyListener {
+final class PlainConnection extends PlainSocket implements Protocol.ReplyListener {
     /** A connection with more unanswered requests is closed. */
     private static final int MAX_PENDING_COUNT = 4_096;
 
-    private final Channel channel;
+    private final PlainClient client;
+    private final PlainDriver driver;
+    private final InetSocketAddress node;
+    private final RespProtocol.Decoder decoder;
     private final long openedNanos = System.nanoTime();
-    private final Deque<Attempt> attempts = new ArrayDeque<>();
     private final CountDownLatch handshakeEnded = new CountDownLatch(1);
+    private @Nullable TlsCodec tls;
+    private @Nullable Attempt oldestAttempt;
+    private @Nullable Attempt newestAttempt;
+    private int pendingCount;
     private boolean handshakeComplete;
-    private String closeReason = "the connection closed";
 
-    PlainConnection(Channel channel) {
-        this.channel = channel;
+    PlainConnection(PlainClient client, InetSocketAddress node) {
+        super(client.getDriver().receiveBuffer);
+        this.client = client;
+        this.node = node;
+        driver = client.getDriver();
+        decoder = driver.protocol.createDecoder(this);
     }
 
     boolean isReady() {
         return handshakeComplete && !isClosed();
-    }
-
-    boolean isClosed() {
-        return !channel.isOpen();
     }
 
     /** Blocks until the handshake has succeeded or failed, and returns false after {@code timeoutMs}. */
@@ -51,28 +54,56 @@ final class PlainConnection extends ChannelInboundHandlerAdapter implements Prot
     }
 
     void sendAttempt(Attempt attempt) {
-        attempts.addLast(attempt);
-        if (attempts.size() > MAX_PENDING_COUNT) {
+        if (newestAttempt == null) {
+            oldestAttempt = attempt;
+        } else {
+            newestAttempt.next = attempt;
+        }
+        newestAttempt = attempt;
+        if (++pendingCount > MAX_PENDING_COUNT) {
             close();
         } else if (isReady()) {
-            writeRequest(attempt);
+            sendCommand(CommandEncoder.encodeRequest(attempt.call.request, driver.sendBuffer.clear()));
         }
     }
 
-    private void writeRequest(Attempt attempt) {
-        var _ = channel.writeAndFlush(
-                CommandEncoder.encodeRequest(
-                        attempt.call().request, channel.alloc().ioBuffer()),
-                channel.voidPromise());
+    private void sendCommand(ByteBuf command) {
+        if (tls == null) {
+            sendBytes(command);
+        } else {
+            tls.sendPlaintext(command);
+        }
+    }
+
+    @Override
+    void onConnected() {
+        if (driver.tlsContext != null) {
+            tls = new TlsCodec(driver.tlsContext, node, this);
+        }
+        sendCommand(driver.sendBuffer.clear().writeBytes(decoder.startHandshake()));
+    }
+
+    @Override
+    void onReceived(ByteBuf bytes) {
+        if (tls == null) {
+            decoder.decodeInput(bytes);
+        } else {
+            tls.decryptBytes(bytes, decoder::decodeInput);
+        }
     }
 
     @Override
     public void onReady() {
         handshakeComplete = true;
+        client.addReadyCount(1);
         handshakeEnded.countDown();
-        attempts.removeIf(attempt -> attempt.timeout().isDone());
-        // A failed write closes the channel, which empties the queue.
-        List.copyOf(attempts).forEach(this::writeRequest);
+        // A failed write closes the socket, which empties the queue.
+        for (int remaining = pendingCount; remaining > 0 && !isClosed(); remaining--) {
+            Attempt attempt = removeOldestAttempt();
+            if (!attempt.isFinished()) {
+                sendAttempt(attempt);
+            }
+        }
     }
 
     @Override
@@ -96,31 +127,37 @@ final class PlainConnection extends ChannelInboundHandlerAdapter implements Prot
     }
 
     private void finishAttempt(Consumer<PlainCall> outcome) {
-        Attempt oldest = attempts.removeFirst();
+        Attempt oldest = removeOldestAttempt();
         if (oldest.tryFinish()) {
-            outcome.accept(oldest.call());
+            outcome.accept(oldest.call);
         }
+    }
+
+    private Attempt removeOldestAttempt() {
+        Attempt attempt = Objects.requireNonNull(oldestAttempt, "a reply arrived without a request");
+        oldestAttempt = attempt.next;
+        attempt.next = null;
+        if (--pendingCount == 0) {
+            newestAttempt = null;
+        }
+        return attempt;
     }
 
     @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        closeReason = "the connection failed: " + cause;
-        close();
-    }
-
-    /** Called once, after the channel has closed or has failed to connect. */
-    void onClosed() {
+    void onClosed(String reason) {
         handshakeEnded.countDown();
-        while (!attempts.isEmpty()) {
+        if (handshakeComplete) {
+            client.addReadyCount(-1);
+        }
+        while (pendingCount > 0) {
             if (handshakeComplete) {
-                finishAttempt(call -> call.failUnanswered(closeReason));
+                finishAttempt(call -> call.failUnanswered(reason));
             } else {
-                finishAttempt(call -> call.failTry(new Refusal(ErrorCode.NO_QUORUM, closeReason, 0)));
+                finishAttempt(call -> call.failTry(new Refusal(ErrorCode.NO_QUORUM, reason, 0)));
             }
         }
-    }
-
-    void close() {
-        var _ = channel.close();
+        if (tls != null) {
+            tls.close();
+        }
     }
 }

@@ -1,11 +1,9 @@
 package io.relaymem.bench.plain;
 
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.ChannelOption;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.handler.ssl.SslHandler;
+import io.netty.channel.IoEventLoop;
 import io.relaymem.api.Credentials;
 import io.relaymem.api.Request;
 import io.relaymem.bench.spi.Completion;
@@ -18,23 +16,29 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
 
 /** Gives each request to a random one of many {@link PlainClient}s, which share only an event loop. */
 public final class PlainDriver implements Driver {
     private static final int CONNECT_TIMEOUT_MS = 2_000;
+    private static final int BUFFER_BYTES = 64 << 10;
 
-    private final EventLoop loop;
+    final IoEventLoop loop;
+    final RespProtocol protocol;
+    final @Nullable SSLContext tlsContext;
+    final AttemptTimeouts timeouts;
+    final ByteBuf receiveBuffer = Unpooled.directBuffer(BUFFER_BYTES);
+    final ByteBuf sendBuffer = Unpooled.directBuffer(BUFFER_BYTES);
+
     private final List<InetSocketAddress> nodes;
     private final List<String> redirectTargets;
-    private final Credentials credentials;
-    private final RespProtocol protocol;
     private final List<PlainClient> clients = new ArrayList<>();
 
     private PlainDriver(EventLoop loop, List<InetSocketAddress> nodes, Credentials credentials) {
-        this.loop = loop;
+        this.loop = (IoEventLoop) loop;
         this.nodes = nodes;
-        this.credentials = credentials;
+        tlsContext = credentials.tlsContext();
+        timeouts = new AttemptTimeouts(loop);
         redirectTargets = nodes.stream().map(Addresses::formatAddress).toList();
         // Only the handshake and the reply decoder are used. A pipeline depth of 1 selects ordered replies.
         protocol = new RespProtocol(ClientOptions.DEFAULTS.withConnections(1, 1).withCredentials(credentials));
@@ -61,24 +65,11 @@ public final class PlainDriver implements Driver {
         new PlainCall(clients.get(ThreadLocalRandom.current().nextInt(clients.size())), request, completion).startTry();
     }
 
-    PlainConnection openConnection(int nodeIndex) {
+    PlainConnection openConnection(PlainClient client, int nodeIndex) {
         InetSocketAddress node = nodes.get(nodeIndex);
-        Channel channel = new EpollSocketChannel();
-        channel.config().setOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
-        SSLContext tlsContext = credentials.tlsContext();
-        if (tlsContext != null) {
-            SSLEngine engine = tlsContext.createSSLEngine(node.getHostString(), node.getPort());
-            engine.setUseClientMode(true);
-            engine.setSSLParameters(Credentials.createTlsParameters());
-            channel.pipeline().addLast(new SslHandler(engine));
-        }
-        PlainConnection connection = new PlainConnection(channel);
-        protocol.initializePipeline(channel.pipeline(), connection);
-        channel.pipeline().addLast(connection);
-        var _ = loop.register(channel);
-        var _ = channel.closeFuture().addListener(_ -> connection.onClosed());
+        PlainConnection connection = new PlainConnection(client, node);
         // A refusal can be immediate, so the caller must first be able to queue its attempt.
-        loop.execute(() -> channel.connect(node).addListener(ChannelFutureListener.CLOSE_ON_FAILURE));
+        loop.execute(() -> connection.connectTo(loop, node, CONNECT_TIMEOUT_MS));
         return connection;
     }
 
@@ -87,12 +78,10 @@ public final class PlainDriver implements Driver {
         return redirectTargets.indexOf(address);
     }
 
-    EventLoop getLoop() {
-        return loop;
-    }
-
     @Override
     public void close() {
         clients.forEach(PlainClient::close);
+        receiveBuffer.release();
+        sendBuffer.release();
     }
 }

@@ -14,6 +14,7 @@ import io.relaymem.api.WriteRequest;
 import io.relaymem.bench.spi.Completion;
 import io.relaymem.bench.spi.Driver;
 import io.relaymem.client.core.RecallReply;
+import io.relaymem.cluster.support.Polling;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -89,6 +90,23 @@ class PlainDriverTest {
         assertThat(commands).filteredOn("PING"::equals).hasSize(6);
         // About half of the writes go to the follower first.
         assertThat(commands).filteredOn(COMMAND::equals).hasSizeBetween(120, 180);
+    }
+
+    @Test
+    void sendsARequestThatExceedsTheSocketBuffer() throws IOException {
+        startServer(WRITE_REPLY);
+        Driver driver = connectClients(1);
+        String id = "m".repeat(12 << 20);
+        Request write = new WriteRequest(
+                new byte[] {'n'},
+                new byte[] {'r'},
+                List.of(new Operation.Forget(id.getBytes(US_ASCII), Operation.ANY_VERSION)));
+
+        loops.execute(() -> driver.submit(write, new OutcomeRecorder(new CompletableFuture<>())));
+
+        assertThat(Polling.pollUntil(Duration.ofSeconds(30), () -> commands.size() > 1))
+                .isTrue();
+        assertThat(commands.get(1).replace(id, "m")).isEqualTo(COMMAND);
     }
 
     private Driver connectClients(int clientCount) {

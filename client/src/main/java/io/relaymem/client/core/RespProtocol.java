@@ -34,7 +34,12 @@ public final class RespProtocol implements Protocol {
 
     @Override
     public void initializePipeline(ChannelPipeline pipeline, ReplyListener listener) {
-        pipeline.addLast(new Decoder(listener));
+        pipeline.addLast(createDecoder(listener));
+    }
+
+    /** Returns the decoder of one connection. It also works outside a pipeline. */
+    public Decoder createDecoder(ReplyListener listener) {
+        return new Decoder(listener);
     }
 
     @Override
@@ -53,19 +58,24 @@ public final class RespProtocol implements Protocol {
     }
 
     /** Performs the handshake of one connection and splits its input into replies. */
-    private final class Decoder extends SimpleChannelInboundHandler<ByteBuf> {
+    public final class Decoder extends SimpleChannelInboundHandler<ByteBuf> {
         private final ReplyListener listener;
         private int pendingHandshakeCount;
         private long nextOrderedSequence;
         private byte[] partialReply = EMPTY;
         private int partialLength;
 
-        Decoder(ReplyListener listener) {
+        private Decoder(ReplyListener listener) {
             this.listener = listener;
         }
 
         @Override
         public void channelActive(ChannelHandlerContext context) {
+            var _ = context.writeAndFlush(startHandshake(), context.voidPromise());
+        }
+
+        /** Returns the first bytes to send. The listener is told when they have been answered. */
+        public ByteBuf startHandshake() {
             OutputBuffer handshake = new OutputBuffer();
             if (token != null) {
                 RespEncoder.encodeCommand(handshake, "AUTH", token);
@@ -74,12 +84,16 @@ public final class RespProtocol implements Protocol {
             RespEncoder.encodeCommand(
                     handshake, unordered ? new String[] {"CLIENT", "UNORDERED", "ON"} : new String[] {"PING"});
             pendingHandshakeCount++;
-            var _ = context.writeAndFlush(
-                    Unpooled.wrappedBuffer(handshake.getArray(), 0, handshake.getLength()), context.voidPromise());
+            return Unpooled.wrappedBuffer(handshake.getArray(), 0, handshake.getLength());
         }
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, ByteBuf received) {
+            decodeInput(received);
+        }
+
+        /** Consumes {@code received}, and passes each reply that it completes to the listener. */
+        public void decodeInput(ByteBuf received) {
             int length = partialLength + received.readableBytes();
             byte[] input = prepareInput(length);
             received.readBytes(input, partialLength, received.readableBytes());
