@@ -94,7 +94,7 @@ public final class ClusterTarget implements Target {
         }
     }
 
-    private static Path createDirectory() {
+    static Path createDirectory() {
         try {
             return Files.createTempDirectory("relaymem-bench-");
         } catch (IOException e) {
@@ -116,7 +116,11 @@ public final class ClusterTarget implements Target {
     public Driver openDriver(EventLoop loop, DriverOptions driverOptions) {
         // Like common HTTP clients, the driver does not pipeline.
         DriverOptions httpOptions = new DriverOptions(driverOptions.connectionCount(), 1, /* probes= */ false);
-        return openPipelinedDriver(loop, protocol, protocol == ClientProtocol.HTTP ? httpOptions : driverOptions);
+        return openPipelinedDriver(
+                loop,
+                protocol,
+                protocol == ClientProtocol.HTTP ? httpOptions : driverOptions,
+                /* decodeMemories= */ true);
     }
 
     @Override
@@ -131,13 +135,19 @@ public final class ClusterTarget implements Target {
         return endpoint.connectClient();
     }
 
-    Driver openPipelinedDriver(EventLoop loop, ClientProtocol driverProtocol, DriverOptions driverOptions) {
+    Driver openPipelinedDriver(
+            EventLoop loop, ClientProtocol driverProtocol, DriverOptions driverOptions, boolean decodeMemories) {
         if (driverProtocol == ClientProtocol.RESP) {
             return endpoint.openDriver(loop, driverOptions);
         }
         ClusterLayout layout = ClusterLayout.ofAllSlots(
                 cluster.getNodes().stream().map(ClusterNode::getHttpAddress).toList());
-        return new ClientDriver(loop, List.of(layout), cluster.getCredentials(), driverOptions, HttpProtocol::new);
+        return new ClientDriver(
+                loop,
+                List.of(layout),
+                cluster.getCredentials(),
+                driverOptions,
+                options -> new HttpProtocol(options, decodeMemories));
     }
 
     @Override

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
@@ -13,11 +14,15 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.Request;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.api.WriteResult;
+import io.relaymem.api.filter.Filter;
+import io.relaymem.api.filter.FilterJson;
+import io.relaymem.bench.spi.Completion;
 import io.relaymem.client.ClientOptions;
 import io.relaymem.client.core.Addresses;
 import io.relaymem.client.core.OperationJson;
@@ -27,15 +32,22 @@ import io.relaymem.client.core.RecallReply;
 import io.relaymem.client.core.Refusal;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
 
 /** The HTTP form of the requests that the generator sends, under the Java client's routing and retries. */
 final class HttpProtocol implements Protocol {
     private static final ObjectMapper JSON = new ObjectMapper();
 
+    /** A longer successful reply is a page of memories or namespaces. */
+    private static final int MAX_SHORT_REPLY_BYTES = 256;
+
     private final RecallReply reply = new RecallReply();
     private final String authorizationHeader;
+    private final boolean decodeMemories;
 
-    HttpProtocol(ClientOptions options) {
+    /** Without {@code decodeMemories}, a long reply yields no memories, because parsing it costs more than serving it. */
+    HttpProtocol(ClientOptions options, boolean decodeMemories) {
+        this.decodeMemories = decodeMemories;
         String token = options.credentials().token();
         authorizationHeader = token == null ? "" : "Authorization: Bearer " + token + "\r\n";
     }
@@ -64,7 +76,11 @@ final class HttpProtocol implements Protocol {
 
     /** Returns the name of the operation. */
     private static String putFields(Request request, ObjectNode json) {
-        OperationJson.putText(json, "namespace", request.namespace());
+        OperationJson.putText(
+                json, request instanceof RecallRequest.ListNamespaces ? "prefix" : "namespace", request.namespace());
+        if (request instanceof RecallRequest recall && recall.withVector()) {
+            json.put("with_vector", true);
+        }
         return switch (request) {
             case WriteRequest write -> {
                 OperationJson.putText(json, "request_id", write.requestId());
@@ -81,14 +97,29 @@ final class HttpProtocol implements Protocol {
             }
             case RecallRequest.ListByTags list -> {
                 json.put("limit", list.limit()).set("tags", OperationJson.encodeTags(list.tags()));
+                putFilter(json, list.filter());
                 yield "list";
             }
             case RecallRequest.Search search -> {
                 json.put("k", search.k()).putPOJO("vector", search.vector());
+                putFilter(json, search.filter());
                 yield "search";
             }
-            default -> throw new IllegalArgumentException("the generator does not send " + request.getClass());
+            case RecallRequest.Count count -> {
+                putFilter(json, count.filter());
+                yield "count";
+            }
+            case RecallRequest.ListNamespaces listing -> {
+                json.put("limit", listing.limit());
+                yield "namespaces";
+            }
         };
+    }
+
+    private static void putFilter(ObjectNode json, @Nullable Filter filter) {
+        if (filter != null) {
+            json.putRawValue("filter", new RawValue(new String(FilterJson.encodeFilter(filter), UTF_8)));
+        }
     }
 
     private static byte[] encodeText(JsonNode text) {
@@ -111,8 +142,15 @@ final class HttpProtocol implements Protocol {
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) throws IOException {
-            JsonNode body = JSON.readTree(ByteBufUtil.getBytes(response.content()));
             long sequence = nextSequence++;
+            if (!decodeMemories
+                    && response.status().equals(HttpResponseStatus.OK)
+                    && response.content().readableBytes() > MAX_SHORT_REPLY_BYTES) {
+                reply.reset(Completion.NO_INDEX);
+                listener.onRecalled(sequence, reply);
+                return;
+            }
+            JsonNode body = JSON.readTree(ByteBufUtil.getBytes(response.content()));
             if (body.has("error")) {
                 JsonNode error = body.get("error");
                 listener.onRefused(
@@ -121,9 +159,9 @@ final class HttpProtocol implements Protocol {
                                 ErrorCode.valueOf(error.required("code").asText()),
                                 error.path("message").asText(),
                                 error.path("retry_after_ms").asLong()));
-            } else if (body.has("memories")) {
+            } else if (!body.has("epoch")) {
                 reply.reset(body.required("index").asLong());
-                body.get("memories").forEach(this::addMemory);
+                body.path("memories").forEach(this::addMemory);
                 listener.onRecalled(sequence, reply);
             } else {
                 listener.onWritten(

@@ -21,6 +21,7 @@ final class OperationRun implements Completion {
     private final CompletableFuture<Result> result = new CompletableFuture<>();
     private final long startNanos = System.nanoTime();
     private final long durationNanos;
+    private int minRequestCount;
     private long sentCount;
     private long successCount;
     private long failureCount;
@@ -32,7 +33,9 @@ final class OperationRun implements Completion {
         durationNanos = duration.toNanos();
     }
 
-    Result sendRequests(int concurrency) {
+    /** Continues beyond the duration until {@code minRequestCount} requests have been sent. */
+    Result sendRequests(int concurrency, int minRequestCount) {
+        this.minRequestCount = minRequestCount;
         loop.execute(() -> {
             for (int count = 0; count < concurrency; count++) {
                 sendRequest();
@@ -61,7 +64,7 @@ final class OperationRun implements Completion {
 
     private void continueRun() {
         long elapsedNanos = System.nanoTime() - startNanos;
-        if (elapsedNanos < durationNanos) {
+        if (elapsedNanos < durationNanos || sentCount < minRequestCount) {
             sendRequest();
         } else if (successCount + failureCount == sentCount) {
             result.complete(new Result(successCount, failureCount, elapsedNanos));
