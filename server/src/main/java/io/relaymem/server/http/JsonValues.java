@@ -3,7 +3,6 @@ package io.relaymem.server.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
-import com.fasterxml.jackson.core.io.NumberOutput;
 import io.relaymem.engine.ByteView;
 import io.relaymem.server.reply.ReplyBuffer;
 import java.lang.invoke.MethodHandles;
@@ -12,7 +11,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
-/** Writes JSON values straight into a reply. Jackson provides the digits of floats and the escape sequences. */
+/** Writes JSON values straight into a reply. Jackson provides the escape sequences. */
 final class JsonValues {
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
@@ -48,7 +47,7 @@ final class JsonValues {
         buffer.write('[');
         for (int index = 0; index < values.length; index++) {
             writeSeparator(buffer, index);
-            buffer.writeText(NumberOutput.toString(values[index], /* useFastWriter= */ true));
+            JsonFloats.writeFloat(buffer, values[index]);
         }
         buffer.write(']');
     }
