@@ -163,5 +163,6 @@ of 60 s expired after 3 s. Node C's uptime was 100 s ahead. Its only recent samp
 anchor, yet they completed the majority that made C synchronized. When the partition healed, A and B elected C 35 ms before their
 next reports arrived. The test had passed only because another node won that election.
 
-A node is now synchronized only by the samples of a quorum that can commit, which the adoption of an anchor already required.
+The first fix, d374fd4, required the samples of a quorum that can commit. Another schedule broke it: the rebooted nodes rejoined under C, and
+so formed that quorum, still without an anchor. Now either a majority has anchors, or the wall clocks agree with the node's time.
 `ClockTest#rebootedNodesDoNotConfirmTheWrongTimeOfANewLeader` catches the mutation `rebooted_nodes_confirm_the_time`.

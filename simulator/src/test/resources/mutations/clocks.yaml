@@ -169,7 +169,7 @@
       to: ""
 
 - name: rebooted_nodes_confirm_the_time
-  rule: Only the samples of a quorum confirm a node's cluster time
+  rule: Nodes without an anchor confirm a cluster time only by their wall clocks
   test: scenario.ClockTest#rebootedNodesDoNotConfirmTheWrongTimeOfANewLeader
   edits:
     - in: consensus.time.ClusterClock

@@ -117,8 +117,8 @@ public final class ClusterClock {
         long wallClockMs = samples.estimateWallClock(timeMs + wallOffsetMs).clampTime(own.wallClockMs());
         wallClockCorrectionMs = wallClockMs - own.wallClockMs();
         measuredWallOffsetMs = samples.estimateWallOffset(timeMs, wallOffsetMs).clampTime(wallOffsetMs);
-        // Rebooted nodes have no anchor with which to contradict this one, and others can elect it before they report.
-        boolean isConfirmed = isQuorum.test(samples::containsNode);
+        // A rebooted node has no anchor with which to contradict this one, so only its wall clock can confirm it.
+        boolean isConfirmed = samples.hasAnchoredMajority() || !isStep(measuredWallOffsetMs, wallOffsetMs);
         if (isConfirmed) {
             synchronizedUntilMs = samples.getMajorityUptimeMs() + peerClocks.getAgeLimitMs();
         }
@@ -127,7 +127,7 @@ public final class ClusterClock {
         }
     }
 
-    /** Returns whether recent samples of a quorum confirm this node's cluster time. */
+    /** Returns whether recent samples of a majority confirm this node's cluster time. */
     public boolean isSynchronized() {
         return clock.getUptimeMs() < synchronizedUntilMs;
     }

@@ -24,6 +24,13 @@ record SampleSet(ReplicaConfig config, List<ClockSample> samples, long uptimeMs)
         return samples.stream().anyMatch(sample -> sample.reading().hasClusterTime());
     }
 
+    boolean hasAnchoredMajority() {
+        return samples.stream()
+                        .filter(sample -> sample.reading().hasClusterTime())
+                        .count()
+                >= config.getMajority();
+    }
+
     /** Returns the latest uptime since which a majority of the nodes has reported. */
     long getMajorityUptimeMs() {
         long[] uptimesMs = new long[samples.size()];

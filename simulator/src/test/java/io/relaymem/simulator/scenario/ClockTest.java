@@ -275,7 +275,7 @@ class ClockTest extends Scenario {
                 holdMessages(MessageFilter.ofType(Message.PeerReport.class).from(A, B));
         script.getNetwork().unblockLinks();
         script.electLeader(C, Layer.RAFT);
-        exchangeMessages();
+        script.replicateLogs();
         reports.stopIntercepting();
         waitForLeader();
 
