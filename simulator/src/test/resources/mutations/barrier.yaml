@@ -65,20 +65,20 @@
       to: "activeRounds.isEmpty()"
 
 - name: rounds_are_not_spaced
-  rule: Concurrent recalls wait for the interval between rounds
+  rule: While a round is in flight, the next waits for the interval
   test: scenario.BarrierRoundsTest#concurrentRecallsShareRoundsOnAFastNetwork
   edits:
-    - in: consensus.read.RoundPolicy
-      from: "hasConcurrentReads = hasActiveRound;"
-      to: ""
+    - in: consensus.read.BarrierRounds
+      from: "activeRounds.isEmpty() ? 0"
+      to: "true ? 0"
 
 - name: sequential_recalls_are_spaced
   rule: A recall that finds no round in flight starts one at once
   test: scenario.BarrierRoundsTest#sequentialRecallsDoNotWaitForTheInterval
   edits:
-    - in: consensus.read.RoundPolicy
-      from: "hasConcurrentReads = hasActiveRound;"
-      to: "hasConcurrentReads = lastStartNanos != 0;"
+    - in: consensus.read.BarrierRounds
+      from: "activeRounds.isEmpty() ? 0"
+      to: "false ? 0"
 
 - name: silent_peer_waits_for_a_heartbeat
   rule: A round that asked only a majority soon asks the other nodes

@@ -68,9 +68,6 @@ final class BarrierRounds {
     }
 
     void addRead(ReadSubmission read) {
-        if (nextRoundReads.isEmpty()) {
-            policy.onFirstRead(!activeRounds.isEmpty());
-        }
         nextRoundReads.add(read);
         readCount++;
     }
@@ -109,7 +106,7 @@ final class BarrierRounds {
         finishRounds(consumer);
         long delayNanos = Long.MAX_VALUE;
         if (!nextRoundReads.isEmpty() && activeRounds.size() < MAX_ROUND_COUNT) {
-            delayNanos = policy.getStartDelayNanos(nowNanos);
+            delayNanos = activeRounds.isEmpty() ? 0 : policy.getOverlapDelayNanos(nowNanos);
             if (delayNanos == 0) {
                 startRound(nowNanos);
                 finishRounds(consumer);

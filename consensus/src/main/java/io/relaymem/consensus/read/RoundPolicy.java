@@ -27,17 +27,12 @@ final class RoundPolicy {
     private final ReplicaState state;
     private final RoundTrips roundTrips;
     private long lastStartNanos;
-    private boolean hasConcurrentReads;
     private int fastestNodeMask = ALL_NODES;
 
     RoundPolicy(ReplicaState state, RoundTrips roundTrips) {
         this.state = state;
         this.roundTrips = roundTrips;
-    }
-
-    /** Only concurrent recalls can share a round, so a client that sends one at a time never waits for the interval. */
-    void onFirstRead(boolean hasActiveRound) {
-        hasConcurrentReads = hasActiveRound;
+        this.lastStartNanos = state.getContext().getNowNanos();
     }
 
     void onRoundStarted(long nowNanos) {
@@ -48,10 +43,8 @@ final class RoundPolicy {
         fastestNodeMask = firstMajorityMask;
     }
 
-    long getStartDelayNanos(long nowNanos) {
-        if (!hasConcurrentReads) {
-            return 0;
-        }
+    /** Returns the nanoseconds until a round may start although another is in flight. */
+    long getOverlapDelayNanos(long nowNanos) {
         long intervalNanos = Math.max(MIN_INTERVAL_NANOS, roundTrips.getMinMajorityNanos() / ROUNDS_PER_ROUND_TRIP);
         return Math.max(0, lastStartNanos + intervalNanos - nowNanos);
     }

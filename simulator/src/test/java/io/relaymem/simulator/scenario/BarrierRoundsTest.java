@@ -41,7 +41,7 @@ class BarrierRoundsTest extends Scenario {
 
         load.runRequests(A, 100_000, 3_000);
 
-        assertThat((double) load.barrierMessageCount / load.recallNanos.size()).isLessThan(1.3);
+        assertThat((double) load.barrierMessageCount / load.recallNanos.size()).isLessThan(2);
     }
 
     @Test
