@@ -55,3 +55,9 @@ teardown of the process, cold code, and the clients' rerouting.
 The host asked Raft's leader to resign in favour of the lease holder, and submitted the handoff 100 ms later. Since 48dac38 the
 consensus core does this, and continues as soon as it sees the new leader, or after 100 ms plus the measured duration of a round.
 Random schedules use both the prepared and the unprepared handoff, because the preparation can fail.
+
+## Failed peers in the round trip
+
+The round trip to a majority kept the last samples of dead peers. In the simulator, three nodes were near each other and two were
+200 ms away. After two near nodes died, the third replaced each pre-vote within 160 ms, before any reply, and the others yielded to
+its lower id: no leader in 10 s. The estimate now drops a peer that has been silent for 1.8 s.

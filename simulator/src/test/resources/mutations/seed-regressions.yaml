@@ -71,3 +71,11 @@
     - in: simulator.invariant.CorrectDiskDiagnosis
       from: "branchedNodes.add(node);"
       to: ""
+
+- name: failed_peer_shortens_round_trip
+  rule: The round trip to a majority counts only peers that still report
+  test: scenario.LeadershipTest#distantNodesCompleteAnElectionAfterTheNearOnesFail
+  edits:
+    - in: consensus.state.RoundTrips
+      from: "&& nowNanos - peer.sampleNanos < maxSampleAgeNanos"
+      to: ""

@@ -17,6 +17,7 @@ public final class RoundTrips {
         final long[] samples = new long[WINDOW_SIZE];
         long sampleCount;
         long[] sortedSamples = {0};
+        long sampleNanos;
         long incarnation;
 
         /** The peer's last timestamp minus the local time of its arrival. */
@@ -29,6 +30,7 @@ public final class RoundTrips {
 
     private final long incarnation;
     private final int majority;
+    private final long maxSampleAgeNanos;
     private final Peer[] peers;
     private long majorityNanos;
     private long minMajorityNanos;
@@ -36,6 +38,7 @@ public final class RoundTrips {
     public RoundTrips(ReplicaConfig config, long incarnation) {
         this.incarnation = incarnation;
         this.majority = config.getMajority();
+        this.maxSampleAgeNanos = 2 * config.timeouts().getContactNanos();
         this.peers = new Peer[config.nodeCount() + 1];
         Arrays.setAll(peers, _ -> new Peer());
     }
@@ -72,14 +75,16 @@ public final class RoundTrips {
             peer.samples[(int) (peer.sampleCount++ % WINDOW_SIZE)] = Math.max(0, nowNanos - echo.receiverNanos());
             peer.sortedSamples = Arrays.copyOf(peer.samples, (int) Math.min(peer.sampleCount, WINDOW_SIZE));
             Arrays.sort(peer.sortedSamples);
-            majorityNanos = findMajorityValue(measured -> measured.getQuartile(2));
-            minMajorityNanos = findMajorityValue(measured -> measured.getQuartile(0));
+            peer.sampleNanos = nowNanos;
+            majorityNanos = findMajorityValue(nowNanos, measured -> measured.getQuartile(2));
+            minMajorityNanos = findMajorityValue(nowNanos, measured -> measured.getQuartile(0));
         }
     }
 
-    private long findMajorityValue(ToLongFunction<Peer> estimate) {
+    /** Counting a near peer that has failed would make every pre-vote time out before the distant peers reply. */
+    private long findMajorityValue(long nowNanos, ToLongFunction<Peer> estimate) {
         return Arrays.stream(peers)
-                .filter(peer -> peer.sampleCount > 0)
+                .filter(peer -> peer.sampleCount > 0 && nowNanos - peer.sampleNanos < maxSampleAgeNanos)
                 .mapToLong(estimate)
                 .sorted()
                 .limit(majority - 1L)

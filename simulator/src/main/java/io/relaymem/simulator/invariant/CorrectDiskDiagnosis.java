@@ -74,6 +74,7 @@ final class CorrectDiskDiagnosis extends Invariant {
         }
         if (hardState.getHighestStatus() == DiskStatus.STALE) {
             unwitnessedNodes.add(node);
+            branchedNodes.remove(node);
         } else if (disk.isAltered() && (diagnosis.detectedStatus() == DiskStatus.UNVERIFIED || disk.hasOtherHosts())) {
             branchedNodes.add(node);
             branchedGenerations.add(new NodeGeneration(node, generation));

@@ -133,6 +133,56 @@ class LeadershipTest extends Scenario {
     }
 
     @Test
+    void preparedHandoffHoldsNoElectionIfTheLeaseHolderLeadsRaft() {
+        script.enterShadowPhase(A, A);
+        long term = getState(A).getEpoch(RAFT);
+
+        MigrationAttempt handoff = script.getCluster().submitPreparedMigration(C, MigrationStep.HANDOFF);
+        script.runFor(40 * MILLISECOND);
+
+        assertThat(handoff.isDone()).isTrue();
+        assertThat(getState(A).getEpoch(RAFT)).isEqualTo(term);
+    }
+
+    @Test
+    void preparedHandoffProceedsAfterAResignationInFavourOfAPausedLeaseHolder() {
+        useSettings(LONG_LEASE);
+        script.enterShadowPhase(A, B);
+        script.allowElections();
+        getNode(A).pauseProcess();
+
+        MigrationAttempt handoff = script.getCluster().submitPreparedMigration(C, MigrationStep.HANDOFF);
+        exchangeMessages();
+        assertThat(getNode(B).isLeader(RAFT)).isFalse();
+        script.runFor(300 * MILLISECOND);
+
+        assertThat(handoff.isDone()).isTrue();
+    }
+
+    @Test
+    void distantNodesCompleteAnElectionAfterTheNearOnesFail() {
+        script.enterRaftPhase(A);
+        script.allowElections();
+        holdMessages(packet -> {
+            boolean isDistant = packet.sender() >= D || packet.receiver() >= D;
+            if (isDistant) {
+                script.getCluster()
+                        .getEvents()
+                        .scheduleEvent(
+                                100 * MILLISECOND, () -> script.getNetwork().deliverPacket(packet));
+            }
+            return isDistant;
+        });
+        script.runFor(5 * SECOND);
+
+        getNode(A).crashProcess(CrashKind.PROCESS);
+        getNode(B).crashProcess(CrashKind.PROCESS);
+        script.runFor(10 * SECOND);
+
+        assertThat(script.getCluster().getNodes()).anyMatch(node -> node.isLeader(RAFT));
+    }
+
+    @Test
     void preparedHandoffProceedsWithoutAPausedLeaseHolder() {
         useSettings(LONG_LEASE);
         script.enterShadowPhase(A, B);
