@@ -61,6 +61,21 @@ final class FilterTest {
     }
 
     @Test
+    void skipsStringsAndContainersAtEveryAlignment() {
+        int memoryCount = 3 * Long.BYTES;
+        for (int length = 1; length <= memoryCount; length++) {
+            String metadata = "{'a':'#\\',é}\\\\','b':[#,{'n':2,'ݻ#]':[[#]]},'[{'],'n':1}";
+            rememberMetadata(
+                    "m" + length, metadata.replace("#", "7".repeat(length)).replace('\'', '"'));
+        }
+
+        assertThat(driver.recall(createCount("{\"metadata\":{\"n\":1}}")).matchCount)
+                .isEqualTo(memoryCount);
+        assertThat(driver.recall(createCount("{\"metadata\":{\"n\":2}}")).matchCount)
+                .isZero();
+    }
+
+    @Test
     void longScanIsExpensiveAndEndsAtItsDeadline() {
         RecallRequest request = createCount("{\"metadata\":{\"n\":1}}");
         rememberMetadata("m", "{\"n\":1}");
