@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.relaymem.api.Futures;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.engine.MemoryEngine;
+import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.config.ConfigFileWatcher;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
@@ -98,18 +99,26 @@ public final class Node implements AutoCloseable {
     }
 
     /**
-     * Returns when the node's data is loaded. Clients are accepted once it is, or after a short delay, so that a node with
-     * much data can report its progress. {@code warmup} runs during that delay.
+     * Returns when the node's data is loaded. Clients are accepted once it is and the node has caught up, or after a short
+     * delay, so that a node with much data can report its progress. {@code warmup} runs during that delay.
      */
     private void start(Runnable warmup) {
         connectPeers();
-        CompletableFuture<?> loading = CompletableFuture.runAsync(
-                this::loadData, Thread.ofPlatform().name("load").daemon()::start);
+        long listenDeadlineNanos = MonotonicClock.getNanos() + TimeUnit.MILLISECONDS.toNanos(MAX_LISTEN_DELAY_MS);
+        CompletableFuture<Long> loading = CompletableFuture.supplyAsync(
+                () -> {
+                    loadData();
+                    return MonotonicClock.getNanos();
+                },
+                Thread.ofPlatform().name("load").daemon()::start);
 
         CompletableFuture<?> listenDelay =
                 loading.copy().completeOnTimeout(null, MAX_LISTEN_DELAY_MS, TimeUnit.MILLISECONDS);
         warmup.run();
         Futures.waitForResult(listenDelay);
+        if (loading.isDone()) {
+            CatchUpWait.waitUntilCaughtUp(host, /* loadedNanos= */ Futures.waitForResult(loading), listenDeadlineNanos);
+        }
         listenForClients();
         Futures.waitForResult(loading);
     }
