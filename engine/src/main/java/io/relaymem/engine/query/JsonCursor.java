@@ -2,9 +2,6 @@ package io.relaymem.engine.query;
 
 import io.relaymem.engine.offheap.NativeMemory;
 import io.relaymem.engine.store.MemoryRecord;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HexFormat;
 
@@ -17,8 +14,6 @@ final class JsonCursor {
     private static final String ESCAPE_LETTERS = "\"\\/bfnrt";
     private static final String ESCAPED_CHARACTERS = "\"\\/\b\f\n\r\t";
     private static final int UNICODE_ESCAPE_LENGTH = 6;
-    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
 
     private byte[] json = {};
     private int position;
@@ -26,9 +21,8 @@ final class JsonCursor {
     /** Moves to the start of the metadata of {@code record}, and returns false if it has none. */
     boolean loadMetadata(long record) {
         int length = MemoryRecord.getMetadataLength(record);
-        // Searches read whole words.
-        if (length + Long.BYTES > json.length) {
-            json = new byte[2 * length + Long.BYTES];
+        if (length > json.length) {
+            json = new byte[2 * length];
         }
         NativeMemory.copyToArray(MemoryRecord.getMetadataAddress(record), json, 0, length);
         position = 0;
@@ -54,9 +48,6 @@ final class JsonCursor {
     void skipValue() {
         int index = position;
         for (int depth = 0; ; index++) {
-            if (depth > 0) {
-                index = findQuoteOrBracket(index);
-            }
             byte next = json[index];
             if (next == '"') {
                 index = findClosingQuote(index);
@@ -106,37 +97,13 @@ final class JsonCursor {
     }
 
     private int findClosingQuote(int quoteIndex) {
-        for (int index = quoteIndex + 1; ; ) {
-            long word = (long) WORD.get(json, index);
-            long matches = matchBytes(word, '"') | matchBytes(word, '\\');
-            if (matches == 0) {
-                index += Long.BYTES;
-                continue;
-            }
-            index += Long.numberOfTrailingZeros(matches) / Byte.SIZE;
-            if (json[index] == '"') {
-                return index;
-            }
-            index += 2;
-        }
-    }
-
-    private int findQuoteOrBracket(int start) {
-        for (int index = start; ; index += Long.BYTES) {
-            long word = (long) WORD.get(json, index);
-            // A square bracket differs from the corresponding brace in one bit.
-            long braces = word | (('{' ^ '[') * EACH_BYTE);
-            long matches = matchBytes(word, '"') | matchBytes(braces, '{') | matchBytes(braces, '}');
-            if (matches != 0) {
-                return index + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
+        int index = quoteIndex + 1;
+        for (byte next; (next = json[index]) != '"'; index++) {
+            if (next == '\\') {
+                index++;
             }
         }
-    }
-
-    /** Returns zero, or a mask whose lowest bit is in the first byte of {@code word} that equals {@code character}. */
-    private static long matchBytes(long word, char character) {
-        long differences = word ^ (character * EACH_BYTE);
-        return (differences - EACH_BYTE) & ~differences & (EACH_BYTE << 7);
+        return index;
     }
 
     private int decodeEscape(int backslashIndex) {
