@@ -21,9 +21,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.NetUtil;
 import io.relaymem.server.config.ConfigException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -52,13 +50,9 @@ public final class Sockets {
                 .channel(USE_EPOLL ? EpollSocketChannel.class : NioSocketChannel.class);
     }
 
-    /** Resolves {@code host} now, so that no event loop waits for DNS. */
+    /** Resolves this node's own {@code host}. The first call can wait for DNS, so it must not run on an event loop. */
     public static InetSocketAddress resolveAddress(String host, int port) {
-        try {
-            return new InetSocketAddress(InetAddress.getAllByName(host)[0], port);
-        } catch (UnknownHostException e) {
-            throw new ConfigException("cannot resolve host \"" + host + "\"", e);
-        }
+        return new InetSocketAddress(HostNames.getListenAddress(host), port);
     }
 
     /** Listens on {@code address} and distributes the connections among {@code loops} in turn. */

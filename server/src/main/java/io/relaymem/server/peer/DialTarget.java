@@ -1,7 +1,13 @@
 package io.relaymem.server.peer;
 
 import io.relaymem.server.loop.IoLoop;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,40 +19,66 @@ import org.slf4j.LoggerFactory;
 final class DialTarget {
     private static final Logger LOGGER = LoggerFactory.getLogger(DialTarget.class);
 
+    /** It has at most one thread for each target. */
+    private static final Executor RESOLVER = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("resolver").daemon().factory());
+
     private final IoLoop loop;
     private final String host;
     private final int port;
-    private @Nullable InetSocketAddress address;
+
+    private final InetAddress sourceAddress;
+    private List<InetAddress> addresses = List.of();
+    private int dialCount;
     private boolean resolving;
     private boolean failureLogged;
 
-    DialTarget(IoLoop loop, String host, int port) {
+    DialTarget(IoLoop loop, String host, int port, InetAddress sourceAddress) {
         this.loop = loop;
         this.host = host;
         this.port = port;
+        this.sourceAddress = sourceAddress;
     }
 
-    /** Returns the address. If it is not resolved yet, returns null, and runs {@code onResolved} if it becomes so. */
+    /**
+     * Returns the last known addresses in turn, or null if there is none, and resolves the host again for later calls.
+     * Runs {@code onResolved} when the first address becomes known.
+     */
     @Nullable
     InetSocketAddress findAddress(Runnable onResolved) {
-        if (address == null && !resolving) {
+        if (!resolving) {
             resolving = true;
-            Thread.ofPlatform().name("resolver").daemon().start(() -> {
-                InetSocketAddress result = new InetSocketAddress(host, port);
+            RESOLVER.execute(() -> {
+                List<InetAddress> result = resolveHost();
                 loop.execute(() -> finishResolution(result, onResolved));
             });
         }
-        return address;
+        return addresses.isEmpty()
+                ? null
+                : new InetSocketAddress(addresses.get(Math.floorMod(dialCount++, addresses.size())), port);
     }
 
-    private void finishResolution(InetSocketAddress result, Runnable onResolved) {
-        resolving = false;
-        if (!result.isUnresolved()) {
-            address = result;
-            onResolved.run();
-        } else if (!failureLogged) {
-            failureLogged = true;
-            LOGGER.warn("Cannot resolve the peer host \"{}\"; retrying", host);
+    private List<InetAddress> resolveHost() {
+        try {
+            return Arrays.stream(InetAddress.getAllByName(host))
+                    .filter(address -> address.getAddress().length == sourceAddress.getAddress().length)
+                    .toList();
+        } catch (UnknownHostException _) {
+            return List.of();
         }
+    }
+
+    private void finishResolution(List<InetAddress> result, Runnable onResolved) {
+        resolving = false;
+        if (!result.isEmpty()) {
+            boolean isFirstResult = addresses.isEmpty();
+            addresses = result;
+            if (isFirstResult) {
+                onResolved.run();
+            }
+        } else if (!failureLogged) {
+            LOGGER.warn("Cannot resolve the peer host \"{}\" to an address of this node's IP version; retrying", host);
+        }
+        failureLogged = result.isEmpty();
     }
 }

@@ -138,7 +138,7 @@ public final class PeerTransport implements Transport {
                 .filter(override -> hasConfiguredAddress && override.id() == peer.id())
                 .findFirst()
                 .orElse(new DialOverride(peer.id(), peer.host(), peer.peerPort()));
-        return new DialTarget(loop, address.host(), address.port());
+        return new DialTarget(loop, address.host(), address.port(), listenAddress.getAddress());
     }
 
     private void addLinks(NodeAddress peer) {

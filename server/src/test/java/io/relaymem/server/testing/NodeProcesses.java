@@ -37,11 +37,15 @@ public final class NodeProcesses {
 
     /** A node process refuses a witness directory on a disk. */
     private static void linkWitnessDirectoryToTmpfs(NodeConfig config) throws IOException {
-        Path target = Files.createTempDirectory(Path.of("/dev/shm"), "relaymem-test-");
-        target.toFile().deleteOnExit();
-        target.resolve(config.toStorageConfig().getWitnessFile().getFileName())
+        if (!Files.exists(config.witnessDir())) {
+            Path target = Files.createTempDirectory(Path.of("/dev/shm"), "relaymem-test-");
+            target.toFile().deleteOnExit();
+            Files.createSymbolicLink(config.witnessDir(), target);
+        }
+        config.witnessDir()
+                .toRealPath()
+                .resolve(config.toStorageConfig().getWitnessFile().getFileName())
                 .toFile()
                 .deleteOnExit();
-        Files.createSymbolicLink(config.witnessDir(), target);
     }
 }
