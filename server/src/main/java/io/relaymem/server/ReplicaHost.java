@@ -65,6 +65,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
             null,
             new ClusterView.Layers(
                     ClusterView.NO_NODE, false, DiskStatus.UNVERIFIED, ClusterView.NO_NODE, DiskStatus.UNVERIFIED),
+            0,
             null,
             0);
 

@@ -2,6 +2,7 @@ package io.relaymem.consensus.status;
 
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.numbering.ClientNumbering;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.read.ReadBarrier;
@@ -109,8 +110,23 @@ public final class ViewPublisher {
                 canServeRecalls(nowNanos),
                 fence == null ? null : createFenceView(fence),
                 deriveLayers(),
+                findUnavailableNodes(nowNanos),
                 countReachable(layer, nowNanos).isReached() ? null : describeQuorumProblem(layer, nowNanos),
                 deadlineNanos);
+    }
+
+    /** A node that may not lead has closed its client ports, is about to, or has a faulty disk or state. */
+    private int findUnavailableNodes(long nowNanos) {
+        int mask = 0;
+        for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
+            Message.PeerReport report = peers.getReport(nodeId);
+            if (!peers.isReachable(nodeId, nowNanos)
+                    || !report.mayLead()
+                    || report.legacyStatus() != DiskStatus.CURRENT) {
+                mask |= 1 << nodeId;
+            }
+        }
+        return mask;
     }
 
     private ClusterView.Layers deriveLayers() {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param version even when published, odd once expired
  * @param epoch the client-visible epoch of {@code leader}, or the last applied epoch if there is no leader
  * @param fence null until the node has applied the fence
+ * @param unavailableNodeMask has bit {@code id} set for each node to which clients should not be sent
  * @param quorumProblem why no quorum qualifies, or null if one does
  * @param deadlineNanos the monotonic time at which the view expires
  */
@@ -21,6 +22,7 @@ public record ClusterView(
         boolean servesRecalls,
         @Nullable FenceView fence,
         Layers layers,
+        int unavailableNodeMask,
         @Nullable String quorumProblem,
         long deadlineNanos) {
     public static final int NO_NODE = 0;
@@ -42,7 +44,17 @@ public record ClusterView(
             return this;
         }
         return new ClusterView(
-                version + 1, phase, epoch, NO_NODE, false, false, fence, layers, quorumProblem, deadlineNanos);
+                version + 1,
+                phase,
+                epoch,
+                NO_NODE,
+                false,
+                false,
+                fence,
+                layers,
+                unavailableNodeMask,
+                quorumProblem,
+                deadlineNanos);
     }
 
     /** Returns a view with the same content under {@code newVersion} and {@code newDeadlineNanos}. */
@@ -56,6 +68,7 @@ public record ClusterView(
                 servesRecalls,
                 fence,
                 layers,
+                unavailableNodeMask,
                 quorumProblem,
                 newDeadlineNanos);
     }

@@ -43,6 +43,7 @@ final class RemoteCluster {
     private FleetCluster cluster;
     private int masterId = 1;
     private long epoch;
+    private int unavailableNodeMask;
     private boolean unreachable;
     private long finishedNanos;
 
@@ -66,7 +67,7 @@ final class RemoteCluster {
 
     /** Returns what is known now, however old. */
     synchronized Shard getShard() {
-        return new Shard(cluster.name(), cluster.slots(), cluster.nodes(), masterId, epoch);
+        return new Shard(cluster.name(), cluster.slots(), cluster.nodes(), masterId, epoch, unavailableNodeMask);
     }
 
     synchronized void updateAddresses(FleetCluster updatedCluster) {
@@ -99,6 +100,7 @@ final class RemoteCluster {
             bestRole = role;
             masterId = reply.nodeId();
             epoch = reply.epoch();
+            unavailableNodeMask = reply.unavailableNodeMask();
         }
         if (role == Role.LEADER) {
             finishLookup();

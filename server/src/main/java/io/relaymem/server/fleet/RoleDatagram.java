@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param lookupId a random number that the reply repeats
  * @param nodeId the queried node
  */
-record RoleDatagram(@Nullable Role role, long lookupId, int nodeId, long epoch) {
-    static final int BYTE_COUNT = 3 + 2 * Long.BYTES;
+record RoleDatagram(@Nullable Role role, long lookupId, int nodeId, long epoch, int unavailableNodeMask) {
+    static final int BYTE_COUNT = 4 + 2 * Long.BYTES;
 
-    private static final byte VERSION = 1;
+    private static final byte VERSION = 2;
     private static final byte QUERY_CODE = -1;
     private static final List<Role> ROLES_BY_CODE = List.of(Role.NOT_SERVING, Role.SERVING, Role.LEADER);
 
@@ -28,12 +28,17 @@ record RoleDatagram(@Nullable Role role, long lookupId, int nodeId, long epoch) 
     }
 
     static RoleDatagram createQuery(long lookupId, int nodeId) {
-        return new RoleDatagram(null, lookupId, nodeId, 0);
+        return new RoleDatagram(null, lookupId, nodeId, 0, 0);
     }
 
     RoleDatagram createReply(ClusterView view) {
         Role followerRole = view.servesRecalls() ? Role.SERVING : Role.NOT_SERVING;
-        return new RoleDatagram(view.acceptsWrites() ? Role.LEADER : followerRole, lookupId, nodeId, view.epoch());
+        return new RoleDatagram(
+                view.acceptsWrites() ? Role.LEADER : followerRole,
+                lookupId,
+                nodeId,
+                view.epoch(),
+                view.unavailableNodeMask());
     }
 
     /** Returns the content of {@code input}, or null if it is not a datagram of this version. */
@@ -46,7 +51,7 @@ record RoleDatagram(@Nullable Role role, long lookupId, int nodeId, long epoch) 
             return null;
         }
         Role role = code == QUERY_CODE ? null : ROLES_BY_CODE.get(code);
-        return new RoleDatagram(role, input.getLong(), input.get(), input.getLong());
+        return new RoleDatagram(role, input.getLong(), input.get(), input.getLong(), Byte.toUnsignedInt(input.get()));
     }
 
     ByteBuffer encodeBytes() {
@@ -56,6 +61,7 @@ record RoleDatagram(@Nullable Role role, long lookupId, int nodeId, long epoch) 
                 .putLong(lookupId)
                 .put((byte) nodeId)
                 .putLong(epoch)
+                .put((byte) unavailableNodeMask)
                 .flip();
     }
 }

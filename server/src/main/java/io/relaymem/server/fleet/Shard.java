@@ -10,7 +10,13 @@ import java.util.List;
  *
  * @param masterId the node to which clients are sent: the leader or, without one, a node that answers
  */
-public record Shard(String name, List<SlotRange> slots, List<FleetNode> nodes, int masterId, long epoch) {
+public record Shard(
+        String name, List<SlotRange> slots, List<FleetNode> nodes, int masterId, long epoch, int unavailableNodeMask) {
+    /** Clients fail if a slot has no master, so that node always counts as available. */
+    public boolean isAvailable(FleetNode node) {
+        return node.id() == masterId || (unavailableNodeMask & (1 << node.id())) == 0;
+    }
+
     public FleetNode getMaster() {
         return nodes.get(masterId - 1);
     }
@@ -19,5 +25,9 @@ public record Shard(String name, List<SlotRange> slots, List<FleetNode> nodes, i
         return nodes.stream()
                 .sorted(Comparator.comparing(node -> node.id() != masterId))
                 .toList();
+    }
+
+    public List<FleetNode> listAvailableNodesMasterFirst() {
+        return listNodesMasterFirst().stream().filter(this::isAvailable).toList();
     }
 }

@@ -102,16 +102,18 @@ record ClusterTopology(
                 config.fleet() == null ? List.of(SlotRange.ALL) : config.fleet().slots(),
                 config.nodes().stream().map(FleetNode::fromAddress).toList(),
                 getMasterId(),
-                view.epoch()));
+                view.epoch(),
+                view.unavailableNodeMask()));
         shards.sort(Comparator.comparingInt(shard -> shard.slots().getFirst().first()));
         return shards;
     }
 
     private static void writeSlotRange(RespWriter writer, Shard shard, SlotRange range) {
-        writer.writeArrayHeader(2 + shard.nodes().size());
+        List<FleetNode> nodes = shard.listAvailableNodesMasterFirst();
+        writer.writeArrayHeader(2 + nodes.size());
         writer.writeInteger(range.first());
         writer.writeInteger(range.last());
-        for (FleetNode node : shard.listNodesMasterFirst()) {
+        for (FleetNode node : nodes) {
             writer.writeArrayHeader(3);
             writer.writeStrings(node.host());
             writer.writeInteger(node.respPort());
@@ -127,10 +129,13 @@ record ClusterTopology(
     private String formatNode(Shard shard, FleetNode node) {
         boolean isMaster = node.id() == shard.masterId();
         boolean isThisNode = node.id() == config.nodeId() && shard.name().equals(config.clusterName());
+        boolean hasFailed = !isThisNode && !shard.isAvailable(node);
         return formatNodeId(shard.name(), node.id()) + " " + node.host() + ":" + node.respPort() + "@" + node.peerPort()
                 + (isThisNode ? " myself," : " ")
-                + (isMaster ? "master -" : "slave " + formatNodeId(shard.name(), shard.masterId()))
-                + " 0 0 " + shard.epoch() + " connected"
+                + (isMaster
+                        ? "master -"
+                        : (hasFailed ? "slave,fail " : "slave ") + formatNodeId(shard.name(), shard.masterId()))
+                + " 0 0 " + shard.epoch() + (hasFailed ? " disconnected" : " connected")
                 + (isMaster ? shard.slots().stream().map(range -> " " + range).collect(Collectors.joining()) : "")
                 + "\n";
     }

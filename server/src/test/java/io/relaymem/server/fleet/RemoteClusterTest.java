@@ -58,6 +58,18 @@ class RemoteClusterTest implements RemoteCluster.Environment {
     }
 
     @Test
+    void omitsTheNodesThatTheLeaderReportsAsUnavailable() {
+        CompletableFuture<Shard> lookup = cluster.findMaster();
+
+        cluster.onReply(RoleDatagram.decodeBytes(
+                new RoleDatagram(Role.LEADER, queries.getLast().lookupId(), 1, 1, 1 << 2).encodeBytes()));
+
+        assertThat(lookup.join().listAvailableNodesMasterFirst())
+                .extracting(FleetNode::id)
+                .containsExactly(1, 3);
+    }
+
+    @Test
     void prefersAServingNodeWhenNoneLeads() {
         CompletableFuture<Shard> lookup = cluster.findMaster();
         sendReply(1, Role.NOT_SERVING);
@@ -71,7 +83,7 @@ class RemoteClusterTest implements RemoteCluster.Environment {
     @Test
     void ignoresRepliesToAnotherLookupOrFromAnUnknownNode() {
         CompletableFuture<Shard> lookup = cluster.findMaster();
-        cluster.onReply(new RoleDatagram(Role.LEADER, queries.getLast().lookupId() + (1 << 16), 2, 1));
+        cluster.onReply(new RoleDatagram(Role.LEADER, queries.getLast().lookupId() + (1 << 16), 2, 1, 0));
         sendReply(4, Role.LEADER);
 
         assertThat(lookup).isNotDone();
@@ -105,7 +117,7 @@ class RemoteClusterTest implements RemoteCluster.Environment {
     }
 
     private void sendReply(int nodeId, Role role) {
-        cluster.onReply(new RoleDatagram(role, queries.getLast().lookupId(), nodeId, 1));
+        cluster.onReply(new RoleDatagram(role, queries.getLast().lookupId(), nodeId, 1, 0));
     }
 
     private void runAllTimeouts() {
