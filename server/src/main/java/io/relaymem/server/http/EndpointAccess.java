@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 final class EndpointAccess {
     private static final String BEARER_PREFIX = "Bearer ";
 
-    /** Load balancers usually cannot send a token. */
-    private static final String HEALTH_PATH = "/health";
+    /** Load balancers and probes usually send no token, and their own Host header. The replies hold no data. */
+    private static final Set<String> HEALTH_PATHS = Set.of("/health", "/health/live");
 
     private static final Set<String> ANY_TOKEN_PATHS = Set.of("/v1/status", "/metrics");
 
@@ -28,7 +28,9 @@ final class EndpointAccess {
 
     /** Checks a request's origin and token before its body is buffered. Throws {@link RequestException}. */
     void checkHeaders(String path, HttpHeaders headers) {
-        originGuard.checkHost(headers);
+        if (!HEALTH_PATHS.contains(path)) {
+            originGuard.checkHost(headers);
+        }
         // The dashboard's page holds no data itself, so links from other sites may open it.
         if (!path.equals("/")) {
             OriginGuard.checkOrigin(headers);
@@ -46,7 +48,7 @@ final class EndpointAccess {
     }
 
     private boolean isPublic(String path) {
-        return path.equals(HEALTH_PATH) || endpoints.isStaticResource(path);
+        return HEALTH_PATHS.contains(path) || endpoints.isStaticResource(path);
     }
 
     private static @Nullable String findBearerToken(HttpHeaders headers) {

@@ -45,6 +45,7 @@ public final class OperatorEndpoints {
 
         getHandlers.put("/v1/status", this::sendStatus);
         getHandlers.put("/health", this::sendHealth);
+        getHandlers.put("/health/live", this::sendLiveness);
         getHandlers.put("/metrics", this::sendMetrics);
         postHandlers.put(
                 "/v1/migration/check", (exchange, body) -> runMigration(exchange, body, replica::checkDigests));
@@ -101,6 +102,11 @@ public final class OperatorEndpoints {
     private void sendHealth(HttpExchange exchange) {
         ClusterView view = statusSource.getView();
         exchange.sendJson(view.servesRecalls() ? 200 : 503, StatusJson.renderHealth(view));
+    }
+
+    /** It needs no quorum, which a restart would not restore, but gets no reply if the replica's loop hangs. */
+    private void sendLiveness(HttpExchange exchange) {
+        replica.getLoop().execute(() -> exchange.getLoop().execute(() -> exchange.sendJson(200, "{\"live\":true}")));
     }
 
     private void sendMetrics(HttpExchange exchange) {
