@@ -35,6 +35,21 @@ stay despite their CPU, which is a third of a core over five machines: with two,
 took the barrier. The nodes used 27.2 µs a request and the generator 2.0 cores, against 33.2 µs and 1.9 cores without probes in a run with 3% steal time. At 3,500/s on loopback
 the nodes used 307 µs (de32db7), above the goal of 250, although the client sends only the two probes that a majority needs.
 
+### The generator's cost
+
+`steady --saturate` on 7e79e71 reached 983,455 requests/s in one run, with 7% of the recalls repeated. The generator was the limit: 6.0 cores, or 6.1 µs a request.
+Its roofline is 3 µs, and 1.4 million requests/s on seven cores need 5.
+
+| Part | Share of the generator's CPU |
+|---|---|
+| `send`, `recv`, `epoll_wait` | 16%, 10%, 2% |
+| Checking answers | 20% |
+| Reading RESP numbers and strings | 15% |
+| Confirming results | 2% |
+
+**It was not made cheaper.** Reading one-digit lengths as one word took decoding from 603 and 640 ns to 588 and 551 ns in the loop above, under 1% of a request, and was discarded.
+Not tried: a binary reply with fixed-width lengths, and a minimum batch for each `send`. With 1,000 plain clients at 100,000/s, system calls are 68% of the generator's 4.6 cores.
+
 ## Python
 
 A blocking call cannot wait for a connection to a vanished node, which takes 1 s. So a thread opens probe connections, and a recall that
