@@ -81,7 +81,7 @@
   test: scenario.ApplyThreadsTest#snapshotWaitsForAllPartitions
   edits:
     - in: consensus.snapshot.Snapshots
-      from: "idleExecutor.execute(() -> createSnapshot(compaction.needsSnapshot()));"
+      from: "idleActions.runWhenIdle(() -> createSnapshot(compaction.needsSnapshot()));"
       to: "createSnapshot(compaction.needsSnapshot());"
     - in: engine.MemoryEngine
       from: "if (getPendingBytes() > 0)"
@@ -92,7 +92,7 @@
   test: scenario.ApplyThreadsTest#downloadedSnapshotIsLoadedOnlyAfterThePendingEntries
   edits:
     - in: consensus.snapshot.Snapshots
-      from: "idleExecutor.execute(() -> onCommitted(snapshot, committed))"
+      from: "idleActions.runWhenIdle(() -> onCommitted(snapshot, committed))"
       to: "onCommitted(snapshot, committed)"
 
 - name: partial_forget_is_visible

@@ -2,7 +2,6 @@ package io.relaymem.consensus;
 
 import io.relaymem.consensus.apply.Applier;
 import io.relaymem.consensus.apply.BackgroundFreeing;
-import io.relaymem.consensus.apply.IdleActions;
 import io.relaymem.consensus.apply.SlotReads;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.config.ReplicaConfig;
@@ -42,6 +41,7 @@ import io.relaymem.consensus.request.ReplacementRequest;
 import io.relaymem.consensus.request.StorageCommands;
 import io.relaymem.consensus.request.WriteSubmission;
 import io.relaymem.consensus.snapshot.Snapshots;
+import io.relaymem.consensus.state.IdleActions;
 import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;

@@ -11,6 +11,7 @@ import io.relaymem.consensus.port.StateMachine;
 import io.relaymem.consensus.recovery.Rejoin;
 import io.relaymem.consensus.replication.SettingsRequests;
 import io.relaymem.consensus.state.AppliedState;
+import io.relaymem.consensus.state.IdleActions;
 import io.relaymem.consensus.state.LayerState;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;

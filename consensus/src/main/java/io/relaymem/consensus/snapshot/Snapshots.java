@@ -9,6 +9,7 @@ import io.relaymem.consensus.port.SnapshotStore;
 import io.relaymem.consensus.request.CompactionOutcome;
 import io.relaymem.consensus.request.StorageCommands;
 import io.relaymem.consensus.state.AppliedState;
+import io.relaymem.consensus.state.IdleActions;
 import io.relaymem.consensus.state.LayerState;
 import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.ReplicaContext;
@@ -17,7 +18,6 @@ import io.relaymem.consensus.view.Phase;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Objects;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,7 @@ public final class Snapshots implements StorageCommands {
     private final Runnable installListener;
 
     /** Runs an action once the state machine has applied all submitted entries, and so reads no buffer of the log. */
-    private final Executor idleExecutor;
+    private final IdleActions idleActions;
 
     private @Nullable SnapshotDescriptor latest;
     private @Nullable ChunkDownload download;
@@ -61,7 +61,7 @@ public final class Snapshots implements StorageCommands {
             PeerTable peers,
             @Nullable SnapshotDescriptor latest,
             Runnable installListener,
-            Executor idleExecutor) {
+            IdleActions idleActions) {
         this.state = state;
         this.context = state.getContext();
         this.applied = state.getApplied();
@@ -73,7 +73,7 @@ public final class Snapshots implements StorageCommands {
         this.server = new ChunkServer(state, () -> activity != Activity.IDLE);
         this.latest = latest;
         this.installListener = installListener;
-        this.idleExecutor = idleExecutor;
+        this.idleActions = idleActions;
         this.retryNanos = context.getNowNanos();
         this.lastProbeNanos = retryNanos;
     }
@@ -102,7 +102,7 @@ public final class Snapshots implements StorageCommands {
             download.runTimers(nowNanos);
         } else if (activity == Activity.IDLE && isSnapshotDue(nowNanos)) {
             activity = Activity.CREATING;
-            idleExecutor.execute(() -> createSnapshot(compaction.needsSnapshot()));
+            idleActions.runWhenIdle(() -> createSnapshot(compaction.needsSnapshot()));
         }
         logBudget.enforceLimits(latest, nowNanos);
     }
@@ -275,7 +275,7 @@ public final class Snapshots implements StorageCommands {
             // The seal must be durable before a snapshot that includes the fence is.
             state.getSyncQueue()
                     .runWhenDurable(() -> store.commitDownload(
-                            snapshot, committed -> idleExecutor.execute(() -> onCommitted(snapshot, committed))));
+                            snapshot, committed -> idleActions.runWhenIdle(() -> onCommitted(snapshot, committed))));
         }
 
         @Override

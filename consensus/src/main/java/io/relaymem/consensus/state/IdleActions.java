@@ -1,13 +1,11 @@
-package io.relaymem.consensus.apply;
+package io.relaymem.consensus.state;
 
 import io.relaymem.consensus.port.StateMachine;
-import io.relaymem.consensus.state.AppliedState;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.Executor;
 
 /** Runs actions that need an idle state machine, whose state is then exactly that of the {@link AppliedState}. */
-public final class IdleActions implements Executor {
+public final class IdleActions {
     private final StateMachine stateMachine;
     private final AppliedState applied;
     private final Queue<Runnable> actions = new ArrayDeque<>();
@@ -19,8 +17,7 @@ public final class IdleActions implements Executor {
     }
 
     /** Runs {@code action} now, or in a later poll of the replica. */
-    @Override
-    public void execute(Runnable action) {
+    public void runWhenIdle(Runnable action) {
         actions.add(action);
         requestIndex = applied.getClientIndex();
         runActionsIfIdle();
@@ -30,11 +27,11 @@ public final class IdleActions implements Executor {
      * Returns whether no entry may be submitted. That begins only after the entries before the request are applied, so that
      * a long one among them does not stop the other slots.
      */
-    boolean isDraining() {
+    public boolean isDraining() {
         return !actions.isEmpty() && stateMachine.getAppliedIndex() >= requestIndex;
     }
 
-    void runActionsIfIdle() {
+    public void runActionsIfIdle() {
         while (!actions.isEmpty() && stateMachine.getPendingBytes() == 0) {
             actions.remove().run();
         }
