@@ -78,6 +78,24 @@ At 10 ms the simulation was within 0.04 round trips of the run without leader pr
 because it gains 0.25 round trips for no measurable CPU. On loopback the `replica` threads fall from 13.2 to 6.3 µs, 1.5% of the recalls are
 repeated at the leader, and 0.04% take the barrier. Probes show no gain in latency there over the earlier barrier.
 
+The variants of 403e7d1, on `steady`, also one run each:
+
+| Load | Variant | Recall p50, p99 in ms | CPU in µs | Repeated at the leader; through the barrier |
+|---|---|---|---|---|
+| 35,000/s, 2 ms | Chosen (the delay's own p99 was 5.9 ms in this run) | 2.56, 5.44 | 99 | 0.1%; 0.1% |
+| | Majority rule only | 2.54, 7.26 | 110 | 0; 0.9% |
+| | The same, and followers acknowledge to each other | 2.56, 7.20 | 117 | 0; 0.8% |
+| 280,000/s, loopback | Chosen | 0.78, 2.67 | 26.7 | 1.2%; 0.02% |
+| | Never wait | 0.88, 2.54 | 26.2 | 10%; 0.1% |
+| | Followers acknowledge to each other | 0.78, 2.10 | 29.1 | 0; 2.5% |
+| 3,500/s, loopback | Chosen | 0.41, 2.70 | 434 | 0.4%; 0.2% |
+| | Commits piggybacked | 0.41, 3.09 | 456 | 3.4%; 0.3% |
+
+On loopback the differences in latency are near the noise, and piggybacking saves no CPU. So a node has one policy, whose wait scales with the round trip.
+
+**Open:** in `write-only` at saturation, `EntryFormat.getType` is 13% of the `replica` threads, probably from cache misses. The two tables each read
+every entry's header, so they may cause part of that. It was not isolated.
+
 ## Checks
 
 - `ReportsConfirmNoStaleState` asks all machines after every commit and every change of a report, in every scenario and seed. It needs no lucky schedule of a client.
