@@ -7,7 +7,6 @@ import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.port.Transport;
 import io.relaymem.engine.EngineOptions;
-import io.relaymem.engine.MemoryEngine;
 import io.relaymem.server.clock.SystemClock;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
@@ -73,7 +72,7 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
                         new LocalDisk(),
                         new BufferPreallocator(LogLimits.DEFAULT.chunkBytes(), allocationThread),
                         executors,
-                        new ApplyThreads(applyLoops.isEmpty() ? applyThreads : applyLoops, MemoryEngine.STEP_BYTES),
+                        ApplyThreads.of(applyLoops.isEmpty() ? applyThreads : applyLoops),
                         this,
                         this,
                         StateMachineHook.NONE));

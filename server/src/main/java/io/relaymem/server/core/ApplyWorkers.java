@@ -34,6 +34,15 @@ final class ApplyWorkers {
         }
     }
 
+    boolean areAllIdle() {
+        for (Worker worker : workers) {
+            if (worker.isActive.get()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     private void startIdleWorker() {
         for (Worker worker : workers) {
             if (worker.tryStart()) {

@@ -12,17 +12,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Adapts the engine to the replica's port; neither module depends on the other. */
 public final class EngineStateMachine implements StateMachine {
-    /** The time for which one poll applies entries on a node without apply threads. */
+    /** The time for which one poll applies entries on the replica's thread. */
     private static final long TIME_SLICE_NANOS = 1_000_000;
 
     private final MemoryEngine engine;
     private final Clock clock;
     private final @Nullable ApplyWorkers workers;
+    private final int maxInlineBytes;
     private int firstPartition;
 
     EngineStateMachine(MemoryEngine engine, NodePorts ports) {
         this.engine = engine;
         this.clock = ports.clock();
+        this.maxInlineBytes = ports.applyThreads().maxInlineBytes();
         this.workers = ports.applyThreads().executors().isEmpty()
                 ? null
                 : new ApplyWorkers(
@@ -54,11 +56,15 @@ public final class EngineStateMachine implements StateMachine {
     @Override
     public boolean pollEntries() {
         engine.pollEntries();
-        if (workers != null) {
-            workers.startWork();
-            return false;
+        long pendingBytes = engine.getPendingBytes();
+        if (workers == null) {
+            return pendingBytes > 0 && applyForTimeSlice();
         }
-        return engine.getPendingBytes() > 0 && applyForTimeSlice();
+        if (pendingBytes > 0 && pendingBytes <= maxInlineBytes && workers.areAllIdle()) {
+            var _ = applyForTimeSlice();
+        }
+        workers.startWork();
+        return false;
     }
 
     @Override

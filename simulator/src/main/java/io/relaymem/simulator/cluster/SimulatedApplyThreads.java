@@ -11,8 +11,11 @@ import java.util.stream.Stream;
 final class SimulatedApplyThreads {
     private final List<SimulatedExecutor> threads;
     private final int stepBytes;
+    private final int maxInlineBytes;
 
     SimulatedApplyThreads(SimulatedNode node, SeededRandom random, BooleanSupplier canRun) {
+        // The other nodes leave everything to their threads, so that a scenario can stall their applying.
+        maxInlineBytes = node.getNodeId() == 3 ? 8_000 : 0;
         stepBytes = random.drawChoice(1, 1_000, 32_000);
         // A thread with small steps needs many of them.
         long latencyNanos = random.drawChoice(5, 50, stepBytes == 1 ? 100 : 2_000) * EventQueue.MICROSECOND;
@@ -22,7 +25,7 @@ final class SimulatedApplyThreads {
     }
 
     ApplyThreads toPort() {
-        return new ApplyThreads(threads, stepBytes);
+        return new ApplyThreads(threads, stepBytes, maxInlineBytes);
     }
 
     void resumeThreads() {
