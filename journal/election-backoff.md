@@ -35,4 +35,8 @@ delay an ordinary failover.
 It has a cost. One of 10,000 seeds on a later schedule missed the liveness check's 4.68 s by about 0.3 s: the rule added 0.93 s for a
 rival that had already given up, and three downloads from one source then needed 1,056 reads of 3 ms. Backing off only after a
 refusal gave 2,520, 3,600 and 5,560 ms above, with no timeout, but that seed still failed: the downloads then began on a snapshot
-that was being replaced, and its 694 obsolete requests went through the store. Answering those without the store is untested.
+that was being replaced, and its 694 obsolete requests went through the store.
+
+Answering those without the store changed nothing alone. With the narrower rule it made the seed pass, but that rule fails
+`nineOfTenElectionsEndWithinTwelveFsyncs`. Waiting for the rival without raising the backoff failed both. So the rule stays, and this
+miss is not fixed: no seed of the present schedules shows it, but one can.
