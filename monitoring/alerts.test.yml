@@ -308,3 +308,29 @@ tests:
           - exp_labels: { severity: warning, cluster: c1, instance: n1 }
             exp_annotations:
               summary: The node cannot load its tokens file, or that file lists a revoked token.
+
+  - interval: 30s
+    input_series:
+      - series: relaymem_certificate_expiry_timestamp_seconds{cluster="c1", instance="n1"}
+        values: 1210200x39
+    alert_rule_test:
+      - { alertname: RelaymemCertificateExpiring, eval_time: 9m }
+      - alertname: RelaymemCertificateExpiring
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: { severity: warning, cluster: c1, instance: n1 }
+            exp_annotations:
+              summary: The node's certificate or its issuer expires within 14 days.
+
+  - interval: 30s
+    input_series:
+      - series: relaymem_credential_files_invalid{cluster="c1", instance="n1"}
+        values: 0x19 1x19
+    alert_rule_test:
+      - { alertname: RelaymemCredentialFilesInvalid, eval_time: 9m }
+      - alertname: RelaymemCredentialFilesInvalid
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: { severity: warning, cluster: c1, instance: n1 }
+            exp_annotations:
+              summary: The node cannot load its changed TLS files or secret, and would not start again.

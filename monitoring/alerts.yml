@@ -179,3 +179,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The node cannot load its tokens file, or that file lists a revoked token.
+      - alert: RelaymemCertificateExpiring
+        expr: relaymem_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: The node's certificate or its issuer expires within 14 days.
+      - alert: RelaymemCredentialFilesInvalid
+        expr: relaymem_credential_files_invalid == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The node cannot load its changed TLS files or secret, and would not start again.

@@ -23,8 +23,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param token the access token, or null if the cluster requires none
  * @param tlsContext verifies the nodes' certificates, or is null for plain TCP
+ * @param tokenFile the file from which the token was read, if any
  */
-public record Credentials(@Nullable String token, @Nullable SSLContext tlsContext) {
+public record Credentials(
+        @Nullable String token,
+        @Nullable SSLContext tlsContext,
+        @Nullable Path tokenFile) {
     public static final Credentials NONE = new Credentials(null, null);
 
     private static final int MAX_TOKEN_LENGTH = 1_024;
@@ -37,6 +41,10 @@ public record Credentials(@Nullable String token, @Nullable SSLContext tlsContex
         }
     }
 
+    public Credentials(@Nullable String token, @Nullable SSLContext tlsContext) {
+        this(token, tlsContext, null);
+    }
+
     public Credentials withToken(String newToken) {
         return new Credentials(newToken, tlsContext);
     }
@@ -44,13 +52,25 @@ public record Credentials(@Nullable String token, @Nullable SSLContext tlsContex
     /** Uses the text of {@code file} as the token, without a byte-order mark and surrounding white space. */
     public Credentials withTokenFile(Path file) {
         try (InputStream input = Files.newInputStream(file)) {
-            return withToken(new String(input.readNBytes(2 * MAX_TOKEN_LENGTH), UTF_8)
-                    .replace("\uFEFF", "")
-                    .strip());
+            return new Credentials(
+                    new String(input.readNBytes(2 * MAX_TOKEN_LENGTH), UTF_8)
+                            .replace("\uFEFF", "")
+                            .strip(),
+                    tlsContext,
+                    file);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read the token file: " + e, e);
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Returns the present content of the token's file. If that is a pipe, missing or invalid, returns the initial token. */
+    public @Nullable String readCurrentToken() {
+        try {
+            return tokenFile != null && Files.isRegularFile(tokenFile) ? withTokenFile(tokenFile).token : token;
+        } catch (UncheckedIOException | IllegalArgumentException _) {
+            return token;
         }
     }
 
@@ -61,7 +81,7 @@ public record Credentials(@Nullable String token, @Nullable SSLContext tlsContex
             trust.init(readTrustStore(file));
             SSLContext context = SSLContext.getInstance("TLS");
             context.init(null, trust.getTrustManagers(), null);
-            return new Credentials(token, context);
+            return new Credentials(token, context, tokenFile);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read the CA file: " + e, e);
         } catch (GeneralSecurityException e) {

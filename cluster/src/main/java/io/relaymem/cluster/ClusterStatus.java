@@ -10,10 +10,11 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The state of every process of a local cluster, with the status of those that answered. */
-public record ClusterStatus(List<Member> members) {
+/** The state of every process of a local cluster, with its status or the reason for which it gave none. */
+public record ClusterStatus(List<Member> members, List<String> failures) {
     /** Whether a node has a process, and whether that process has received SIGSTOP. */
     public enum ProcessState {
         RUNNING,
@@ -50,6 +51,11 @@ public record ClusterStatus(List<Member> members) {
         return members.stream().map(Member::status).filter(Objects::nonNull).toList();
     }
 
+    public List<String> listWarnings() {
+        return Stream.concat(failures.stream(), NodeStatus.listWarnings(getStatuses()).stream())
+                .toList();
+    }
+
     public Optional<NodeStatus> findLeader() {
         return NodeStatus.findLeader(getStatuses());
     }
@@ -64,7 +70,7 @@ public record ClusterStatus(List<Member> members) {
     public JsonNode toJson() {
         ObjectNode json = JsonFiles.MAPPER.createObjectNode();
         json.put("leader", findLeader().map(NodeStatus::node).orElse(null));
-        NodeStatus.listWarnings(getStatuses()).forEach(json.putArray("warnings")::add);
+        listWarnings().forEach(json.putArray("warnings")::add);
         ArrayNode nodes = json.putArray("nodes");
         for (Member member : members) {
             ObjectNode node = member.node().toJson();
@@ -86,6 +92,7 @@ public record ClusterStatus(List<Member> members) {
 
     String summarizeStates() {
         return members.stream().map(Member::summarizeState).collect(Collectors.joining(", "))
+                + failures.stream().map(failure -> "; " + failure).collect(Collectors.joining())
                 + (findLeader().isPresent() ? "" : "; no node accepts writes")
                 + findQuorumProblem().map(problem -> "; " + problem).orElse("");
     }

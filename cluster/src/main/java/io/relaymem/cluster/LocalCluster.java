@@ -17,9 +17,11 @@ import io.relaymem.server.config.SettingsChange;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -191,7 +193,13 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
 
     /** Queries the nodes that are neither stopped nor paused. */
     public ClusterStatus getClusterStatus() {
-        return new ClusterStatus(getNodes().stream().map(this::queryMember).toList());
+        List<String> failures = new ArrayList<>();
+        return new ClusterStatus(
+                getNodes().stream()
+                        .map(node -> queryMember(
+                                node, reason -> failures.add("node " + node.id() + " is unresponsive: " + reason)))
+                        .toList(),
+                failures);
     }
 
     /** Returns the status of each node that answers. */
@@ -316,12 +324,14 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
         return status;
     }
 
-    private ClusterStatus.Member queryMember(ClusterNode node) {
+    private ClusterStatus.Member queryMember(ClusterNode node, Consumer<String> failureListener) {
         ProcessState state = supervisor.getState(node);
         return new ClusterStatus.Member(
                 node,
                 state,
-                state == ProcessState.RUNNING ? createAdmin(node).findStatus().orElse(null) : null);
+                state == ProcessState.RUNNING
+                        ? createAdmin(node).findStatus(failureListener).orElse(null)
+                        : null);
     }
 
     private <T> T callAnyNode(Function<AdminClient, T> idempotentCall) {

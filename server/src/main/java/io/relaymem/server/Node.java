@@ -123,9 +123,12 @@ public final class Node implements AutoCloseable {
         Futures.waitForResult(loading);
     }
 
-    /** Makes status compare the settings in force with the present content of {@code configFile}. */
-    void watchConfigFile(Path configFile) {
-        ConfigFileWatcher.startWatching(configFile, host::setFileMaxMemoryBytes);
+    /** Makes status compare the settings in force with {@code configFile}, and reloads changed credentials. */
+    void watchFiles(Path configFile) {
+        ConfigFileWatcher.startWatching(configFile, host::setFileMaxMemoryBytes, () -> {
+            security.reloadCertificates();
+            host.reloadCredentials();
+        });
     }
 
     /** Starts the event loops and the peer connections. */

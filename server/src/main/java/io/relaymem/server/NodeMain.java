@@ -56,7 +56,7 @@ public final class NodeMain {
                     () -> NodeWarmup.warmUp(config.settings().dimension()),
                     Thread.ofPlatform().name("warm-up").daemon()::start);
             node = new Node(config, NodeMain::haltProcess);
-            node.watchConfigFile(configFile);
+            node.watchFiles(configFile);
             node.startWithWarmup(warmup);
         } catch (ConfigException | StorageException | DivergedException e) {
             AsyncLogging.stopAppenders();

@@ -112,6 +112,10 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
         environment.applyLoops = loops;
     }
 
+    void reloadCredentials() {
+        transport.reloadCredentials();
+    }
+
     void connectPeers() {
         transport.start();
     }
@@ -334,6 +338,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
                             .toSettings(),
                     fileMaxMemoryBytes,
                     tokenStatus,
+                    transport.getCredentialStatus(),
                     true,
                     environment.getLoadProgress());
         }
@@ -345,6 +350,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
                 loaded.getEngine().getSettings(),
                 fileMaxMemoryBytes,
                 tokenStatus,
+                transport.getCredentialStatus(),
                 false,
                 loaded.getDiagnosis().detail());
     }

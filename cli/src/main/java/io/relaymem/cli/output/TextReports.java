@@ -52,7 +52,7 @@ public final class TextReports {
                         .map(conflict -> conflict + "\n")
                         .orElse("")
                 + formatTable(CLUSTER_HEADER, status.members().stream().map(TextReports::formatMember))
-                + NodeStatus.listWarnings(status.getStatuses()).stream()
+                + status.listWarnings().stream()
                         .map(warning -> "\nWarning: " + warning)
                         .collect(Collectors.joining());
     }

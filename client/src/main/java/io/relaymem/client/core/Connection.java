@@ -9,9 +9,11 @@ import io.relaymem.api.ErrorCode;
 import io.relaymem.api.WriteResult;
 import io.relaymem.api.probe.ReportHeader;
 import java.net.InetSocketAddress;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One TCP connection: matches replies to attempts and reports each outcome to the core. It is never reopened. */
 final class Connection extends ChannelInboundHandlerAdapter implements Protocol.ReplyListener {
@@ -23,6 +25,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     private final Channel channel;
     private final CommandWindow window = new CommandWindow();
     private final long openedNanos;
+    private final @Nullable String token;
     private long nextHedgeSequence;
     private int attemptCount;
     private boolean ready;
@@ -33,6 +36,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
         this.node = node;
         this.channel = channel;
         openedNanos = nowNanos;
+        token = core.getOptions().credentials().readCurrentToken();
     }
 
     boolean isReady() {
@@ -170,6 +174,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
 
     @Override
     public void onRefused(long sequence, Refusal refusal) {
+        if (refusal.code() == ErrorCode.UNAUTHENTICATED
+                && !Objects.equals(token, core.getOptions().credentials().readCurrentToken())) {
+            // Its attempts are repeated on a connection that presents the new token.
+            close("had a replaced token");
+            return;
+        }
         if (window.getCommand(sequence) instanceof ProbeRound round) {
             window.removeCommand(sequence);
             node.getRouter().getConfirmer().onProbeFailed(round, node, refusal);

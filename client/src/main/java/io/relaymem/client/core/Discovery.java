@@ -53,8 +53,9 @@ public final class Discovery {
     private static String fetchReplies(InetSocketAddress seed, Credentials credentials, String... command)
             throws IOException {
         OutputBuffer commands = new OutputBuffer();
-        if (credentials.token() != null) {
-            RespEncoder.encodeCommand(commands, "AUTH", credentials.token());
+        String token = credentials.readCurrentToken();
+        if (token != null) {
+            RespEncoder.encodeCommand(commands, "AUTH", token);
         }
         RespEncoder.encodeCommand(commands, command);
         RespEncoder.encodeCommand(commands, "QUIT");

@@ -6,12 +6,12 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
+import io.relaymem.api.Credentials;
 import io.relaymem.api.Request;
 import io.relaymem.client.ClientOptions;
 import io.relaymem.client.core.RespReader.IncompleteInputException;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** RESP2. Pipelined connections use CLIENT UNORDERED, so that a write's fsync does not delay the recalls behind it. */
 public final class RespProtocol implements Protocol {
@@ -19,7 +19,7 @@ public final class RespProtocol implements Protocol {
     private static final byte[] EMPTY = {};
 
     private final boolean unordered;
-    private final @Nullable String token;
+    private final Credentials credentials;
     private final boolean probes;
     private final RespReplies replies = new RespReplies();
 
@@ -29,7 +29,7 @@ public final class RespProtocol implements Protocol {
     public RespProtocol(ClientOptions options) {
         unordered = options.pipelineDepth() > 1;
         probes = unordered && options.probes();
-        token = options.credentials().token();
+        credentials = options.credentials();
     }
 
     @Override
@@ -77,6 +77,7 @@ public final class RespProtocol implements Protocol {
         /** Returns the first bytes to send. The listener is told when they have been answered. */
         public ByteBuf startHandshake() {
             OutputBuffer handshake = new OutputBuffer();
+            String token = credentials.readCurrentToken();
             if (token != null) {
                 RespEncoder.encodeCommand(handshake, "AUTH", token);
                 pendingHandshakeCount++;

@@ -1,6 +1,7 @@
 package io.relaymem.cluster.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Throwables;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -18,9 +19,12 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -57,10 +61,16 @@ public final class AdminClient implements MigrationTarget {
 
     /** Returns the status, or nothing if the node does not answer. A refused token is an {@link AdminException}. */
     public Optional<NodeStatus> findStatus() {
+        return findStatus(_ -> {});
+    }
+
+    /** Like {@link #findStatus()}, and passes the reason for an absent status to {@code failureListener}. */
+    public Optional<NodeStatus> findStatus(Consumer<String> failureListener) {
         try {
             return Optional.of(getStatus());
         } catch (AdminException e) {
             throwIfUnauthenticated(e);
+            failureListener.accept(String.valueOf(e.getMessage()));
             return Optional.empty();
         }
     }
@@ -164,11 +174,19 @@ public final class AdminClient implements MigrationTarget {
         try {
             return client.send(request, HttpResponse.BodyHandlers.ofByteArray());
         } catch (IOException e) {
-            String reason = e instanceof ConnectException ? "connection failed" : e.getMessage();
+            String reason = describeFailure(e);
             throw new AdminException(
                     AdminException.UNREACHABLE, "no HTTP response from " + request.uri() + " (" + reason + ")", true);
         } catch (InterruptedException e) {
             throw ClusterException.fromInterrupt(e);
         }
+    }
+
+    private static String describeFailure(IOException error) {
+        return switch (Throwables.getRootCause(error)) {
+            case CertificateExpiredException cause -> "its certificate has expired: " + cause.getMessage();
+            case CertificateNotYetValidException cause -> "its certificate is not valid yet: " + cause.getMessage();
+            default -> error instanceof ConnectException ? "connection failed" : String.valueOf(error.getMessage());
+        };
     }
 }

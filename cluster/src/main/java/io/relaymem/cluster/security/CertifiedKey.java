@@ -46,10 +46,11 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 record CertifiedKey(X509CertificateHolder certificate, PrivateKey key) {
     private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(3_650);
 
-    /** The longest validity that macOS accepts for a server certificate. */
-    private static final Duration NODE_VALIDITY = Duration.ofDays(825);
-
     private static final Duration MAX_CLOCK_SKEW = Duration.ofHours(1);
+
+    /** With the backdating, the longest validity that macOS accepts for a server certificate. */
+    static final Duration NODE_VALIDITY = Duration.ofDays(825).minus(MAX_CLOCK_SKEW);
+
     private static final int SERIAL_NUMBER_BITS = 127;
     private static final Pattern DNS_NAME = Pattern.compile("(\\*\\.)?[A-Za-z0-9._-]{1,253}");
 
@@ -58,7 +59,8 @@ record CertifiedKey(X509CertificateHolder certificate, PrivateKey key) {
             KeyPair keys = generateKeys();
             // A unique name, so that one trust store can hold several of these authorities.
             X500Name name = new X500Name("CN=relaymem CA " + UUID.randomUUID());
-            X509v3CertificateBuilder builder = createBuilder(name, name, keys, AUTHORITY_VALIDITY)
+            X509v3CertificateBuilder builder = createBuilder(
+                            name, name, keys, Instant.now().plus(AUTHORITY_VALIDITY))
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
             return new CertifiedKey(signCertificate(builder, keys.getPrivate()), keys.getPrivate());
@@ -78,7 +80,7 @@ record CertifiedKey(X509CertificateHolder certificate, PrivateKey key) {
     }
 
     /** Returns a new key that this authority certifies for {@code hosts}, both as a TLS server and as a TLS client. */
-    CertifiedKey issueCertificate(List<String> hosts) {
+    CertifiedKey issueCertificate(List<String> hosts, Instant expiry) {
         GeneralNames names =
                 new GeneralNames(hosts.stream().map(CertifiedKey::encodeHost).toArray(GeneralName[]::new));
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
@@ -87,7 +89,7 @@ record CertifiedKey(X509CertificateHolder certificate, PrivateKey key) {
             AuthorityKeyIdentifier authorityId =
                     new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo());
             X509v3CertificateBuilder builder = createBuilder(
-                            certificate.getSubject(), new X500Name("CN=relaymem node"), keys, NODE_VALIDITY)
+                            certificate.getSubject(), new X500Name("CN=relaymem node"), keys, expiry)
                     .addExtension(Extension.authorityKeyIdentifier, false, authorityId)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
@@ -125,17 +127,12 @@ record CertifiedKey(X509CertificateHolder certificate, PrivateKey key) {
     }
 
     private static X509v3CertificateBuilder createBuilder(
-            X500Name issuer, X500Name subject, KeyPair keys, Duration validity)
+            X500Name issuer, X500Name subject, KeyPair keys, Instant expiry)
             throws IOException, GeneralSecurityException {
         Instant start = Instant.now().minus(MAX_CLOCK_SKEW);
         BigInteger serialNumber = new BigInteger(SERIAL_NUMBER_BITS, new SecureRandom());
         return new JcaX509v3CertificateBuilder(
-                        issuer,
-                        serialNumber,
-                        Date.from(start),
-                        Date.from(start.plus(validity)),
-                        subject,
-                        keys.getPublic())
+                        issuer, serialNumber, Date.from(start), Date.from(expiry), subject, keys.getPublic())
                 .addExtension(
                         Extension.subjectKeyIdentifier,
                         false,

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -63,10 +64,15 @@ public record SecurityDirectory(Path root) {
      * and returns their relative paths. Creates the authority if it is absent.
      */
     public TlsConfig issueCertificate(List<String> hosts, Path outputDirectory) {
+        return issueCertificate(hosts, outputDirectory, Instant.now().plus(CertifiedKey.NODE_VALIDITY));
+    }
+
+    /** The same, for a certificate that is valid until {@code expiry}. */
+    public TlsConfig issueCertificate(List<String> hosts, Path outputDirectory, Instant expiry) {
         requireNoOtherAuthority(outputDirectory);
         CertifiedKey authority = openAuthority();
         authority
-                .issueCertificate(hosts)
+                .issueCertificate(hosts, expiry)
                 .writeFiles(
                         outputDirectory.resolve(NODE_FILES.certificateFile()),
                         outputDirectory.resolve(NODE_FILES.keyFile()));

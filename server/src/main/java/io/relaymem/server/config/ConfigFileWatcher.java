@@ -1,7 +1,5 @@
 package io.relaymem.server.config;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Executors;
@@ -24,23 +22,30 @@ public final class ConfigFileWatcher {
         this.maxMemoryListener = maxMemoryListener;
     }
 
-    /** Polls {@code file} on a daemon thread for the rest of the process. */
-    public static void startWatching(Path file, LongConsumer maxMemoryListener) {
+    /** Polls {@code file} and runs {@code credentialReloader}, on a daemon thread for the rest of the process. */
+    public static void startWatching(Path file, LongConsumer maxMemoryListener, Runnable credentialReloader) {
         ConfigFileWatcher watcher = new ConfigFileWatcher(file, maxMemoryListener);
         var _ = Executors.newSingleThreadScheduledExecutor(
                         Thread.ofPlatform().name("config").daemon().factory())
-                .scheduleWithFixedDelay(watcher::readIfChanged, INTERVAL_MS, INTERVAL_MS, TimeUnit.MILLISECONDS);
+                .scheduleWithFixedDelay(
+                        () -> {
+                            watcher.readIfChanged();
+                            credentialReloader.run();
+                        },
+                        INTERVAL_MS,
+                        INTERVAL_MS,
+                        TimeUnit.MILLISECONDS);
     }
 
     private void readIfChanged() {
         try {
-            Map<String, Object> attributes = Files.readAttributes(file, "unix:ino,ctime,size");
+            Map<String, Object> attributes = ReloadedValue.readAttributes(file);
             if (!attributes.equals(lastAttributes)) {
                 lastAttributes = attributes;
                 maxMemoryListener.accept(
                         NodeConfigFile.readConfig(file).settings().maxMemoryBytes());
             }
-        } catch (IOException | ConfigException e) {
+        } catch (ConfigException e) {
             LOGGER.debug("Cannot reread {}", file, e);
         }
     }

@@ -11,7 +11,6 @@ import io.relaymem.server.loop.ChannelOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.security.MessageDigest;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -144,7 +143,7 @@ final class PeerConnection extends ByteToMessageDecoder {
         frame.get(bytes);
         if (remoteHello == null) {
             handleHello(bytes);
-        } else if (MessageDigest.isEqual(bytes, transport.getSecret().computeProof(remoteHello, localHello))) {
+        } else if (transport.getSecrets().acceptsAnyProof(bytes, remoteHello, localHello)) {
             authenticated =
                     Objects.requireNonNull(link).offerConnection(this, PeerHello.decodeFrame(remoteHello), dialed);
             if (!authenticated) {
@@ -166,7 +165,7 @@ final class PeerConnection extends ByteToMessageDecoder {
         }
         helloLink.getHello().checkCounterpart(hello);
         remoteHello = frame;
-        sendFrame(transport.getSecret().computeProof(localHello, frame));
+        sendFrame(transport.getSecrets().computeProofs(localHello, frame));
     }
 
     private void sendHello(PeerLink helloLink) {

@@ -10,6 +10,7 @@ import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.loop.Sockets;
+import io.relaymem.server.security.CredentialStatus;
 import io.relaymem.server.security.NodeTls;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -28,7 +29,7 @@ public final class PeerTransport implements Transport {
     private final NodeConfig config;
     private final IoLoop loop;
     private final PeerListener listener;
-    private final ClusterSecret secret;
+    private final ClusterSecrets secrets;
     private final @Nullable NodeTls tls;
     private final SecureRandom random = new SecureRandom();
     private final InetSocketAddress listenAddress;
@@ -39,7 +40,7 @@ public final class PeerTransport implements Transport {
         this.config = config;
         this.loop = loop;
         this.listener = listener;
-        secret = ClusterSecret.readSecret(config.secretFile());
+        secrets = new ClusterSecrets(config.secretFile());
         tls = NodeTls.loadIfConfigured(config, ClientAuth.REQUIRE);
         NodeAddress local = config.getNode(config.nodeId());
         listenAddress = Sockets.resolveAddress(local.host(), local.peerPort());
@@ -76,6 +77,20 @@ public final class PeerTransport implements Transport {
         }
     }
 
+    /** It blocks, so it must not be called on the loop. */
+    public void reloadCredentials() {
+        secrets.reloadIfChanged();
+        if (tls != null) {
+            tls.reloadIfChanged();
+        }
+    }
+
+    public CredentialStatus getCredentialStatus() {
+        return new CredentialStatus(
+                tls == null ? null : tls.getExpiry(),
+                secrets.hasReloadFailed() || (tls != null && tls.hasReloadFailed()));
+    }
+
     PeerLink getLink(int nodeId, TrafficClass trafficClass) {
         for (PeerLink link : links) {
             if (link.getHello().receiver() == nodeId && link.getHello().trafficClass() == trafficClass) {
@@ -108,8 +123,8 @@ public final class PeerTransport implements Transport {
         return listener;
     }
 
-    ClusterSecret getSecret() {
-        return secret;
+    ClusterSecrets getSecrets() {
+        return secrets;
     }
 
     SecureRandom getRandom() {

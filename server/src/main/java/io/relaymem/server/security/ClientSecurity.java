@@ -63,6 +63,12 @@ public final class ClientSecurity implements AutoCloseable {
         return identity;
     }
 
+    public void reloadCertificates() {
+        if (tls != null) {
+            tls.reloadIfChanged();
+        }
+    }
+
     /** Returns null if the node requires no tokens. */
     public @Nullable TokenStore getTokens() {
         return tokens;

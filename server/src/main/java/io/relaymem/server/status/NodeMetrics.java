@@ -20,7 +20,9 @@ import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.engine.EngineStatistics;
 import io.relaymem.server.request.ClientBudget;
 import io.relaymem.server.request.RequestCounters;
+import io.relaymem.server.security.CredentialStatus;
 import io.relaymem.server.security.TokenStatus;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -56,6 +58,7 @@ public final class NodeMetrics {
         metrics.addAll(createClockMetrics(report.progress().clock()));
         metrics.addAll(createMemoryMetrics(report.engine()));
         metrics.addAll(createConfigurationMetrics(report));
+        metrics.addAll(createCredentialMetrics(report.credentials()));
         metrics.addAll(createRequestMetrics());
         metrics.addAll(createEventMetrics());
         return PrometheusTextFormatWriter.create().toDebugString(new MetricSnapshots(metrics));
@@ -200,6 +203,19 @@ public final class NodeMetrics {
 
     private long sumCounters(ToLongFunction<RequestCounters> getter) {
         return loopCounters.stream().mapToLong(getter).sum();
+    }
+
+    private static List<MetricSnapshot> createCredentialMetrics(CredentialStatus credentials) {
+        Instant expiry = credentials.certificateExpiry();
+        return List.of(
+                createGauge(
+                        "certificate_expiry_timestamp_seconds",
+                        "When the certificate in use or an issuer expires; +Inf without TLS",
+                        expiry == null ? Double.POSITIVE_INFINITY : (double) expiry.getEpochSecond()),
+                createGauge(
+                        "credential_files_invalid",
+                        "1 if changed TLS files or a changed secret_file cannot be loaded",
+                        credentials.filesInvalid() ? 1 : 0));
     }
 
     private static MetricSnapshot createGauge(String name, String help, long value) {

@@ -5,6 +5,7 @@ import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.engine.EngineStatistics;
 import io.relaymem.engine.format.Settings;
 import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.security.CredentialStatus;
 import io.relaymem.server.security.TokenStatus;
 
 /**
@@ -22,6 +23,7 @@ public record NodeReport(
         Settings settings,
         long fileMaxMemoryBytes,
         TokenStatus tokens,
+        CredentialStatus credentials,
         boolean loading,
         String diagnosis) {
     /** Returns this report with its view expired if that is past its deadline at {@code nowNanos}. */
@@ -34,6 +36,7 @@ public record NodeReport(
                 settings,
                 fileMaxMemoryBytes,
                 tokens,
+                credentials,
                 loading,
                 diagnosis);
     }

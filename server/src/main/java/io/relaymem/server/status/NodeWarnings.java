@@ -1,10 +1,14 @@
 package io.relaymem.server.status;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The problems that an operator must correct. Each completes the sentence "node N ...". */
 final class NodeWarnings {
+    private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(14);
+
     private NodeWarnings() {}
 
     /** Any token can read them, so they quote nothing from the tokens file. */
@@ -17,6 +21,13 @@ final class NodeWarnings {
             warnings.add("cannot read or parse its tokens_file (see its log)");
         } else if (report.tokens().fileOutdated()) {
             warnings.add("has an outdated tokens_file, which lists a revoked token");
+        }
+        if (report.credentials().filesInvalid()) {
+            warnings.add("cannot load its changed TLS files or secret_file (see its log)");
+        }
+        Instant expiry = report.credentials().certificateExpiry();
+        if (expiry != null && expiry.isBefore(Instant.now().plus(EXPIRY_WARNING_PERIOD))) {
+            warnings.add("has a certificate that is valid only until " + expiry);
         }
         if (report.tokens().storageFailed()) {
             warnings.add("cannot read or write the token revocations in its data_dir (see its log)");
