@@ -73,10 +73,40 @@ public final class ResourceMonitor {
                         .sum());
     }
 
-    /** Returns zeros if the process has ended. */
-    private static ProcessUsage readProcessUsage(long processId) {
+    /** Returns the CPU time of the target's running processes, without that of their JIT compiler threads. */
+    public double readCpuSecondsWithoutCompilers() {
+        return targetProcessIds.get().stream()
+                .mapToDouble(processId -> readProcessUsage(processId).cpuSeconds() - readCompilerCpuSeconds(processId))
+                .sum();
+    }
+
+    private static double readCompilerCpuSeconds(long processId) {
+        try (Stream<Path> threads = Files.list(Path.of("/proc", Long.toString(processId), "task"))) {
+            return threads.filter(ResourceMonitor::isCompilerThread)
+                    .mapToDouble(thread -> readUsage(thread).cpuSeconds())
+                    .sum();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot list the threads of process " + processId, e);
+        }
+    }
+
+    private static boolean isCompilerThread(Path threadDirectory) {
         try {
-            String stat = Files.readString(Path.of("/proc", Long.toString(processId), "stat"));
+            // Linux truncates "C1 CompilerThread0" to 15 characters.
+            return Files.readString(threadDirectory.resolve("comm")).contains("CompilerThre");
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private static ProcessUsage readProcessUsage(long processId) {
+        return readUsage(Path.of("/proc", Long.toString(processId)));
+    }
+
+    /** Returns zeros if the process or thread of {@code procDirectory} has ended. */
+    private static ProcessUsage readUsage(Path procDirectory) {
+        try {
+            String stat = Files.readString(procDirectory.resolve("stat"));
             String[] columns = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
             long ticks = Long.parseLong(columns[USER_TICKS_COLUMN]) + Long.parseLong(columns[SYSTEM_TICKS_COLUMN]);
             return new ProcessUsage(

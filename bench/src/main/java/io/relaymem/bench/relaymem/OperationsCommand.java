@@ -148,7 +148,7 @@ public final class OperationsCommand implements Runnable {
         for (Kind kind : EnumSet.copyOf(kinds)) {
             // The first run is the warm-up.
             runs.apply(kind, durationSeconds).sendRequests(concurrency, 0);
-            double startCpuSeconds = monitor.sampleUsage().targetCpuSeconds();
+            double startCpuSeconds = monitor.readCpuSecondsWithoutCompilers();
             OperationRun.Result result = runs.apply(kind, durationSeconds).sendRequests(concurrency, 0);
             printLine(String.format(
                     Locale.ROOT,
@@ -160,7 +160,7 @@ public final class OperationsCommand implements Runnable {
                     inputSize,
                     kind,
                     result.successCount() * 1e9 / result.elapsedNanos(),
-                    (monitor.sampleUsage().targetCpuSeconds() - startCpuSeconds) * 1e6 / result.successCount(),
+                    (monitor.readCpuSecondsWithoutCompilers() - startCpuSeconds) * 1e6 / result.successCount(),
                     result.failureCount()));
         }
     }
