@@ -39,6 +39,7 @@ public final class Leader {
     private final Supplier<@Nullable SnapshotDescriptor> latestSnapshot;
     private final Map<Integer, FollowerStream> streams = new LinkedHashMap<>();
     private Acknowledgements acknowledgements;
+    private QuorumFirstPolicy quorumFirst = new QuorumFirstPolicy();
     private long startIndex;
     private long commitProgressNanos;
     private long ownAcknowledgementNanos;
@@ -58,6 +59,7 @@ public final class Leader {
     /** Starts to lead the current epoch. The start entry lets the entries of earlier epochs commit. */
     public void start() {
         state.setLeader(layer, context.getNodeId(), context.incarnation());
+        quorumFirst = new QuorumFirstPolicy();
         acknowledgements = new Acknowledgements(context.config(), log, context.getNowNanos());
         for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
             if (nodeId != context.getNodeId()) {
@@ -80,7 +82,7 @@ public final class Leader {
 
     public void appendControlEntry(EntryType type, long token, byte[] payload) {
         log.append(type, state.getEpoch(layer), peers.getClock().getTimestampMs(), token, payload);
-        recordAppend(log.getLastIndex() - 1);
+        recordAppend(log.getLastIndex() - 1, /* mayWithhold= */ false);
     }
 
     public void appendIndexJump(IndexJump jump) {
@@ -95,7 +97,7 @@ public final class Leader {
             log.append(
                     EntryType.WRITE, state.getEpoch(layer), timestampMs, write.getNamespaceHash(), write.getCommand());
         }
-        recordAppend(previousIndex);
+        recordAppend(previousIndex, peers.getRoundTrips().isNetworkFast());
     }
 
     public void onReply(Envelope envelope, Message.AppendReply reply) {
@@ -121,10 +123,10 @@ public final class Leader {
         acknowledgements.discard(nodeId);
     }
 
-    /** Sends new entries, commit indexes and heartbeats. */
-    public void flush(long nowNanos) {
+    /** Sends new entries, commit indexes and heartbeats. Returns the nanoseconds until withheld entries are due. */
+    public long flush(long nowNanos) {
         if (!state.isLeader(layer)) {
-            return;
+            return Long.MAX_VALUE;
         }
         if (nowNanos - ownAcknowledgementNanos >= context.getTimeouts().heartbeatNanos()) {
             acknowledgeOwnLog();
@@ -138,9 +140,19 @@ public final class Leader {
                 && acknowledgements
                         .countSince(nowNanos - context.getTimeouts().getContactNanos())
                         .hasCurrentMajority();
-        for (FollowerStream stream : streams.values()) {
-            stream.flush(nowNanos, hasCurrentQuorum);
+        long delayNanos = quorumFirst.checkTimeout(nowNanos);
+        for (Map.Entry<Integer, FollowerStream> stream : streams.entrySet()) {
+            long maxIndex =
+                    quorumFirst.withholdsFrom(stream.getKey()) ? layerState.getCommitIndex() : log.getLastIndex();
+            stream.getValue().flush(maxIndex, nowNanos, hasCurrentQuorum);
         }
+        return delayNanos;
+    }
+
+    /** Like {@link #flush}, but withholds no entry from any follower. */
+    public void flushAllEntries(long nowNanos) {
+        quorumFirst.releaseEntries();
+        flush(nowNanos);
     }
 
     /** Steps down without a quorum, or if only this node's disk is stalled; an election cannot cure a common stall. */
@@ -199,7 +211,8 @@ public final class Leader {
         }
     }
 
-    private void recordAppend(long previousIndex) {
+    private void recordAppend(long previousIndex, boolean mayWithhold) {
+        quorumFirst.onAppended(mayWithhold, log.getLastIndex() - layerState.getCommitIndex(), context.getNowNanos());
         state.recordLogChange(layer, previousIndex);
         acknowledgeOwnLog();
     }
@@ -227,6 +240,10 @@ public final class Leader {
         if (quorumIndex >= startIndex) {
             if (quorumIndex > layerState.getCommitIndex()) {
                 commitProgressNanos = context.getNowNanos();
+                quorumFirst.onCommitted(
+                        acknowledgements.getNodeMaskAt(quorumIndex),
+                        log.getLastIndex() - quorumIndex,
+                        commitProgressNanos);
                 layerState.advanceCommitIndex(quorumIndex);
                 state.getReports().publishView();
             }
