@@ -111,3 +111,11 @@
     - in: consensus.Replica
       from: "state.getSyncQueue().endDeferral();"
       to: ""
+
+- name: round_serves_later_rounds
+  rule: A round's barrier serves only its own and earlier rounds
+  test: scenario.RecallTest#recallDoesNotJoinARoundInProgress
+  edits:
+    - in: consensus.read.BarrierRounds
+      from: "!round.equals(latest)"
+      to: "!activeRounds.isEmpty()"

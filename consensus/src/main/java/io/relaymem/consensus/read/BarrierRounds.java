@@ -8,7 +8,6 @@ import io.relaymem.consensus.state.RoundTrips;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -146,19 +145,27 @@ final class BarrierRounds {
         round.retryNanos = retryNanos;
     }
 
+    /** A round was sent after the recalls of all earlier rounds arrived, so its barrier serves them too. */
     private void finishRounds(BiConsumer<EndBarrierRound, List<ReadSubmission>> consumer) {
-        for (Iterator<ActiveRound> iterator = activeRounds.iterator(); iterator.hasNext(); ) {
-            ActiveRound round = iterator.next();
+        ActiveRound latest = null;
+        for (ActiveRound round : activeRounds) {
             if (round.reports.getBarrier() != null) {
-                iterator.remove();
-                readCount -= round.reads.size();
-                policy.onRoundFinished(round.reports.getFirstMajorityMask());
-                if (finishedRounds.size() == MAX_ROUND_COUNT) {
-                    finishedRounds.removeFirst();
-                }
-                finishedRounds.add(round.reports);
-                consumer.accept(round.reports, round.reads);
+                latest = round;
             }
         }
+        if (latest == null) {
+            return;
+        }
+        policy.onRoundFinished(latest.reports.getFirstMajorityMask());
+        ActiveRound round;
+        do {
+            round = activeRounds.removeFirst();
+            readCount -= round.reads.size();
+            if (finishedRounds.size() == MAX_ROUND_COUNT) {
+                finishedRounds.removeFirst();
+            }
+            finishedRounds.add(round.reports);
+            consumer.accept(round.reports.getBarrier() == null ? latest.reports : round.reports, round.reads);
+        } while (!round.equals(latest));
     }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.consensus.message.Message;
 import io.relaymem.simulator.cluster.RecallAttempt;
+import io.relaymem.simulator.network.Interceptor;
 import io.relaymem.simulator.network.MessageFilter;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +60,19 @@ class BarrierRoundsTest extends Scenario {
 
         assertThat(timeSequentialRecalls(1)).isBetween(MILLISECOND, 2 * MILLISECOND);
         assertThat(timeSequentialRecalls(10)).isLessThan(4 * MILLISECOND);
+    }
+
+    @Test
+    void laterRoundServesTheRecallsOfALostOne() {
+        script.enterRaftPhase(A);
+        Interceptor requests = holdMessages(MessageFilter.ofType(Message.Barrier.class));
+        RecallAttempt earlyRecall = script.submitRecall(E);
+        exchangeMessages();
+        requests.stopIntercepting();
+
+        timeSequentialRecalls(1);
+
+        assertThat(earlyRecall.isServed()).isTrue();
     }
 
     private long timeSequentialRecalls(int recallCount) {
