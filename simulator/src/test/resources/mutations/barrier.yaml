@@ -1,4 +1,4 @@
-# Each entry removes one rule of journal/barrier-rounds.md or journal/mean-load-cpu.md.
+# Each entry removes one rule of the barrier's rounds; see journal/barrier-rounds.md.
 
 - name: leader_commit_of_any_epoch
   rule: The leader's commit position is a barrier only if a majority holds no entry of a later epoch
@@ -87,30 +87,6 @@
     - in: consensus.read.RoundPolicy
       from: "Math.min(timeoutNanos, heartbeatNanos)"
       to: "heartbeatNanos"
-
-- name: withheld_entries_never_time_out
-  rule: All followers get a write that the last quorum does not commit in time
-  test: scenario.QuorumFirstTest#stalledDiskInTheQuorumDelaysOneWriteBriefly
-  edits:
-    - in: consensus.replication.QuorumFirstPolicy
-      from: "TIMEOUT_NANOS = 3_000_000"
-      to: "TIMEOUT_NANOS = 300_000_000"
-
-- name: uncommitted_entry_defers_fsync
-  rule: A follower defers only the fsync of committed entries
-  test: scenario.BarrierRoundsTest#barrierTakesOneRoundTripOnASlowNetworkAlsoForHotNamespaces
-  edits:
-    - in: consensus.replication.Follower
-      from: "getCommitIndex() == end.index()"
-      to: "getCommitIndex() <= end.index()"
-
-- name: deferred_fsync_has_no_timer
-  rule: The periodic timers end the deferral of an fsync
-  test: scenario.QuorumFirstTest#everyFollowerAppliesAWriteAtOnceAndSyncsItWithinOneTimerInterval
-  edits:
-    - in: consensus.Replica
-      from: "state.getSyncQueue().endDeferral();"
-      to: ""
 
 - name: round_serves_later_rounds
   rule: A round's barrier serves only its own and earlier rounds

@@ -296,7 +296,7 @@ public final class Replica {
 
     /** If this node leads {@code layer} and one of {@code candidates} is caught up, resigns in its favour. */
     public void transferLeadership(Layer layer, IntPredicate candidates) {
-        getLeader(layer).flushAllEntries(context.getNowNanos());
+        getLeader(layer).flush(context.getNowNanos());
         int successorId = state.isLeader(layer) ? getLeader(layer).findSuccessor(candidates) : ClusterView.NO_NODE;
         if (successorId != ClusterView.NO_NODE) {
             Message.Resignation resignation = new Message.Resignation(layer, state.getEpoch(layer), successorId);
@@ -339,7 +339,8 @@ public final class Replica {
         wallOffsets.proposeOffset(view);
         writes.proposeExpiry(view);
         delayNanos = Math.min(delayNanos, writes.routeWrites(view, nowNanos));
-        delayNanos = Math.min(delayNanos, Math.min(legacyLeader.flush(nowNanos), raftLeader.flush(nowNanos)));
+        legacyLeader.flush(nowNanos);
+        raftLeader.flush(nowNanos);
         state.requestSync();
         state.getReports().setRoundTripNanos(peers.getRoundTrips().getMajorityNanos());
         state.getReports().publishView();
@@ -422,7 +423,6 @@ public final class Replica {
                 state.recordIdleCommitIndex(layer);
             }
         }
-        state.getSyncQueue().endDeferral();
         state.getLog(Layer.RAFT).freeIdleMemory();
         rejoin.requestEntries();
         digests.requestEntries();

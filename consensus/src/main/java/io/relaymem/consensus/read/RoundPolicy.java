@@ -16,6 +16,9 @@ final class RoundPolicy {
     /** About twice the CPU time of a round's system calls and wake-ups, so that rounds cannot fill an event loop. */
     private static final long MIN_INTERVAL_NANOS = 400_000;
 
+    /** Above this round trip, a second request after a timeout would cost more time than a loop's usual stall. */
+    private static final long MAX_FAST_ROUND_TRIP_NANOS = 1_000_000;
+
     /** With this many recalls, asking all nodes adds at most one message for each. */
     private static final int MIN_BROADCAST_READ_COUNT = 4;
 
@@ -48,7 +51,7 @@ final class RoundPolicy {
 
     /** Returns the mask of the nodes to ask first. The leader's reply spares a recall the wait for a commit. */
     int selectNodes(int readCount) {
-        if (readCount >= MIN_BROADCAST_READ_COUNT || !roundTrips.isNetworkFast()) {
+        if (readCount >= MIN_BROADCAST_READ_COUNT || roundTrips.getMinMajorityNanos() > MAX_FAST_ROUND_TRIP_NANOS) {
             return ALL_NODES;
         }
         return fastestNodeMask | (1 << state.getLayer(state.getEnd().layer()).getLeaderId());

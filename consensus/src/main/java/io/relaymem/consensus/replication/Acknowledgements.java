@@ -61,17 +61,6 @@ final class Acknowledgements {
         return quorumIndex;
     }
 
-    /** Returns a mask with bit n set if the node id n has acknowledged {@code index}. */
-    int getNodeMaskAt(long index) {
-        int nodeMask = 0;
-        for (Acknowledgement acknowledgement : latest) {
-            if (acknowledgement.index >= index) {
-                nodeMask |= 1 << acknowledgement.nodeId;
-            }
-        }
-        return nodeMask;
-    }
-
     Acknowledgement getLatest(int nodeId) {
         return latest[nodeId - 1];
     }

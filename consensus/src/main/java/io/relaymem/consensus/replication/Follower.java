@@ -2,7 +2,6 @@ package io.relaymem.consensus.replication;
 
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
-import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.state.ReplicaContext;
@@ -11,8 +10,6 @@ import java.util.function.Consumer;
 
 /** The follower's side of replication, for both layers. */
 public final class Follower {
-    private static final int MAX_DEFERRED_ENTRY_COUNT = 16;
-
     private final ReplicaState state;
     private final ReplicaContext context;
     private final Consumer<Layer> leaderContactListener;
@@ -54,16 +51,12 @@ public final class Follower {
             // Like a lost message: the next heartbeat makes the leader send the entries again.
             return;
         }
-        boolean wasSyncDue = state.getSyncQueue().isSyncDue();
         LogMerger.Result result = LogMerger.merge(state, append.previous(), append.entries());
         if (result.isMatched()) {
             state.getLayer(layer).advanceCommitIndex(Math.min(append.commitIndex(), result.index()));
         }
         if (append.needsReply()) {
             sendReply(envelope.sender(), layer, result, append.attempt(), append.sentNanos());
-        }
-        if (!wasSyncDue && result.isMatched() && append.entries().entryCount() > 0 && mayDeferSync(layer)) {
-            state.getSyncQueue().deferSync();
         }
     }
 
@@ -82,18 +75,6 @@ public final class Follower {
                         Message.AppendResult.MISMATCHED, copy.fence().position().index() - 1)
                 : new LogMerger.Result(Message.AppendResult.NEEDS_COPY, merged.index());
         sendReply(envelope.sender(), Layer.RAFT, result, copy.attempt(), copy.sentNanos());
-    }
-
-    /** Returns whether the entries that are not durable are few, and already durable on a quorum. */
-    private boolean mayDeferSync(Layer layer) {
-        Position durableEnd = state.getDurableEnd();
-        Position end = state.getLog(layer).getEnd();
-        return state.getLayer(layer).getCommitIndex() == end.index()
-                && durableEnd.layer() == layer
-                && durableEnd.epoch() == end.epoch()
-                && end.index() - durableEnd.index() < MAX_DEFERRED_ENTRY_COUNT
-                && state.getLog(layer).getByteCount(durableEnd.index(), end.index())
-                        < context.getLimits().batchBytes();
     }
 
     /** A fence must not outlive the legacy entries that it includes, and the copy may overwrite them. */

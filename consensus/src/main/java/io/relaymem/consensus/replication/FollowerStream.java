@@ -46,14 +46,14 @@ final class FollowerStream {
         this.lastRequestNanos = context.getNowNanos();
     }
 
-    /** Sends the entries through {@code maxIndex} that fit the window, or else a due heartbeat or a new commit index. */
-    void flush(long maxIndex, long nowNanos, boolean hasCurrentQuorum) {
+    /** Sends the new entries that fit the window; if there are none, a due heartbeat or a new commit index. */
+    void flush(long nowNanos, boolean hasCurrentQuorum) {
         LogLimits limits = context.getLimits();
         boolean streaming = !copying && sentIndex >= log.getBase().index();
         while (streaming
-                && sentIndex < maxIndex
+                && sentIndex < log.getLastIndex()
                 && log.getByteCount(windowStartIndex, sentIndex) < limits.inFlightBytes()) {
-            EntryBatch batch = log.getBatch(sentIndex, maxIndex, limits.batchBytes());
+            EntryBatch batch = log.getBatch(sentIndex, log.getLastIndex(), limits.batchBytes());
             sendAppend(batch, nowNanos, true, hasCurrentQuorum);
             sentIndex += batch.entryCount();
         }

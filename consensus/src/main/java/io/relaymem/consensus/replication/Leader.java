@@ -39,7 +39,6 @@ public final class Leader {
     private final Supplier<@Nullable SnapshotDescriptor> latestSnapshot;
     private final Map<Integer, FollowerStream> streams = new LinkedHashMap<>();
     private Acknowledgements acknowledgements;
-    private QuorumFirstPolicy quorumFirst = new QuorumFirstPolicy();
     private long startIndex;
     private long commitProgressNanos;
     private long ownAcknowledgementNanos;
@@ -59,7 +58,6 @@ public final class Leader {
     /** Starts to lead the current epoch. The start entry lets the entries of earlier epochs commit. */
     public void start() {
         state.setLeader(layer, context.getNodeId(), context.incarnation());
-        quorumFirst = new QuorumFirstPolicy();
         acknowledgements = new Acknowledgements(context.config(), log, context.getNowNanos());
         for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
             if (nodeId != context.getNodeId()) {
@@ -82,7 +80,7 @@ public final class Leader {
 
     public void appendControlEntry(EntryType type, long token, byte[] payload) {
         log.append(type, state.getEpoch(layer), peers.getClock().getTimestampMs(), token, payload);
-        recordAppend(log.getLastIndex() - 1, /* mayWithhold= */ false);
+        recordAppend(log.getLastIndex() - 1);
     }
 
     public void appendIndexJump(IndexJump jump) {
@@ -97,7 +95,7 @@ public final class Leader {
             log.append(
                     EntryType.WRITE, state.getEpoch(layer), timestampMs, write.getNamespaceHash(), write.getCommand());
         }
-        recordAppend(previousIndex, peers.getRoundTrips().isNetworkFast());
+        recordAppend(previousIndex);
     }
 
     public void onReply(Envelope envelope, Message.AppendReply reply) {
@@ -123,10 +121,10 @@ public final class Leader {
         acknowledgements.discard(nodeId);
     }
 
-    /** Sends new entries, commit indexes and heartbeats. Returns the nanoseconds until withheld entries are due. */
-    public long flush(long nowNanos) {
+    /** Sends new entries, commit indexes and heartbeats. */
+    public void flush(long nowNanos) {
         if (!state.isLeader(layer)) {
-            return Long.MAX_VALUE;
+            return;
         }
         if (nowNanos - ownAcknowledgementNanos >= context.getTimeouts().heartbeatNanos()) {
             acknowledgeOwnLog();
@@ -140,19 +138,9 @@ public final class Leader {
                 && acknowledgements
                         .countSince(nowNanos - context.getTimeouts().getContactNanos())
                         .hasCurrentMajority();
-        long delayNanos = quorumFirst.checkTimeout(nowNanos);
-        for (Map.Entry<Integer, FollowerStream> stream : streams.entrySet()) {
-            long maxIndex =
-                    quorumFirst.withholdsFrom(stream.getKey()) ? layerState.getCommitIndex() : log.getLastIndex();
-            stream.getValue().flush(maxIndex, nowNanos, hasCurrentQuorum);
+        for (FollowerStream stream : streams.values()) {
+            stream.flush(nowNanos, hasCurrentQuorum);
         }
-        return delayNanos;
-    }
-
-    /** Like {@link #flush}, but withholds no entry from any follower. */
-    public void flushAllEntries(long nowNanos) {
-        quorumFirst.releaseEntries();
-        flush(nowNanos);
     }
 
     /** Steps down without a quorum, or if only this node's disk is stalled; an election cannot cure a common stall. */
@@ -211,8 +199,7 @@ public final class Leader {
         }
     }
 
-    private void recordAppend(long previousIndex, boolean mayWithhold) {
-        quorumFirst.onAppended(mayWithhold, log.getLastIndex() - layerState.getCommitIndex(), context.getNowNanos());
+    private void recordAppend(long previousIndex) {
         state.recordLogChange(layer, previousIndex);
         acknowledgeOwnLog();
     }
@@ -240,10 +227,6 @@ public final class Leader {
         if (quorumIndex >= startIndex) {
             if (quorumIndex > layerState.getCommitIndex()) {
                 commitProgressNanos = context.getNowNanos();
-                quorumFirst.onCommitted(
-                        acknowledgements.getNodeMaskAt(quorumIndex),
-                        log.getLastIndex() - quorumIndex,
-                        commitProgressNanos);
                 layerState.advanceCommitIndex(quorumIndex);
                 state.getReports().publishView();
             }

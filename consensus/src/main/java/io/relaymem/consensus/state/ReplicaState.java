@@ -324,7 +324,7 @@ public final class ReplicaState {
 
     /** Requests one fsync for everything recorded since the last request. */
     public void requestSync() {
-        if (syncQueue.isSyncDue()) {
+        if (syncQueue.hasUnrequestedRecords()) {
             Position end = getEnd();
             DiskStatus legacyStatus = hardState.legacyStatus();
             Runnable reportUpdate = reports.prepareSync();

@@ -12,7 +12,6 @@ import java.util.function.ToLongFunction;
  */
 public final class RoundTrips {
     private static final int WINDOW_SIZE = 15;
-    private static final long MAX_FAST_ROUND_TRIP_NANOS = 1_000_000;
 
     private static final class Peer {
         final long[] samples = new long[WINDOW_SIZE];
@@ -62,11 +61,6 @@ public final class RoundTrips {
     /** Like {@link #getMajorityNanos}, from each peer's lowest sample: the network's delay without any queueing. */
     public long getMinMajorityNanos() {
         return minMajorityNanos;
-    }
-
-    /** Returns whether asking further nodes after a timeout costs little time, so that a majority may be asked first. */
-    public boolean isNetworkFast() {
-        return minMajorityNanos <= MAX_FAST_ROUND_TRIP_NANOS;
     }
 
     TimestampEcho createEcho(int nodeId, long nowNanos) {

@@ -13,7 +13,6 @@ public final class SyncQueue {
     private final Deque<Sync> requestedSyncs = new ArrayDeque<>();
     private List<Runnable> nextActions = new ArrayList<>();
     private boolean hasUnrequestedRecords;
-    private boolean deferred;
     private long lastSyncId;
     private long syncDurationNanos;
 
@@ -24,7 +23,6 @@ public final class SyncQueue {
     /** Runs {@code action} once every record appended so far is durable, which may be at once. */
     public void runWhenDurable(Runnable action) {
         if (hasUnrequestedRecords) {
-            deferred = false;
             nextActions.add(action);
         } else if (requestedSyncs.isEmpty()) {
             action.run();
@@ -56,22 +54,12 @@ public final class SyncQueue {
                         > context.getTimeouts().getContactNanos();
     }
 
-    public boolean isSyncDue() {
-        return hasUnrequestedRecords && !deferred;
-    }
-
-    /** Requests no fsync until the next record, the next action or {@link #endDeferral}. */
-    public void deferSync() {
-        deferred = true;
-    }
-
-    public void endDeferral() {
-        deferred = false;
-    }
-
     void onRecordAppended() {
         hasUnrequestedRecords = true;
-        deferred = false;
+    }
+
+    boolean hasUnrequestedRecords() {
+        return hasUnrequestedRecords;
     }
 
     /** Requests one fsync for all new records. {@code firstAction} runs before the actions that wait for them. */

@@ -19,7 +19,6 @@ class BarrierCommitTest extends Scenario {
     @Test
     void followerDoesNotLearnACommitBeforeTheLeader() {
         script.enterRaftPhase(A);
-        holdMessages(MessageFilter.ofType(Message.AppendReply.class).to(A));
         script.submitWrite(A);
         long index = getState(E).getEnd().index() + 1;
         script.runUntil(

@@ -14,7 +14,6 @@ import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.ProbingClient;
 import io.relaymem.simulator.disk.DiskImage;
 import io.relaymem.simulator.model.Requests;
-import io.relaymem.simulator.network.Interceptor;
 import io.relaymem.simulator.network.MessageFilter;
 import io.relaymem.simulator.script.Script;
 import java.util.UUID;
@@ -91,12 +90,7 @@ class ProbeTest extends Scenario {
         holdMessages(MessageFilter.ofType(
                         Message.Append.class, append -> append.entries().entryCount() == 0)
                 .from(A));
-        Interceptor acknowledgements = holdMessages(MessageFilter.ofType(Message.AppendReply.class));
-        var write = script.submitWrite(A);
-        exchangeMessages();
-        acknowledgements.releasePackets();
-        script.requireStep(
-                "the write is acknowledged", script.waitForAnswer(write).isAcknowledged());
+        script.commitWrite(A);
         holdMessages(MessageFilter.ofType(Message.AppendReply.class).to(C));
         script.runOnly(B, C, D, E);
         exchangeMessages();
