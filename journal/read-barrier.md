@@ -51,7 +51,7 @@ its leader was 90% busy, and it needs a leader.
 
 Commit `f319bf7` adds the variants and the script, and commit `49fe2ef` removes them.
 
-The barrier now asks all peers. Lease reads were rejected without a build: they trust a clock, and a paused holder's
+The barrier then asked all peers; small rounds [no longer do](barrier-rounds.md). Lease reads were rejected without a build: they trust a clock, and a paused holder's
 clock can stop.
 
 ## Commits from barrier replies
@@ -63,7 +63,8 @@ three replies that hold an entry from its own epoch are what a leader needs to c
 The guess was that this wait caused the tail in ordinary seconds. It did not: [waiting for a CPU](cpu-pinning.md) did.
 Switching the change each second within one run gave a median recall p99 of 5.2 ms with it and 5.1 without. Once the loops
 were pinned, it gave 3.8 against 4.7 ms, and a median latency of 1.1 against 1.3. It also lets busy namespaces be recalled
-while the leader is paused, which `BarrierCommitTest` shows. It costs one byte in a reply, and a second place that commits.
+while the leader is paused. It costs one byte in a reply, and a second place that commits. The
+[leader's commit position](barrier-rounds.md#what-it-gave-up) later replaced the second change.
 
 ## A backlog that sustained itself
 

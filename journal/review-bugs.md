@@ -55,6 +55,8 @@ All three guards of `acknowledged` in `ReplicaState.requestSync` are needed. Two
 | Not sealed | A and B hold a legacy write, and only E holds a fence that excludes it. A second Raft leader copies the write to the sealed D, which counts A, B and itself and applies it. E then wins and commits its fence. | `barrier_commits_sealed_copy` |
 | Current in the entry's layer | C votes for E, loses its disk, and rejoins only the legacy layer. The deposed A stores a fence on A, B and C. B counts all three and applies it. E then removes that fence. | `barrier_commits_with_stale_node` |
 
+That rule and its mutations were [later removed](barrier-rounds.md#what-it-gave-up).
+
 The status guard looks redundant, because a round ignores replies that are not `current`. That status is the legacy
 layer's, however. Both scenarios are in `BarrierCommitTest`; each passes, and fails under its mutation. A single run of
 `PerturbedScenariosTest` on only that class's six scenarios passed 600 seeds. The class is not in its committed list.

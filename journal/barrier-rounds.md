@@ -1,0 +1,89 @@
+# Overlapping barrier rounds
+
+## Problem
+
+With a 10 ms round trip, a recall without probes took 2.55 round trips at p50 and 3.1 at p99. The limit is 2: one to the node, and one
+for its barrier. A node had one round in flight, so a recall first waited for the previous round. On loopback the opposite held: nearly
+every recall had a round of its own, at eight messages. [Earlier choices](read-barrier.md) were all measured on loopback.
+
+## The round trip
+
+The peer reports, sent every 225 ms, echo the receiver's timestamp, so measuring costs no message. The estimates are the minimum, median
+and interquartile range of the last 15 samples. TCP's moving mean was not used: one pause of 8 s would dominate it for many seconds.
+
+## Designs in simulated time
+
+Commit a7d8f9d has all variants and `mvn -pl simulator -am test -Dtest=BarrierVariants -Dsurefire.failIfNoSpecifiedTests=false`; caaa699 removes
+them. Each row is 8,000 requests of the `steady` mix on five nodes. Latency is in round trips, with one added for the client. A packet is all
+that one node sends to another in one poll, replication included. The simulator has no CPU queues and little jitter.
+
+| 10 ms, 3,500 requests/s | Recall p50 | p99 | Barrier messages per request | Packets |
+|---|---|---|---|---|
+| One round in flight | 2.51 | 3.02 | 1.14 | 2.37 |
+| That, with the leader's commit position | 2.49 | 2.98 | 1.14 | 2.37 |
+| A round every 0.1 round trips | 2.01 | 2.43 | 6.22 | 7.44 |
+| **That, with the leader's commit position** (also below) | **2.01** | **2.10** | 6.22 | 7.44 |
+| Starting up to half an interval early to share a packet | 2.00 | 2.09 | 6.47 | 7.42 |
+| That, every 0.2 round trips | 2.04 | 2.17 | 5.52 | 6.23 |
+| That, every 0.1, asking only a majority | 2.01 | 2.10 | 3.22 | 4.33 |
+| A round for each recall | 2.00 | 2.01 | 7.15 | 8.33 |
+
+| Packets per request (recall p99) | 2.2 ms, 35,000/s | 0.2 ms, 3,500/s | 0.2 ms, 100,000/s |
+|---|---|---|---|
+| One round in flight | 1.16 (2.98) | 8.31 (2.87) | 2.23 (3.16) |
+| A round for each recall | 7.43 (2.03) | 8.31 (2.24) | 6.54 (2.32) |
+| At most one in 0.4 ms | 3.44 (2.19) | 8.22 (3.90) | 1.20 (4.06) |
+| That, starting early to share a packet | 4.07 (2.15) | 8.17 (3.83) | 1.68 (3.44) |
+| That, asking only a majority for fewer than four recalls | 2.44 (2.18) | 4.68 (4.03) | 1.40 (3.66) |
+
+- **Overlap sets the median, and the leader's commit position the tail.** Without it, a recall of a hot namespace waits for the commit of a
+  write that a majority already holds.
+- **Wrong guess: that sharing messages would pay for the overlap.** A request already leaves in one packet with the replies, appends and
+  acknowledgements of the same poll. Starting a round early to meet them shares one of its four packets, and makes rounds more frequent.
+  Holding a reply for the sender's next request halves the packets, but adds as much waiting as twice the interval, which halves them too
+  (reasoned). So there is no combined message.
+- In these variants, the interval applies only to a recall that found a round in flight. Otherwise a client with one request at a time would be limited to 2,500 a second.
+
+## On real sockets
+
+32 AMD EPYC vCPUs, five for each node; `./relaymem bench --workload steady --rate 3500 --round-trip-ms 10`, 8 s after a 12 s warm-up, with a client
+without probes. **One run each.** No answer was wrong.
+
+| 10 ms | Recall p50, p99 in measured round trips | Nodes' CPU per request, µs |
+|---|---|---|
+| Before (6de8c85) | 2.58, 3.07 | 354 |
+| **Overlapping rounds (caaa699)** | **2.04, 2.37** | 492 |
+| Asking only a majority | 2.03, 2.55 | 463 |
+
+With real jitter, waiting for two given peers costs the tail that the simulator did not show. So only a network with a round trip of at most 1 ms
+gets that variant, where asking the others after a timeout is cheap.
+
+| Loopback, 280,000/s, no probes | Recall p50, p99 in ms | Write p99 | CPU per request, µs |
+|---|---|---|---|
+| Before (6de8c85) | 0.97, 1.67 | 3.5 | 35.4 |
+| At most one round in 0.4 ms (caaa699) | 1.30, 7.26 | 41.7 | 33.7 |
+| A later commit, with 3% steal time | 1.70, 6.50 | 9.3 | 33.2 |
+| A later commit, with apply threads | 1.20, 21.1 | 23.9 | 38.8 |
+
+**Spacing rounds on a fast network lost:** it saved 5% of the CPU, and all three runs missed the recall limit. Since 08e7f45 a round starts as soon as none is in
+flight, and the interval limits only the overlap. Since dfde01e a finished round also serves the recalls of earlier ones, which may have asked a stalled peer.
+Neither change has been timed, and the cause of the write tail in those runs is not known.
+
+## What it gave up
+
+Followers used to commit an entry that three barrier replies showed as durable. The leader's commit position is a barrier only if no node knows a
+commit before the leader, and [probes](../docs/probes.md) need the same, so that rule is gone. While a leader is paused, recalls of a namespace
+with an undecided write now wait for the election. Other namespaces are not affected.
+
+## The write delay
+
+Batches of writes waited 2 ms for the previous commit, or 5 ms or 160 writes under mixed load. Those numbers spent the benchmark's write limit.
+Since 9604780 a batch waits for the previous commit, but at most for the last commit's duration minus the network's round trip. Batches thus grow when
+disks or loops are slow, and still overlap on a slow network. Waiting for the leader's own fsync was not built, because one slow disk would then stop
+all writes. One run each, on the same machine; the second column of the last two rows also lacks CPU pinning and a warm-up.
+
+| | With the delay | Without |
+|---|---|---|
+| `main-job` of 26 s at 600,000/s: recall p99, write p99 in ms; CPU per request in µs | 5.09, 8.57; 22.9 | 4.61, 8.38; 23.2 |
+| `steady` at 280,000/s: the same | 2.91, 8.06; 33.2 | 1.68, 4.00; 35.6 |
+| `write-only`, saturated, writes/s | 218,000 | 225,000 |
