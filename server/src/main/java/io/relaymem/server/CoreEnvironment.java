@@ -27,7 +27,6 @@ import io.relaymem.storage.file.LocalDisk;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -72,7 +71,7 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
                         new LocalDisk(),
                         new BufferPreallocator(LogLimits.DEFAULT.chunkBytes(), allocationThread),
                         executors,
-                        ApplyThreads.of(applyLoops.isEmpty() ? applyThreads : applyLoops),
+                        ApplyThreads.of(applyThreads),
                         this,
                         this,
                         StateMachineHook.NONE));
@@ -82,8 +81,6 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
                 core.getDiagnosis().detail());
         return core;
     }
-
-    volatile List<? extends Executor> applyLoops = List.of();
 
     String getLoadProgress() {
         return loadProgress;

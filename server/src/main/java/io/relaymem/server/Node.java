@@ -177,9 +177,6 @@ public final class Node implements AutoCloseable {
 
     /** Reads the snapshot and the WAL on the calling thread, and then starts the replica. */
     public void loadData() {
-        if (Boolean.getBoolean("relaymem.applyOnLoops")) {
-            host.setApplyLoops(getClientLoops());
-        }
         host.loadData();
     }
 

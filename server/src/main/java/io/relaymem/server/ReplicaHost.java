@@ -108,10 +108,6 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
         fileMaxMemoryBytes = value;
     }
 
-    void setApplyLoops(List<IoLoop> loops) {
-        environment.applyLoops = loops;
-    }
-
     void reloadCredentials() {
         transport.reloadCredentials();
     }

@@ -66,9 +66,7 @@ public record NodeSettings(
 
     /** Returns the number of threads that apply entries. With 0, the replica's loop does (journal/parallel-apply.md). */
     public int countApplyThreads() {
-        return Integer.getInteger(
-                "relaymem.applyThreads",
-                hasDedicatedReplicaLoop() ? Math.min(Math.ceilDiv(countLoops(), 2), MAX_APPLY_THREAD_COUNT) : 0);
+        return hasDedicatedReplicaLoop() ? Math.min(Math.ceilDiv(countLoops(), 2), MAX_APPLY_THREAD_COUNT) : 0;
     }
 
     public boolean hasDedicatedReplicaLoop() {
