@@ -5,9 +5,12 @@ import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
 import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.file.LocalDisk;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Runs one node in a JVM of its own. */
 public final class NodeProcesses {
@@ -29,10 +32,17 @@ public final class NodeProcesses {
                 "-XX:+UseSerialGC",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-cp",
-                System.getProperty("java.class.path"),
+                getProductionClassPath(),
                 NodeMain.class.getName(),
                 "--config",
                 configFile.toString());
+    }
+
+    /** Omits the test classes, because a node's warm-up runs the static initializer of every class in its packages. */
+    private static String getProductionClassPath() {
+        return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+                .filter(entry -> !Path.of(entry).endsWith("test-classes"))
+                .collect(Collectors.joining(File.pathSeparator));
     }
 
     /** A node process refuses a witness directory on a disk. */
