@@ -27,6 +27,13 @@ at once has the fewest unanswered recalls, attracts more, and drains the retry b
 unanswered recall with a half-life of 50 ms. Excluding the node outright was rejected, because one hot namespace would
 move all traffic from node to node. A test with scripted nodes covers the change; the cluster run was not repeated.
 
+**Wrong guess:** that the count of recent refusals works at every request rate. On a machine with a load average of 58, the
+scripted test sent 1,000 sequential recalls in 12.6 s, and 482 reached the refusing node: its full share. The count must exceed
+the affinity bonus of 8, but a real node asks for a backoff of 50 to 100 ms, which is one or two half-lives, so a sequential
+client never got there. Now 8 consecutive `OVERLOADED` refusals of recalls add 16 to a node's cost for one second, and one served
+recall removes that. A longer half-life was rejected (reasoned): after a burst of thousands of refusals, it would exclude a
+recovered node for seconds. The effect on a real cluster was not measured.
+
 A returning node runs interpreted code, so its share grows as the cube of the time over 15 s (reasoned; not tuned).
 
 ## Writes without a leader (reasoned)

@@ -186,6 +186,18 @@ class RelaymemClientTest {
     }
 
     @Test
+    void sequentialRecallsAvoidAnOverloadedNodeDespiteTheirBackoff() {
+        first.setReply("-CLUSTERDOWN OVERLOADED busy; retry_after_ms=50\r\n");
+        second.setReply(NO_MEMORIES);
+
+        for (int i = 0; i < 200; i++) {
+            assertThat(client.get("u" + i, "m1")).isEmpty();
+        }
+
+        assertThat(first.dataCommands.size()).isLessThan(50);
+    }
+
+    @Test
     void recallsWaitForAFullNodeInsteadOfGoingToARecoveringOne() {
         first.setReply("-CLUSTERDOWN RECOVERING loading\r\n");
         second.replies = () -> {

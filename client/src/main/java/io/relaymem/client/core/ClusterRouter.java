@@ -125,6 +125,7 @@ final class ClusterRouter {
                 && preferred.isResponsive()
                 && preferred.hasCapacity(call)
                 && preferred.getHealth().getRecentRefusalCount() == 0
+                && preferred.getHealth().getOverloadPenalty(nowNanos) == 0
                 && preferred.getHealth().drawFailurePenalty(nowNanos) == 0;
         return available ? preferred : selectNode(call, nowNanos);
     }
@@ -143,6 +144,7 @@ final class ClusterRouter {
                     node.getHealth().drawFailurePenalty(nowNanos) + (node.isResponsive() ? 0 : SILENCE_PENALTY);
             int cost = (i == preferredIndex ? load : load + load / 2 + AFFINITY_BONUS)
                     + node.getHealth().getRecentRefusalCount()
+                    + node.getHealth().getOverloadPenalty(nowNanos)
                     + failurePenalty
                     + (node.getReporter().isLate() ? LATE_REPORT_PENALTY : 0)
                     + (node.equals(call.lastNode) ? PREVIOUS_NODE_PENALTY : 0);
@@ -222,6 +224,9 @@ final class ClusterRouter {
         node.getHealth().recordRefusal();
         if (code == ErrorCode.OVERLOADED) {
             node.getLimit(call).recordOverload(core.getNowNanos());
+            if (!call.write) {
+                node.getHealth().recordOverloadedRecall(core.getNowNanos());
+            }
             return;
         }
         if (code == ErrorCode.RECOVERING) {

@@ -152,6 +152,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
         if (!reply.hasReport() || !reply.getReportHeader().provisional()) {
             endAttempt(sequence);
             node.getThroughput().recordRecall();
+            node.getHealth().recordServedRecall();
         }
         node.getRouter().getConfirmer().onResult(attempt, node, reply);
     }

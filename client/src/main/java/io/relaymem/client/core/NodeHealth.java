@@ -24,6 +24,14 @@ final class NodeHealth {
 
     private static final long REFUSAL_HALF_LIFE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    private static final int MAX_CONSECUTIVE_OVERLOAD_COUNT = 8;
+    private static final long OVERLOAD_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Outweighs a namespace's affinity, but not a backlog on the other nodes. */
+    private static final int OVERLOAD_PENALTY = 16;
+
+    private int consecutiveOverloadCount;
+    private long lastOverloadNanos;
     private int recentRefusalCount;
     private long lastDecayNanos;
     private long lastOverdueNanos;
@@ -40,6 +48,25 @@ final class NodeHealth {
     /** A refusal counts as an unanswered recall for a while. Otherwise a node that refuses quickly would attract more. */
     void recordRefusal() {
         recentRefusalCount++;
+    }
+
+    void recordOverloadedRecall(long nowNanos) {
+        consecutiveOverloadCount = Math.min(consecutiveOverloadCount + 1, MAX_CONSECUTIVE_OVERLOAD_COUNT);
+        lastOverloadNanos = nowNanos;
+    }
+
+    void recordServedRecall() {
+        consecutiveOverloadCount = 0;
+    }
+
+    /**
+     * Returns the cost of a node that refuses every recall. A client with few concurrent recalls backs off for longer
+     * than the half-life after each refusal, so its count of recent refusals stays too low to select another node.
+     */
+    int getOverloadPenalty(long nowNanos) {
+        boolean overloaded = consecutiveOverloadCount == MAX_CONSECUTIVE_OVERLOAD_COUNT
+                && nowNanos - lastOverloadNanos < OVERLOAD_PENALTY_NANOS;
+        return overloaded ? OVERLOAD_PENALTY : 0;
     }
 
     void decayRefusals(long nowNanos) {
