@@ -3,7 +3,7 @@
 
 # What jdeps reports for the jars, and the tools jcmd and jfr for diagnosing a running node.
 readonly RUNTIME_MODULES=java.base,java.compiler,java.desktop,java.naming,java.net.http,java.sql,jdk.incubator.vector,\
-jdk.jcmd,jdk.jfr,jdk.management,jdk.unsupported
+jdk.jcmd,jdk.jfr,jdk.management,jdk.net,jdk.unsupported
 
 # Creates the directory $1 with the contents of the archive.
 assemble_distribution() {

@@ -52,6 +52,8 @@ public final class NodeMain {
             WitnessDirectory.requireVolatile(config.witnessDir());
             // Before any port opens, so that a supervisor never takes this start for a success.
             NodeStorage.requireNotDiverged(new LocalDisk(), config.toStorageConfig());
+            HostChecks.selectNativeDirectory(config);
+            HostChecks.logLimitations();
             CompletableFuture<?> warmup = CompletableFuture.runAsync(
                     () -> NodeWarmup.warmUp(config.settings().dimension()),
                     Thread.ofPlatform().name("warm-up").daemon()::start);

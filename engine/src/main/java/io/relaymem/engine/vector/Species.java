@@ -10,11 +10,15 @@ import jdk.incubator.vector.VectorSpecies;
  * that a loop carries, or that a method which was not inlined takes or returns, and then allocates an object for each
  * operation. Sums therefore pass through arrays.
  */
-final class Species {
+public final class Species {
     static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED.length() > VectorBlock.LANE_COUNT
             ? FloatVector.SPECIES_512
             : FloatVector.SPECIES_PREFERRED;
     static final VectorSpecies<Integer> INTS = FLOATS.withLanes(int.class);
 
     private Species() {}
+
+    public static int getBitCount() {
+        return INTS.vectorBitSize();
+    }
 }

@@ -3,6 +3,7 @@ package io.relaymem.server.loop;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -12,11 +13,13 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultithreadEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.NetUtil;
@@ -26,6 +29,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import jdk.net.ExtendedSocketOptions;
 
 /** Creates listening and outgoing sockets on {@link IoLoop}s: with epoll where it is available, otherwise with NIO. */
 public final class Sockets {
@@ -35,6 +39,12 @@ public final class Sockets {
 
     /** Serving or closing thousands of ready sockets in one iteration would outlast the election timeout. */
     private static final int MAX_EVENTS_PER_ITERATION = 256;
+
+    /** A connection whose other host has vanished ends after two minutes. */
+    private static final int KEEPALIVE_IDLE_SECONDS = 60;
+
+    private static final int KEEPALIVE_INTERVAL_SECONDS = 15;
+    private static final int KEEPALIVE_PROBE_COUNT = 4;
 
     private Sockets() {}
 
@@ -76,6 +86,7 @@ public final class Sockets {
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
+                        enableKeepAlive(channel.config());
                         initializer.accept(channel);
                     }
                 })
@@ -91,6 +102,21 @@ public final class Sockets {
                     binding.cause());
         }
         return binding.channel();
+    }
+
+    private static void enableKeepAlive(ChannelConfig config) {
+        config.setOption(ChannelOption.SO_KEEPALIVE, true);
+        config.setOption(
+                USE_EPOLL ? EpollChannelOption.TCP_KEEPIDLE : NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE),
+                KEEPALIVE_IDLE_SECONDS);
+        config.setOption(
+                USE_EPOLL
+                        ? EpollChannelOption.TCP_KEEPINTVL
+                        : NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
+                KEEPALIVE_INTERVAL_SECONDS);
+        config.setOption(
+                USE_EPOLL ? EpollChannelOption.TCP_KEEPCNT : NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT),
+                KEEPALIVE_PROBE_COUNT);
     }
 
     private static EventLoopGroup createGroup(List<IoLoop> loops) {

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -59,6 +60,12 @@ final class TlsContexts {
 
     /** Throws {@link ConfigException} if {@code files} are unusable for {@code host}. */
     static TlsContexts loadFiles(TlsConfig files, String host, ClientAuth clientAuth) {
+        if (!OpenSsl.isAvailable()) {
+            throw new ConfigException(
+                    "security.tls: cannot load BoringSSL, which needs glibc and a directory without noexec in -Dio.netty.native.workdir ("
+                            + describeCauses(OpenSsl.unavailabilityCause()) + ")",
+                    OpenSsl.unavailabilityCause());
+        }
         PrivateFiles.requirePrivate("key_file", files.keyFile());
         try {
             TlsContexts tls = new TlsContexts(files, clientAuth);
