@@ -28,3 +28,14 @@ One run of `steady` at 3,500 requests/s with 30,000 memories, on 8 cores of whic
 |---|---|---|
 | Lease holder, 1 s lease | 30 and 45 ms | 1,102 ms |
 | Raft leader | 40 and 72 ms | 144 ms |
+
+## A reboot of the last node of a quorum
+
+With two of five nodes down, a third that stops gracefully and reboots loses its witness, and the cluster waits for a fourth node.
+
+| Option | Verdict |
+|---|---|
+| A marker of the graceful stop on the disk | A copy of the disk has the marker too. |
+| Peers A and B store the state at which C stopped, and vouch for it | Unsafe, on paper: C restarts, commits with D and E while A and B are cut off, and then boots from a copy made at the stop. A, B and the copy lack that write. |
+| The same, but C counts only after it has revoked the voucher on A or B | C could then not restart while A and B are down, so two failures would stop a cluster that tolerates them today. |
+| Warn | Chosen. SIGTERM is too late for an operator, so the status warns for as long as the node is needed. |

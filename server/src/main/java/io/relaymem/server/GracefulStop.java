@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.connection.RequestProcessor;
 import io.relaymem.server.request.ClientBudget;
+import io.relaymem.server.status.NodeWarnings;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -44,6 +45,8 @@ final class GracefulStop {
 
     /** Blocks for a bounded time. Meanwhile the node still replicates and votes. */
     void drainNode() {
+        NodeWarnings.findQuorumWarning(host.getConfig(), host.getView())
+                .ifPresent(warning -> LOGGER.warn("This node stops although it {}", warning));
         resignLeadership();
         clientListeners.forEach(listener -> listener.close().awaitUninterruptibly(POLL_INTERVAL.toMillis()));
         long deadlineNanos = MonotonicClock.getNanos() + DRAIN_TIMEOUT.toNanos();

@@ -10,8 +10,11 @@ import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.ClusterStatus;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.RollingRestart;
+import io.relaymem.cluster.admin.AdminException;
 import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.security.CredentialOptions;
+import java.io.UncheckedIOException;
+import java.util.List;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -66,6 +69,12 @@ public final class ClusterCommand {
                     int nodeId,
             @Mixin ReportOutput output) {
         LocalCluster cluster = directory.openCluster();
+        try {
+            NodeStatus.listWarnings(List.of(cluster.getAdmin(nodeId).getStatus()))
+                    .forEach(output::printWarning);
+        } catch (AdminException | UncheckedIOException _) {
+            // A node that gives no status must still be stoppable.
+        }
         cluster.stopNode(nodeId);
         output.printReport(cluster.getNode(nodeId).toJson(), "Node " + nodeId + " is stopped.");
     }

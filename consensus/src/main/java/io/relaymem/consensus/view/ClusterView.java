@@ -72,4 +72,9 @@ public record ClusterView(
                 quorumProblem,
                 newDeadlineNanos);
     }
+
+    /** Returns whether a majority of {@code nodeCount} nodes is available without {@code nodeId}. */
+    public boolean hasMajorityWithout(int nodeId, int nodeCount) {
+        return 2 * Integer.bitCount(unavailableNodeMask | (1 << nodeId)) < nodeCount;
+    }
 }

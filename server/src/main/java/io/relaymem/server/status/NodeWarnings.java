@@ -1,12 +1,15 @@
 package io.relaymem.server.status;
 
+import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.server.config.NodeConfig;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** The problems that an operator must correct. Each completes the sentence "node N ...". */
-final class NodeWarnings {
+public final class NodeWarnings {
     private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(14);
 
     private NodeWarnings() {}
@@ -39,6 +42,16 @@ final class NodeWarnings {
                                     report.fileMaxMemoryBytes(),
                                     report.settings().maxMemoryBytes()));
         }
+        findQuorumWarning(report.config(), report.view()).ifPresent(warnings::add);
         return warnings;
+    }
+
+    /** A rebooted node counts only in a larger quorum, so it cannot restore the one that its stop has ended. */
+    public static Optional<String> findQuorumWarning(NodeConfig config, ClusterView view) {
+        int nodeCount = config.nodes().size();
+        return nodeCount > 1 && view.servesRecalls() && !view.hasMajorityWithout(config.nodeId(), nodeCount)
+                ? Optional.of(
+                        "is needed for the quorum: if its machine reboots, the cluster stays down until another node returns")
+                : Optional.empty();
     }
 }
