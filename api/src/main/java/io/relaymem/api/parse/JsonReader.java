@@ -11,6 +11,7 @@ import io.relaymem.api.RequestException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.CharBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Reads typed values from strict JSON. Each error is a {@link RequestException} that names the field. */
@@ -29,9 +30,13 @@ final class JsonReader {
             .build();
 
     private final JsonParser parser;
+    private final CharBuffer text;
+    private final int textStart;
 
-    private JsonReader(JsonParser parser) {
+    private JsonReader(JsonParser parser, CharBuffer text, int textStart) {
         this.parser = parser;
+        this.text = text;
+        this.textStart = textStart;
     }
 
     static <T> T readDocument(String name, byte[] json, ValueReader<T> valueReader) {
@@ -39,7 +44,7 @@ final class JsonReader {
         int start = text.hasRemaining() && text.get(0) == BYTE_ORDER_MARK ? 1 : 0;
         try (JsonParser parser = FACTORY.createParser(text.array(), start, text.limit() - start)) {
             parser.nextToken();
-            T value = valueReader.readValue(new JsonReader(parser));
+            T value = valueReader.readValue(new JsonReader(parser, text, start));
             if (parser.nextToken() != null) {
                 throw RequestErrors.createInvalid(name + " has content after the end of its JSON value");
             }
@@ -73,6 +78,19 @@ final class JsonReader {
     byte[] readString(String name) throws IOException {
         requireType(parser.hasToken(JsonToken.VALUE_STRING), name, "a string");
         return Utf8.encodeText(name, parser.getText());
+    }
+
+    /** Fills {@code components} from the current array. Returns false, without advancing, if the scanner declines it. */
+    boolean tryReadVector(float[] components) throws IOException {
+        int start = textStart + (int) parser.currentLocation().getCharOffset();
+        int end = new VectorScanner(text.array(), start, text.limit()).scanComponents(components);
+        if (end < 0) {
+            return false;
+        }
+        // The parser cannot seek, but it reads this private array in place, and skips spaces much faster than numbers.
+        Arrays.fill(text.array(), start, end, ' ');
+        parser.skipChildren();
+        return true;
     }
 
     boolean readBoolean(String name) throws IOException {

@@ -116,6 +116,12 @@ public final class JsonRequestParser {
     private void readVector(RequestBuilder builder) throws IOException {
         reader.requireType(parser.isExpectedStartArrayToken(), "vector", "an array of numbers");
         float[] components = new float[builder.getDimension()];
+        builder.checkVectorLength(reader.tryReadVector(components) ? components.length : readComponents(components));
+        builder.setVector(components);
+    }
+
+    /** Returns the length of the current array, and stores as many of its elements as {@code components} holds. */
+    private int readComponents(float[] components) throws IOException {
         int length = 0;
         for (; parser.nextToken() != JsonToken.END_ARRAY; length++) {
             reader.requireNumber("each element of vector");
@@ -130,8 +136,7 @@ public final class JsonRequestParser {
                         parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength(), true);
             }
         }
-        builder.checkVectorLength(length);
-        builder.setVector(components);
+        return length;
     }
 
     private void readOperations(RequestBuilder builder) throws IOException {
