@@ -18,6 +18,7 @@ import io.relaymem.server.core.NodePorts;
 import io.relaymem.server.core.StateMachineHook;
 import io.relaymem.server.loop.BufferPreallocator;
 import io.relaymem.server.loop.IoLoop;
+import io.relaymem.server.loop.TimeSlice;
 import io.relaymem.server.loop.WorkerPool;
 import io.relaymem.server.status.EventCounters;
 import io.relaymem.storage.StorageException;
@@ -53,6 +54,7 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
                 .mapToObj(_ -> new WorkerPool("apply", 1, fatalErrorHandler))
                 .toList();
         walThread = new WorkerPool("wal", 1, fatalErrorHandler);
+        walThread.execute(TimeSlice.WAL::applyToCurrentThread);
         housekeepingThread = new WorkerPool("housekeeping", 1, fatalErrorHandler);
         snapshotThread = new WorkerPool("snapshot", 1, fatalErrorHandler);
         allocationThread = new WorkerPool("allocation", 1, fatalErrorHandler);

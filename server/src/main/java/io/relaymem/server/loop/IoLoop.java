@@ -101,6 +101,7 @@ public final class IoLoop implements Executor {
     }
 
     private void runIterations() {
+        TimeSlice.EVENT_LOOP.applyToCurrentThread();
         while (running) {
             long waitNanos = step.getAsLong();
             if (deferredTasks.runSlice() || waitNanos <= 0) {
