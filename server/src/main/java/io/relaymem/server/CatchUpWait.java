@@ -29,7 +29,8 @@ final class CatchUpWait {
     /** Blocks at most until {@code deadlineNanos}. The node of {@code source} has replicated since {@code loadedNanos}. */
     static void waitUntilCaughtUp(StatusSource source, long loadedNanos, long deadlineNanos) {
         long leaderDeadlineNanos = loadedNanos + LEADER_TIMEOUT_NANOS;
-        while (collectReport(source, deadlineNanos) instanceof NodeReport report) {
+        NodeReport report;
+        while ((report = collectReport(source, deadlineNanos)) != null) {
             long nowNanos = MonotonicClock.getNanos();
             if (report.view().leader() != ClusterView.NO_NODE && report.view().quorumProblem() == null) {
                 if (!isBehind(report.progress())) {
