@@ -67,10 +67,37 @@ What remains, from profiles:
 - A loop over a `char[]` for the parser's check for lone surrogates gained nothing beyond the noise (207 to 200 µs for the
   9 kB remember), needed another copy of the text, and was not committed.
 
+## Vectors of 1,536 dimensions
+
+`bench-operations` had never asked for vectors over HTTP. With that corrected, and with TLS and 1,536 dimensions, these operations were
+furthest from a plausible limit. The figures are CPU µs over five nodes, JIT compilers included, from one run on 8 vCPUs with a load average above 20.
+
+| Operation | Measured | Plausible limit |
+|---|---|---|
+| HTTP list or search of 50 large memories with vectors | 17,000 to 64,000 | 3,700 to 6,600, as over RESP |
+| Batch of 10 small memories, either protocol | 11,400 to 16,000 | 7,000, as ten remembers over RESP on warm nodes |
+| Filtered count of 250 memories with 1 KiB of metadata | 900 | 100, at eight bytes a step |
+
+Each change was timed by itself in a loop, as the thread's CPU time in three alternating processes:
+
+| Change | Input | Before | After |
+|---|---|---|---|
+| `JsonFloats` computes the shortest digits in 64-bit integers, without a string | ns a component | 70, 93, 76 | 24, 24, 24 |
+| `VectorScanner` reads a vector in one pass | µs a search, floats' digits | 134, 110, 103 | 65, 58, 90 |
+| | the same, doubles' digits, as from Python | 130, 156, 191 | 99, 87, 99 |
+| Metadata is skipped eight bytes at a time (**removed**) | ns for 1 kB of numbers | 921, 1162, 923 | 258, 261, 256 |
+| | of one string | 540, 1050, 527 | 384, 351, 324 |
+| | of small nested objects | 1130, 678, 628 | 3392, 3326, 3350 |
+
+- The printer's text equals the JDK's for every positive float in its range (`JsonFloatsTest` with `-Dfloat.stride=1`). In one pair of
+  cluster runs, the large list went from 21,300 to 10,900 µs; a later run of 1 s gave 7,700 to 25,100 for the four large recalls.
+- An earlier, noisier series gave the scanner less: 144, 125, 158 against 107, 103, 123 µs. A second number grammar was not worth 2 µs at 64
+  dimensions, but is worth 40 here. It only accepts or declines, so every error still comes from Jackson.
+- Word-wise skipping won only on the benchmark's own metadata. It is in commit cac6544, and commit 1feb47d removes it.
+- With 1,000 HTTP batches in flight, about ten seconds of work there, 36 failed in one run. The tool does not record why.
+
 ## Not changed
 
-- Floats already used Jackson's fast parser and writer. Reading a vector without Jackson's tokenizer would save one
-  pass over its digits, about 2 µs (reasoned), and need a second number grammar.
 - Replies were already flushed once per connection and iteration. Without pipelining, each needs its own `send`.
 - The throughput at saturation was not measured again. The changes save 2 to 7 µs of 114, so it should move little.
   More requests in flight, or cheaper barrier rounds, would move it more.

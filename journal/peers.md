@@ -139,6 +139,19 @@ One 9 s run of `main-job` at 500 requests/s for each:
 - etcd's write gap was 1.2 s, but requests took up to 5 s after the restart. The likely cause is that our client sends
   to a member that accepts connections before it serves them.
 
+## Each peer in its best configuration
+
+With five CPUs a node, four idle replicas would make Redis look worse than it is. `--replica-recalls` spreads recalls over all nodes. A
+write then waits for all four replicas, because a recall on a fourth, lagging one would fail the freshness check; the price is that no
+replica may be down. I/O threads now follow a node's own CPUs instead of the machine's.
+
+I/O threads lost on `point` and won on `many-clients` above, so `peers/saturation.sh` tries the candidates instead of assuming one.
+On `steady` and `many-clients` it tries only replica recalls, because searches fill the main thread (reasoned). conda-forge's Valkey 9.1.0
+has no vector search, so it runs `point`, `write-only` and `many-clients-by-id`.
+
+The script ran `point` and `steady` for 1 s on 1,000 memories, without a wrong answer. The generator then used several times the CPU of
+Redis, partly for its JIT compiler, so the summary prints its cores.
+
 ## On a faster host
 
 Commit 7e8274f on 8 of 32 vCPUs, in thousands of requests/s. The manual has a later comparison on a host of half that speed. The ratios at saturation
