@@ -69,6 +69,12 @@ public final class ChaosCommand implements Callable<Integer> {
     private boolean noProbes;
 
     @Option(
+            names = "--io-threads",
+            paramLabel = "N",
+            description = "The event loops of each node (default: 4 for an even seed, and 1 or 2 for an odd one).")
+    private @Nullable Integer ioThreadCount;
+
+    @Option(
             names = "--dir",
             paramLabel = "D",
             description =
@@ -95,6 +101,7 @@ public final class ChaosCommand implements Callable<Integer> {
         output.requireAtLeast("--duration", durationSeconds, 1);
         output.requireAtLeast("--rate", rate, 0);
         output.requireAtLeast("--background-rate", backgroundRate, 0);
+        output.requireAtLeast("--io-threads", Objects.requireNonNullElse(ioThreadCount, 1), 1);
         if (roundTrip.needsRelaunch()) {
             return roundTrip.relaunchCommand(Objects.requireNonNull(spec).commandLine(), CpuSet.UNRESTRICTED);
         }
@@ -114,6 +121,7 @@ public final class ChaosCommand implements Callable<Integer> {
                 report,
                 "chaos --seed " + seed + " --duration " + durationSeconds + " --rate " + rate + " --background-rate "
                         + backgroundRate + (noProbes ? " --no-probes" : "")
+                        + (ioThreadCount == null ? "" : " --io-threads " + ioThreadCount)
                         + (roundTrip.isEnabled() ? " --round-trip-ms " + roundTrip.getRoundTripMs() : ""),
                 result,
                 timeline);
@@ -159,7 +167,10 @@ public final class ChaosCommand implements Callable<Integer> {
                 .leaseMs(plan.leaseMs())
                 .proxyPeers(true);
         if (backgroundRate <= MAX_RATE_FOR_PLANNED_SETTINGS) {
-            options.snapshotTriggerBytes(plan.snapshotTriggerBytes()).ioThreadCount(plan.ioThreadCount());
+            options.snapshotTriggerBytes(plan.snapshotTriggerBytes()).ioThreadCount(plan.selectIoThreadCount());
+        }
+        if (ioThreadCount != null) {
+            options.ioThreadCount(ioThreadCount);
         }
         return options.build();
     }

@@ -14,9 +14,13 @@ record ChaosPlan(
         int snapshotTriggerBytes,
         int ioThreadCount,
         List<Episode> episodes,
-        List<MaintenanceStep> maintenanceSteps) {
+        List<MaintenanceStep> maintenanceSteps,
+        boolean usesApplyThreads) {
     private static final int MIN_EPISODE_COUNT = 4;
     private static final int ESTIMATED_NODE_START_MS = 800;
+
+    /** This many loops give a node a dedicated replica thread and two apply threads. */
+    private static final int IO_THREAD_COUNT_WITH_APPLY_THREADS = 4;
 
     /** A refusal can take 2 s, so a shorter isolation would give no evidence. */
     private static final int MIN_ISOLATION_MS = 2500;
@@ -46,7 +50,12 @@ record ChaosPlan(
                 (64 << 10) << random.nextInt(5),
                 random.nextInt(1, 3),
                 episodes,
-                MaintenanceStep.drawSteps(episodes.size(), random));
+                MaintenanceStep.drawSteps(episodes.size(), random),
+                /* usesApplyThreads= */ seed % 2 == 0);
+    }
+
+    int selectIoThreadCount() {
+        return usesApplyThreads ? IO_THREAD_COUNT_WITH_APPLY_THREADS : ioThreadCount;
     }
 
     private static Episode drawEpisode(FaultKind fault, RandomGenerator random) {
