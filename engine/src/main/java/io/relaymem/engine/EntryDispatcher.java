@@ -110,6 +110,17 @@ final class EntryDispatcher {
         });
     }
 
+    /** No task is pending. The offset changes the results of all namespaces, so it is published with its index. */
+    void setWallOffset(long offsetMs, long timestampMs) {
+        var _ = partitions.runExclusively(() -> {
+            state.getStores().forEach(memories -> memories.getNamespaces().lockAllShards());
+            state.getWallOffset().setOffsetMs(offsetMs, timestampMs);
+            progress.publishIndex(submittedIndex);
+            state.getStores().forEach(MemoryStore::publishChanges);
+            return true;
+        });
+    }
+
     /** No task is pending. */
     void setSettings(Settings settings) {
         state.setSettings(settings);

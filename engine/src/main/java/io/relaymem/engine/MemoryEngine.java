@@ -130,8 +130,7 @@ public final class MemoryEngine implements AutoCloseable {
     /** Sets what is added to a timestamp to obtain the time that clients see. It requires an idle engine. */
     public void applyWallOffset(long index, long timestampMs, long offsetMs) {
         requireIdle();
-        beginEntry(index);
-        getState().getWallOffset().setOffsetMs(offsetMs, timestampMs);
+        beginEntry(index).setWallOffset(offsetMs, timestampMs);
         pollEntries();
     }
 

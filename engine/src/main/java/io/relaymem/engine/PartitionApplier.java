@@ -64,7 +64,8 @@ final class PartitionApplier {
         if (unfinished != null && unfinished.slot == slot) {
             return unfinished.previousIndex;
         }
-        return firstTask == null ? publishedIndex : firstTask.previousIndex;
+        // A later call can return the same publishedIndex, so a result above it could be followed by a lower one.
+        return Math.min(publishedIndex, firstTask == null ? publishedIndex : firstTask.previousIndex);
     }
 
     /** Returns whether {@link #tryRunTasks} would run a task. */

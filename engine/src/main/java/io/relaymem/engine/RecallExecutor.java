@@ -106,7 +106,6 @@ final class RecallExecutor {
         int slot = HashSlots.computeSlot(request.namespace());
         MemoryStore memories = state.getStores().get(EngineState.getPartition(slot));
         Scan scan = beginScan(state, memories, request);
-        view.setWallOffsetMs(state.getWallOffset().getOffsetMs());
         long nameHash = memories.getNamespaces().hashName(request.namespace());
         Shard shard = memories.getNamespaces().getShardByHash(nameHash);
         boolean isComplete;
@@ -114,6 +113,7 @@ final class RecallExecutor {
         shard.lockRead();
         try {
             requireOpen(memories);
+            view.setWallOffsetMs(state.getWallOffset().getOffsetMs());
             long index = partitions.getApplier(memories.getPartition()).getAppliedIndex(slot);
             requireMinIndex(index, ListCursor.computeMinIndex(request));
             long namespace = memories.findUnexpiredNamespace(request.namespace(), nameHash);

@@ -81,7 +81,7 @@ final class PinnedScanTest {
         if (hasMassExpiry) {
             generator.enableMassExpiry();
         }
-        for (int iteration = 0; iteration < 10; iteration++) {
+        for (int iteration = 0; iteration < 20; iteration++) {
             RecallRequest.ListNamespaces request = generator.nextNamespaceListing();
             try (NamespaceListing scan = new NamespaceListing(state, request, _ -> {})) {
                 long index = scan.getIndex();

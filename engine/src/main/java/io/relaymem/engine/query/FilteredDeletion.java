@@ -1,13 +1,10 @@
 package io.relaymem.engine.query;
 
-import static io.relaymem.engine.offheap.NativeMemory.NULL;
-
 import io.relaymem.api.filter.Filter;
 import io.relaymem.engine.offheap.Prefetcher;
 import io.relaymem.engine.store.Expiry;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.MemoryStore;
-import io.relaymem.engine.store.Shard;
 import io.relaymem.engine.store.Tags;
 import io.relaymem.engine.store.VersionIndex;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -44,6 +41,10 @@ public final class FilteredDeletion {
         this.signature = Tags.computeSignature(filter.allTags());
         this.memoryCount = memories.countMemories(namespace);
         this.position = VersionIndex.getLastPosition(namespace);
+        // The same entry may have expired some memories, which are still present at the previous index.
+        if (memories.getNamespaces().isShardLocked(namespace)) {
+            memories.getNamespaces().setIncomplete(namespace, true);
+        }
     }
 
     public int getMatchCount() {
@@ -52,6 +53,14 @@ public final class FilteredDeletion {
 
     /** Works for about {@code budgetBytes}, and returns whether the deletion is complete. */
     public boolean runStep(int budgetBytes) {
+        boolean isComplete = collectAndDelete(budgetBytes);
+        if (isComplete && memories.getNamespaces().getShardOf(namespace).isIncomplete(namespace)) {
+            memories.getNamespaces().setIncomplete(namespace, false);
+        }
+        return isComplete;
+    }
+
+    private boolean collectAndDelete(int budgetBytes) {
         long remainingBytes = budgetBytes;
         while (position != VersionIndex.NO_POSITION) {
             if (remainingBytes <= 0) {
@@ -84,7 +93,6 @@ public final class FilteredDeletion {
     }
 
     private boolean deleteMatches(int budgetBytes) {
-        Shard shard = memories.getNamespaces().getShardOf(namespace);
         if (memories.getNamespaces().hasBlockedReader()) {
             return false;
         }
@@ -94,10 +102,9 @@ public final class FilteredDeletion {
             memories.deleteRecord(namespace, record);
         }
         if (deletedCount < matches.size()) {
-            shard.setIncompleteNamespace(namespace);
+            memories.getNamespaces().setIncomplete(namespace, true);
             return false;
         }
-        shard.setIncompleteNamespace(NULL);
         memories.finishChanges(namespace);
         return true;
     }

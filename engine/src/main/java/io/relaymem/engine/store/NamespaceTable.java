@@ -56,6 +56,17 @@ public final class NamespaceTable {
         return Arrays.stream(shards).anyMatch(Shard::hasBlockedReader);
     }
 
+    /** Returns whether the writer has an unpublished change in the shard of {@code namespace}. */
+    public boolean isShardLocked(long namespace) {
+        return (lockedShards & (1L << Namespace.getShardIndex(namespace))) != 0;
+    }
+
+    /** Sets the result of {@link Shard#isIncomplete}. Like any change, it holds the write lock until it is published. */
+    public void setIncomplete(long namespace, boolean isIncomplete) {
+        lockShardOf(namespace);
+        getShardOf(namespace).setIncomplete(namespace, isIncomplete);
+    }
+
     public NamespaceTree getTree(int shardIndex) {
         return trees[shardIndex];
     }
@@ -98,6 +109,11 @@ public final class NamespaceTable {
             shards[Long.numberOfTrailingZeros(missing)].lockWrite();
         }
         lockedShards |= shardMask;
+    }
+
+    /** Like {@link #lockShardOf}, for every shard. */
+    public void lockAllShards() {
+        lockShards(-1L >>> (Long.SIZE - SHARD_COUNT));
     }
 
     void unlockShards() {

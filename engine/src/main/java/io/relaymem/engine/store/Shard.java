@@ -25,8 +25,8 @@ public final class Shard {
     }
 
     /** Requires the write lock. */
-    public void setIncompleteNamespace(long namespace) {
-        incompleteNamespace = namespace;
+    void setIncomplete(long namespace, boolean isIncomplete) {
+        incompleteNamespace = isIncomplete ? namespace : NULL;
     }
 
     boolean hasBlockedReader() {
