@@ -25,6 +25,9 @@ public final class ProbedRecall implements RecallGate {
 
     private static final long COMMIT_TIMEOUT_MARGIN_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
 
+    /** After a pause, the measured round trip can exceed a request's timeout. */
+    private static final long MAX_COMMIT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private final NodeReports reports;
     private final ReportView view;
     private final ReportHeader header;
@@ -84,8 +87,9 @@ public final class ProbedRecall implements RecallGate {
 
     @Override
     public long getDeadlineNanos() {
-        long commitTimeoutNanos =
-                view.roundTripNanos() * COMMIT_TIMEOUT_ROUND_TRIP_PERCENT / 100 + COMMIT_TIMEOUT_MARGIN_NANOS;
+        long commitTimeoutNanos = Math.min(
+                MAX_COMMIT_TIMEOUT_NANOS,
+                view.roundTripNanos() * COMMIT_TIMEOUT_ROUND_TRIP_PERCENT / 100 + COMMIT_TIMEOUT_MARGIN_NANOS);
         return arrivalNanos + commitTimeoutNanos + (appliedIndex < committedIndex ? APPLY_TIMEOUT_NANOS : 0);
     }
 

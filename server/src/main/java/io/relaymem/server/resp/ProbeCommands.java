@@ -14,6 +14,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** The syntax of {@code MEM.PROBE} and {@code MEM.PROBED}, and the encoding of reports. */
 final class ProbeCommands {
@@ -42,7 +43,7 @@ final class ProbeCommands {
     /** Checks a {@code MEM.PROBE}. Returns the encoder of its reply, which must run before {@code arguments} changes. */
     static Consumer<ReplyBuffer> prepareReport(
             RespArguments arguments, ClientIdentity identity, NodeReports reports, RespFormat format) {
-        identity.checkToken();
+        Predicate<byte[]> readFilter = identity.createReadFilter();
         int namespaceCount = arguments.getCount() - 1;
         if (namespaceCount > MAX_NAMESPACE_COUNT) {
             throw RequestErrors.createTooLarge(PROBE, MAX_NAMESPACE_COUNT, "namespaces");
@@ -55,7 +56,7 @@ final class ProbeCommands {
                 long index = ReportHeader.NO_INDEX;
                 if (arguments.getLength(argumentIndex) < arrays.length) {
                     byte[] namespace = arguments.copyBytes(argumentIndex, arrays[arguments.getLength(argumentIndex)]);
-                    if (identity.mayRead(namespace)) {
+                    if (readFilter.test(namespace)) {
                         index = view.getReportedIndex(BarrierKeys.computeNamespaceHash(namespace));
                     }
                 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.parse.RequestErrors;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,9 +70,13 @@ public final class ClientIdentity {
         }
     }
 
-    /** Returns whether the token, which must be valid, may recall from {@code namespace}. */
-    public boolean mayRead(byte[] namespace) {
-        return tokens == null || requirePermissions(tokens).allowsAccess(namespace, /* write= */ false);
+    /** Requires any valid token, and returns a test of the namespaces that it may read now. That test never throws. */
+    public Predicate<byte[]> createReadFilter() {
+        if (tokens == null) {
+            return _ -> true;
+        }
+        Permissions permissions = requirePermissions(tokens);
+        return namespace -> permissions.allowsAccess(namespace, /* write= */ false);
     }
 
     private Permissions requirePermissions(TokenStore store) {

@@ -1,0 +1,36 @@
+package io.relaymem.server.probe;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.relaymem.api.RecallRequest;
+import io.relaymem.consensus.numbering.ClientNumbering;
+import io.relaymem.consensus.view.LastWriteTable;
+import io.relaymem.consensus.view.ReportView;
+import io.relaymem.engine.EngineOptions;
+import io.relaymem.engine.MemoryEngine;
+import io.relaymem.server.request.RecallGate;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class ProbedRecallTest {
+    /** The reports that queue up during a pause make the measured round trip as long as that pause. */
+    @Test
+    void waitForAnUncommittedWriteEndsBeforeTheShortestRequestTimeout() {
+        LastWriteTable durableWrites = new LastWriteTable(1);
+        durableWrites.raiseGlobalBound(1);
+        ReportView view = new ReportView(
+                1, false, 1, SECONDS.toNanos(8), ClientNumbering.INITIAL, durableWrites, new LastWriteTable(1));
+        try (MemoryEngine engine = new MemoryEngine(EngineOptions.of(2, 1 << 20))) {
+            ProbedRecall recall = new ProbedRecall(
+                    new NodeReports(new UUID(1, 2), 1, 3, () -> view, () -> engine),
+                    new RecallRequest.Get(new byte[] {'n'}, new byte[] {'m'}, RecallRequest.LINEARIZABLE, false),
+                    /* repeats= */ false,
+                    /* nowNanos= */ 0);
+
+            assertThat(recall.poll(0)).isEqualTo(RecallGate.Action.WAIT);
+            assertThat(recall.poll(MILLISECONDS.toNanos(500))).isEqualTo(RecallGate.Action.ANSWER);
+        }
+    }
+}
