@@ -94,6 +94,17 @@ class DeadlineTest extends RequestScenario {
     }
 
     @Test
+    void workerStopsEncodingAtTheDeadline() {
+        assertAllServed(List.of(connection.sendCall(createWrite("a"))));
+        server.setMeanWorkerNanos(20 * SECOND);
+        Call call = connection.sendCall(createRecall("a").withLargeReply());
+        connection.exemptOpenCalls();
+        server.runUntilIdle();
+
+        assertThat(call.getReply()).isInstanceOf(Call.Failed.class);
+    }
+
+    @Test
     void timeInWhichTheClientDoesNotReadDoesNotCount() {
         List<Call> calls = sendCalls(connection, 10, this::createChainCall);
         script.runUntil("the first write is answered", calls.getFirst()::isAnswered);
