@@ -36,7 +36,12 @@ One profile each at 20,000 requests/s:
 The time outside the kernel was spread over trivial methods that first touch an object, which suggests cache misses. The commit registers
 sockets with the event loop directly, shares two buffers, keeps all timeouts in one queue, and counts a client's ready connections instead of
 visiting all five. In the first profile, those parts took about 15%, 6% and 6% (channel and buffers, timers, choice). They were not
-timed separately. Encoding, decoding and checking are about half of what remains.
+timed separately. Encoding, decoding and checking are about half of what remains. The second run had some retries, which overstate its kernel share.
+
+**A bug in that commit.** Its timer expired every attempt that was overdue at that moment, even if the reply lay unread behind a long batch of
+sends. A generator that was behind therefore retried answered requests, and fell further behind. On 32 vCPUs with `--node-cpus 4`, 280,000
+requests/s collapsed to a goodput of 40,500 with the generator's 11 threads full; this bug is the probable cause. The loop now reads between the
+timer and the expiry. That run has not been repeated.
 
 ## The nodes
 
@@ -75,3 +80,10 @@ Without a leader it waits at most 0.5 s, because it does not campaign before it 
 The first guess, the kill and the restart, was wrong or incomplete: `steady` with the same clients had 207 ms, though under a profiler.
 The second, BBR pacing on idle connections, was wrong: `ss -ti` showed pacing rates above 100 Gbit/s on every connection. In all these
 runs the generator's threads were 75% busy on average, so its own backlog is the likeliest cause. That is not confirmed.
+
+Commit 1feb47d, with the cheaper generator and the later listening, did not remove it. One run on 32 vCPUs at 100,000 requests/s, with 2.3% steal
+time, had no failure, a generator at 4.3 cores, and a recall p99 of 139 ms. By second, with the handoff at 3 s, the kill at 7 s, and the ports open at 15 s:
+
+```
+81 49 33 21 2 4 4 57 12 4 7 18 6 14 45 109 77 72 174 36 2 246 251 178 32 47
+```

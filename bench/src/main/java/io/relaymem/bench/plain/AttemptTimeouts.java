@@ -30,8 +30,14 @@ final class AttemptTimeouts {
         return attempt;
     }
 
-    private void expireAttempts() {
-        while (!attempts.isEmpty() && computeRemainingNanos() <= 0) {
+    /** Lets the loop read first. A reply that waits behind other clients' work would otherwise cause a retry. */
+    private void scheduleExpiry() {
+        long cutoffNanos = System.nanoTime();
+        var _ = loop.schedule(() -> expireAttempts(cutoffNanos), 1, TimeUnit.NANOSECONDS);
+    }
+
+    private void expireAttempts(long cutoffNanos) {
+        while (!attempts.isEmpty() && getFirstDeadlineNanos() - cutoffNanos <= 0) {
             Attempt attempt = attempts.remove();
             if (attempt.tryFinish()) {
                 attempt.call.failUnanswered("no reply within " + TIMEOUT_MS + " ms");
@@ -43,11 +49,12 @@ final class AttemptTimeouts {
     private void scheduleTimer() {
         timerScheduled = !attempts.isEmpty();
         if (timerScheduled) {
-            var _ = loop.schedule(this::expireAttempts, computeRemainingNanos(), TimeUnit.NANOSECONDS);
+            var _ = loop.schedule(
+                    this::scheduleExpiry, getFirstDeadlineNanos() - System.nanoTime(), TimeUnit.NANOSECONDS);
         }
     }
 
-    private long computeRemainingNanos() {
-        return attempts.element().startNanos + TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MS) - System.nanoTime();
+    private long getFirstDeadlineNanos() {
+        return attempts.element().startNanos + TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MS);
     }
 }

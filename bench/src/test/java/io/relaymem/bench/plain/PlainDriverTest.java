@@ -3,6 +3,7 @@ package io.relaymem.bench.plain;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -107,6 +108,27 @@ class PlainDriverTest {
         assertThat(Polling.pollUntil(Duration.ofSeconds(30), () -> commands.size() > 1))
                 .isTrue();
         assertThat(commands.get(1).replace(id, "m")).isEqualTo(COMMAND);
+    }
+
+    @Test
+    void busyLoopDoesNotTimeOutAnAnsweredRequest() throws IOException {
+        startServer(WRITE_REPLY);
+        Driver driver = connectClients(1);
+        CompletableFuture<String> outcome = new CompletableFuture<>();
+
+        // The second submission and the first one's timer become due together, so the loop reads nothing between them.
+        loops.execute(() -> {
+            var _ = loops.schedule(() -> submitAndBlock(driver, outcome), 1, TimeUnit.NANOSECONDS);
+            submitAndBlock(driver, new CompletableFuture<>());
+        });
+
+        assertThat(outcome.orTimeout(30, TimeUnit.SECONDS).join()).isEqualTo("index 7");
+        assertThat(commands).containsExactly("PING", COMMAND, COMMAND);
+    }
+
+    private static void submitAndBlock(Driver driver, CompletableFuture<String> outcome) {
+        driver.submit(WRITE, new OutcomeRecorder(outcome));
+        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
     }
 
     private Driver connectClients(int clientCount) {
