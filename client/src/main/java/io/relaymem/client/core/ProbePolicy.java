@@ -21,6 +21,7 @@ final class ProbePolicy {
     private static final int MEDIAN_STEP_DIVISOR = 128;
 
     private final List<Node> nodes;
+    private final ProbeBackoff backoff;
     private final MovingMedian probeLatency = new MovingMedian(0, MEDIAN_STEP_DIVISOR);
     private final MovingMedian leaderRecallLatency = new MovingMedian(0, MEDIAN_STEP_DIVISOR);
 
@@ -36,6 +37,7 @@ final class ProbePolicy {
 
     ProbePolicy(List<Node> nodes, long nowNanos) {
         this.nodes = nodes;
+        backoff = new ProbeBackoff(nowNanos);
         leaderAvoidanceEndNanos = nowNanos;
         wideningEndNanos = nowNanos;
     }
@@ -71,6 +73,14 @@ final class ProbePolicy {
         return majorityReachable;
     }
 
+    boolean isSuspended(long nowNanos) {
+        return backoff.isSuspended(nowNanos);
+    }
+
+    void recordConfirmation(boolean confirmed, long nowNanos) {
+        backoff.recordResult(confirmed, isNetworkSlow(), nowNanos);
+    }
+
     private boolean isNetworkSlow() {
         return roundTripNanos >= SLOW_NETWORK_NANOS;
     }
@@ -93,6 +103,7 @@ final class ProbePolicy {
     Node selectLeader(Call call, long nowNanos) {
         boolean preferred = call.path == RecallPath.CONFIRMED
                 && isNetworkSlow()
+                && !isSuspended(nowNanos)
                 && call.lastNode == null
                 && nowNanos - leaderAvoidanceEndNanos >= 0
                 && leaderRecallLatency.getValue() - probeLatency.getValue() < MAX_LEADER_DELAY_NANOS

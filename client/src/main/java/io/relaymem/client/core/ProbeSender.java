@@ -32,7 +32,9 @@ final class ProbeSender {
         if (!call.path.usesProbes()) {
             return new Attempt(call, nowNanos);
         }
-        if (!policy.isMajorityReachable() || !node.getReporter().isUsable()) {
+        if (!policy.isMajorityReachable()
+                || policy.isSuspended(nowNanos)
+                || !node.getReporter().isUsable()) {
             call.path = RecallPath.BARRIER;
             return new Attempt(call, nowNanos);
         }

@@ -73,6 +73,7 @@ final class RecallConfirmer {
             return true;
         }
         if (round.confirmsResult(reply, attempt.namespaceIndex(), quorum)) {
+            policy.recordConfirmation(/* confirmed= */ true, core.getNowNanos());
             deliverResult(attempt, reply);
             return true;
         }
@@ -83,6 +84,7 @@ final class RecallConfirmer {
             policy.recordContextConflict(core.getNowNanos());
         }
         if (!reply.getReportHeader().provisional()) {
+            policy.recordConfirmation(/* confirmed= */ false, core.getNowNanos());
             boolean repeatsOnLeader = attempt.call().path == RecallPath.CONFIRMED && policy.findUsableLeader() != null;
             core.repeatRecall(attempt.call(), node, repeatsOnLeader ? RecallPath.REPEATED : RecallPath.BARRIER);
         }
