@@ -16,8 +16,8 @@ final class ProbePolicy {
     /** One recall in this many ignores the preference for the leader, so that its successor has compiled code. */
     private static final int FOLLOWER_RECALL_PERIOD = 4;
 
-    private static final long LEADER_AVOIDANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long WIDENING_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long LEADER_EXCLUSION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long PROBE_ALL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MEDIAN_STEP_DIVISOR = 128;
 
     private final List<Node> nodes;
@@ -31,15 +31,15 @@ final class ProbePolicy {
     private int majority;
     private boolean majorityReachable;
     private long roundTripNanos;
-    private long leaderAvoidanceEndNanos;
-    private long wideningEndNanos;
+    private long leaderExclusionEndNanos;
+    private long probeAllEndNanos;
     private int recallCount;
 
     ProbePolicy(List<Node> nodes, long nowNanos) {
         this.nodes = nodes;
         backoff = new ProbeBackoff(nowNanos);
-        leaderAvoidanceEndNanos = nowNanos;
-        wideningEndNanos = nowNanos;
+        leaderExclusionEndNanos = nowNanos;
+        probeAllEndNanos = nowNanos;
     }
 
     /** Recomputes whether a majority reports, and the round trip to the nearest one. Addresses of one node count once. */
@@ -105,7 +105,7 @@ final class ProbePolicy {
                 && isNetworkSlow()
                 && !isSuspended(nowNanos)
                 && call.lastNode == null
-                && nowNanos - leaderAvoidanceEndNanos >= 0
+                && nowNanos - leaderExclusionEndNanos >= 0
                 && leaderRecallLatency.getValue() - probeLatency.getValue() < MAX_LEADER_DELAY_NANOS
                 && ++recallCount % FOLLOWER_RECALL_PERIOD != 0;
         return majorityReachable && (preferred || call.path == RecallPath.REPEATED) ? findUsableLeader() : null;
@@ -113,28 +113,28 @@ final class ProbePolicy {
 
     /**
      * Adds the nodes to probe to {@code targets}: on a fast network the leader, the nodes that get a packet anyway, and
-     * the fastest others up to a majority. {@code soleServer} serves all recalls of the round, and reports with them.
+     * the fastest others up to a majority. {@code recallNode} serves all recalls of the round, and reports with them.
      */
-    void selectTargets(List<Node> targets, @Nullable Node soleServer, long timeoutNanos, long nowNanos) {
-        boolean probesAll = isNetworkSlow() || wideningEndNanos - nowNanos > 0;
-        int timelyCount = soleServer == null ? 0 : 1;
+    void selectTargets(List<Node> targets, @Nullable Node recallNode, long timeoutNanos, long nowNanos) {
+        boolean probesAll = isNetworkSlow() || probeAllEndNanos - nowNanos > 0;
+        int timelyCount = recallNode == null ? 0 : 1;
         for (Node node : nodes) {
-            if (isCandidate(node, soleServer) && (probesAll || node.hasOutput() || node.equals(leader))) {
+            if (isCandidate(node, recallNode) && (probesAll || node.hasOutput() || node.equals(leader))) {
                 targets.add(node);
                 timelyCount += node.getReporter().getLastLatencyNanos() < timeoutNanos ? 1 : 0;
             }
         }
         for (; timelyCount < majority; timelyCount++) {
-            addFastestCandidate(targets, soleServer);
+            addFastestCandidate(targets, recallNode);
         }
     }
 
-    private void addFastestCandidate(List<Node> targets, @Nullable Node soleServer) {
+    private void addFastestCandidate(List<Node> targets, @Nullable Node recallNode) {
         Node fastest = null;
         long lowestNanos = Long.MAX_VALUE;
         for (Node node : nodes) {
             long latencyNanos = node.getReporter().getLastLatencyNanos();
-            if (latencyNanos < lowestNanos && isCandidate(node, soleServer) && !targets.contains(node)) {
+            if (latencyNanos < lowestNanos && isCandidate(node, recallNode) && !targets.contains(node)) {
                 fastest = node;
                 lowestNanos = latencyNanos;
             }
@@ -144,8 +144,8 @@ final class ProbePolicy {
         }
     }
 
-    private static boolean isCandidate(Node node, @Nullable Node soleServer) {
-        return node.getReporter().isUsable() && !node.equals(soleServer);
+    private static boolean isCandidate(Node node, @Nullable Node recallNode) {
+        return node.getReporter().isUsable() && !node.equals(recallNode);
     }
 
     void recordReport(Node node, ReportHeader header, long latencyNanos) {
@@ -169,13 +169,13 @@ final class ProbePolicy {
     /** A paused leader must not attract recalls until it counts as silent. */
     void recordOverdueRecall(Node node, long nowNanos) {
         if (node.equals(leader)) {
-            leaderAvoidanceEndNanos = nowNanos + LEADER_AVOIDANCE_NANOS;
+            leaderExclusionEndNanos = nowNanos + LEADER_EXCLUSION_NANOS;
         }
     }
 
     /** Some node is in another epoch, perhaps the presumed leader, so a bare majority of reports may not suffice. */
     void recordContextConflict(long nowNanos) {
-        wideningEndNanos = nowNanos + WIDENING_NANOS;
-        leaderAvoidanceEndNanos = nowNanos + LEADER_AVOIDANCE_NANOS;
+        probeAllEndNanos = nowNanos + PROBE_ALL_NANOS;
+        leaderExclusionEndNanos = nowNanos + LEADER_EXCLUSION_NANOS;
     }
 }

@@ -19,7 +19,7 @@ final class ProbeSender {
     private @Nullable ProbeRound openRound;
 
     /** The node that serves all recalls of {@link #openRound}; null if several do. */
-    private @Nullable Node soleServer;
+    private @Nullable Node recallNode;
 
     ProbeSender(List<Node> nodes, ProbePolicy policy, HedgePolicy hedgePolicy) {
         this.nodes = nodes;
@@ -43,9 +43,9 @@ final class ProbeSender {
         }
         if (openRound == null) {
             openRound = new ProbeRound(nowNanos, policy.getMode());
-            soleServer = node;
-        } else if (soleServer != null && !soleServer.equals(node)) {
-            soleServer = null;
+            recallNode = node;
+        } else if (recallNode != null && !recallNode.equals(node)) {
+            recallNode = null;
         }
         return new Attempt(call, nowNanos, openRound, namespaces.addName(call.request.namespace(), call.namespaceHash));
     }
@@ -54,7 +54,7 @@ final class ProbeSender {
         ProbeRound round = openRound;
         if (round != null) {
             openRound = null;
-            policy.selectTargets(round.pendingNodes, soleServer, hedgePolicy.getDelayNanos(), nowNanos);
+            policy.selectTargets(round.pendingNodes, recallNode, hedgePolicy.getDelayNanos(), nowNanos);
             sendRound(round, namespaces.getNames());
             namespaces.clear();
             sentRounds.addLast(round);
