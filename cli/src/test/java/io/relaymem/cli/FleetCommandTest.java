@@ -114,7 +114,7 @@ class FleetCommandTest {
                 .isNotEqualTo(oldLeader.formatHttpAddress());
         waitForRedirect(seed, namespace, newLeader);
         assertThat(ProgramResult.runRedisCli(getCluster(2).getNode(1), "CLUSTER", "NODES"))
-                .anyMatch(line -> line.contains(":" + oldLeader.respPort() + "@") && line.contains(" slave "));
+                .anyMatch(line -> line.contains(":" + oldLeader.respPort() + "@") && line.contains(" slave,fail "));
         assertThat(getStatusColumn("tolerated_failures").get(1)).isEqualTo("0");
     }
 
