@@ -4,7 +4,7 @@ set -euo pipefail
 
 SCRIPT_DIRECTORY=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
 readonly SCRIPT_DIRECTORY
-readonly DURATION_SECONDS=5 JVM_WARMUP_SECONDS=12 NATIVE_WARMUP_SECONDS=4
+readonly DURATION_SECONDS=5 JVM_WARMUP_SECONDS=12 NATIVE_WARMUP_SECONDS=4 RUN_TIMEOUT_SECONDS=150
 
 # The configurations that run each workload unchanged, in the notation of compare.sh.
 declare -rA CANDIDATES=(
@@ -35,7 +35,8 @@ run_system() {
   local system=$1 workload=$2 definition=$2 warmup_seconds=$NATIVE_WARMUP_SECONDS
   [[ $system != @(relaymem|sofajraft) ]] || warmup_seconds=$JVM_WARMUP_SECONDS
   [[ $workload != many-clients-by-id ]] || definition=$SCRIPT_DIRECTORY/../bench/workloads/$workload.json
-  "$SCRIPT_DIRECTORY/compare.sh" --systems "$system" --workloads "$definition" --loads saturate --repeats 1 -- \
+  timeout "$RUN_TIMEOUT_SECONDS" "$SCRIPT_DIRECTORY/compare.sh" \
+    --systems "$system" --workloads "$definition" --loads saturate --repeats 1 -- \
     --set "duration_seconds=$DURATION_SECONDS" --set "warmup_seconds=$warmup_seconds" "${@:3}" |
     jq --compact-output --arg system "$system" --arg workload "$workload" '{$system, $workload} + .' >>"$reports_file"
 }
