@@ -13,6 +13,7 @@ import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.simulator.event.EventQueue;
 import io.relaymem.simulator.network.NetworkFaults;
 import io.relaymem.simulator.script.Script;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -52,6 +53,24 @@ class FailoverTest {
 
         assertThat(median.gapMs).isLessThanOrEqualTo(maxGapMs);
         assertThat(median.electionCount).isEqualTo(1);
+    }
+
+    @Test
+    void candidateThatNoticesTheKillBeforeItsVotersAsksAgainSoon() {
+        Failover median = measureMedian(200, 500, script -> {
+            script.getNode(LEADER_ID).crashProcess(CrashKind.PROCESS);
+            script.runFor(MILLISECOND);
+            List<SimulatedNode> followers = script.getCluster().getNodes().stream()
+                    .filter(SimulatedNode::isRunning)
+                    .sorted(Comparator.comparing(node -> node.getState().getEnd()))
+                    .toList();
+            for (SimulatedNode follower : followers.reversed()) {
+                follower.callReplica(replica -> replica.onPeerDisconnected(LEADER_ID));
+                script.runFor(6 * MILLISECOND);
+            }
+        });
+
+        assertThat(median.gapMs).isLessThanOrEqualTo(30);
     }
 
     @Test

@@ -20,6 +20,9 @@ public final class Election {
 
     private static final int MAX_BACKOFF_SHIFT = 3;
 
+    /** The first pre-votes after a leader's failure can reach peers that have not noticed it yet. */
+    private static final int FAST_RETRY_COUNT = 6;
+
     private final ReplicaState state;
     private final ReplicaContext context;
     private final Timeouts timeouts;
@@ -49,6 +52,7 @@ public final class Election {
     /** That time is given once, or a node that never receives the replies would postpone all campaigns for ever. */
     private boolean hasAwaitedCandidate;
 
+    private int remainingFastRetryCount;
     private long preVoteId;
     private @Nullable Quorum preVotes;
 
@@ -78,6 +82,7 @@ public final class Election {
         int leaderId = state.getLayer(layer).getLeaderId();
         supportNode(leaderId, rules.getSupportNanos(failureDetector.getTimeoutNanos()));
         campaignNanos = supportEndNanos + computeSuccessionDelayNanos(leaderId);
+        remainingFastRetryCount = FAST_RETRY_COUNT;
     }
 
     /** Reacts to the loss of the leader's connection. */
@@ -125,7 +130,7 @@ public final class Election {
                     campaignNanos, nowNanos + rules.getCampaignDelayNanos() + timeouts.heartbeatNanos() + jitterNanos);
         } else if (nowNanos - campaignNanos >= 0) {
             drawJitter();
-            campaignNanos = nowNanos + timeouts.heartbeatNanos() + jitterNanos + 2 * stepDuration.getRoundTripNanos();
+            campaignNanos = nowNanos + takeRetryDelayNanos();
             if (!round.isProgressing(nowNanos)) {
                 startPreVote();
             }
@@ -257,13 +262,25 @@ public final class Election {
         campaignNanos = supportEndNanos + rules.getCampaignDelayNanos() + jitterNanos;
         preVotes = null;
         hasAwaitedCandidate = false;
+        remainingFastRetryCount = 0;
+    }
+
+    private long takeRetryDelayNanos() {
+        if (remainingFastRetryCount > 0) {
+            remainingFastRetryCount--;
+            return context.getNodeCount() * getCampaignSpacingNanos();
+        }
+        return timeouts.heartbeatNanos() + jitterNanos + 2 * stepDuration.getRoundTripNanos();
+    }
+
+    private long getCampaignSpacingNanos() {
+        return timeouts.heartbeatNanos() / 60 + stepDuration.getRoundTripNanos();
     }
 
     /** The nodes campaign in the order of their ids after {@code leaderId}, so that they do not split the vote. */
     private long computeSuccessionDelayNanos(int leaderId) {
         int rank = Math.floorMod(context.getNodeId() - leaderId, context.getNodeCount());
-        return rules.getCampaignDelayNanos()
-                + rank * (timeouts.heartbeatNanos() / 60 + stepDuration.getRoundTripNanos());
+        return rules.getCampaignDelayNanos() + rank * getCampaignSpacingNanos();
     }
 
     private void drawJitter() {
