@@ -164,7 +164,7 @@ class HttpProtocolTest extends SingleNodeTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"200, http://127.0.0.1:1/health?a=b", "200, HTTP://localhost", "403, http://rebound.test/health"})
+    @CsvSource({"200, http://127.0.0.1:1/metrics?a=b", "200, HTTP://localhost", "403, http://rebound.test/metrics"})
     void acceptsAUrlAsTheTarget(int expectedStatus, String target) throws IOException {
         assertThat(client.getPath(target).status()).isEqualTo(expectedStatus);
     }
