@@ -43,6 +43,13 @@ A leader that pauses for 50, 100, 200, 400 and twice 700 ms was deposed before, 
 The protocol needed only 11 ms of the 53 to 133 ms that real clients see after a kill. The rest is outside the simulator: the kernel's
 teardown of the process, cold code, and the clients' rerouting.
 
+## Two faults of this design
+
+- **Dead peers kept the round trip low**, if they were the nearest, and no election finished. A review found it; bcb0c4d drops them.
+- **Campaigns 1 ms apart outran the news.** On overloaded nodes, the write gap after a kill was 161 and 208 ms beside the release's 126.
+  A candidate that notices the closed connection before its voters is refused, and waited 60 to 160 ms. The simulator showed 102 ms for
+  that order, and 25 ms since a7626ed repeats the first six pre-votes after one turn of all nodes. That it caused those two gaps is not proven.
+
 ## Rejected
 
 - **Asking for votes during the candidate's own fsync** saves one fsync, under 1 ms on the disks measured, and removes a rule that

@@ -35,6 +35,24 @@ stay despite their CPU, which is a third of a core over five machines: with two,
 took the barrier. The nodes used 27.2 µs a request and the generator 2.0 cores, against 33.2 µs and 1.9 cores without probes in a run with 3% steal time. At 3,500/s on loopback
 the nodes used 307 µs (de32db7), above the goal of 250, although the client sends only the two probes that a majority needs.
 
+### Repeats near saturation
+
+A loaded node answers a probe milliseconds after another has executed the recall, and a hot namespace is written in between. Each
+repeat goes to the leader, whose queue then causes more repeats. At saturation, 1feb47d repeated 18 to 21% of the recalls.
+
+A shortened `main-job`, one run each, on 32 vCPUs with 7 to 11% steal time, so that no build met the limits:
+
+| Offered | Build | Served | Recall p50, p99, ms | Nodes' µs per request |
+|---|---|---|---|---|
+| 700,000/s | f513f7e | All | 8.8, 55 | 20.7 |
+| | 14be053, always probing | 681,671/s | 227, 1,180 | 24.5 |
+| 650,000/s, another host | f513f7e | All | 6.2, 57 | 22.1 |
+| | 3dd762a | All | 9.1, 213 | 25.2 |
+
+Since 3dd762a, a client whose last 2,048 results had over 3% failures uses the barrier for 0.5 s; in that run, 95% of the recalls did.
+The limit on a slow network, 15%, is a guess. Not built: sending only hot namespaces through the barrier, and repeating with the
+reported index on any node, which would spare the leader.
+
 ### The generator's cost
 
 `steady --saturate` on 7e79e71 reached 983,455 requests/s in one run, with 7% of the recalls repeated. The generator was the limit: 6.0 cores, or 6.1 µs a request.
