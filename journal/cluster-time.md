@@ -77,6 +77,32 @@ with a wrong wall clock on the faulty node, where it does not apply.
 The mutation `unverified_in_namespace_barrier` also survived. Its scenario freezes a leader, which then appended a wall offset,
 and that entry blocked the recall without the rule. The scenario now withholds the clock reports from that leader.
 
+## A frozen leader
+
+`PerturbedScenariosTest` seed 755 froze a leader and its uptime for 15 s, while no election could start. It resumed and stamped a
+write 15 s behind. Every age was measured in uptime, so its samples still seemed recent. Only its wall clock showed the gap, and
+locally a freeze cannot be told from a forward step.
+
+| Option | Result |
+|---|---|
+| Stamp with the wall clock | Rejected on paper: one stepped clock would end TTLs. |
+| Discard the samples at a step | Insufficient: reports queued during the freeze seem to have no delay (mutation `reports_queued_during_freeze_count`). |
+| A round trip before each batch | Rejected on paper: it also covers a frozen wall clock, but adds a round trip to every write. |
+| Reports echo the receiver's wall clock minus uptime, and count only while that has grown by at most 500 ms | Chosen. It adds 8 bytes to a report, and one round trip after a forward step on the leader. |
+
+## Three more ways to trust one wrong anchor
+
+A review of 37e3929 found these with three nodes, of which one has rebooted, one has an uptime 100 s ahead, and the reports of the
+third are late. Each is a scenario in `ClockTest`, in which a TTL of 60 s ended within seconds.
+
+| Cause | Fix |
+|---|---|
+| The wall clock was ahead with the uptime. The median of two offsets falls back to the current offset, so the leader confirmed itself. | Count confirming nodes. One without an anchor counts only if its own wall clock agrees. |
+| A rebooted leader adopted the first anchor without waiting. Its copy then completed a majority of anchors. | It waits like a follower, unless a majority confirms the time. |
+| The deadline of that wait kept running without a majority, so after a pause the first anchor was adopted at once. | The wait restarts. |
+
+If the correct anchor stays unreachable for the whole wait, the wrong one still wins: that state equals a step of all wall clocks.
+
 ## A day ahead for 11 minutes
 
 Three nodes with `--max-memory 1m` were created a day ahead, and took 3,100 writes from a client that was also ahead. After the
@@ -89,7 +115,7 @@ correction, and again after a restart, a start without witnesses, and a restore:
 ## Cost
 
 Counted, not measured. Nothing for each memory; one read of the offset and an addition for each write and recall. Each poll of the replica reads
-two more clocks, a leader's three. The median is computed when a report arrives instead of for each batch of writes. A report is 32 bytes larger.
+two more clocks, a leader's five. The median is computed when a report arrives instead of for each batch of writes. A report is 40 bytes larger.
 
 ## What remains
 

@@ -18,7 +18,7 @@
 
 - name: step_waits_for_next_report
   rule: A node reports a step of its wall clock at once
-  test: scenario.ClockTest#shortStepOfAMajorityChangesNoExpiryTime(long)
+  test: scenario.ClockTest#stepOfTheLeadersWallClockDelaysWritesByOneRoundTrip
   edits:
     - in: consensus.state.PeerTable
       from: "|| clock.hasUnreportedStep()"
@@ -109,7 +109,7 @@
   test: scenario.ClockTest#reportsThatEchoTheTimeBeforeAJumpDoNotConfirmIt(long)
   edits:
     - in: consensus.time.ClusterClock
-      from: "samples.getMajorityUptimeMs() + peerClocks.getAgeLimitMs()"
+      from: "confirming.getMajorityValue(ClockSample::receivedUptimeMs) + peerClocks.getAgeLimitMs()"
       to: "Long.MAX_VALUE"
 
 - name: own_monotonic_clock_as_time
@@ -173,5 +173,53 @@
   test: scenario.ClockTest#rebootedNodesDoNotConfirmTheWrongTimeOfANewLeader
   edits:
     - in: consensus.time.ClusterClock
-      from: "if (isConfirmed)"
-      to: "if (true)"
+      from: "samples.selectConfirmingSamples(timeMs + wallOffsetMs)"
+      to: "samples"
+
+- name: synchronized_across_freeze
+  rule: A possible freeze of the uptime ends the synchronization
+  test: scenario.ClockTest#resumedLeaderWaitsForNewReportsBeforeItStampsAWrite(long,boolean)
+  edits:
+    - in: consensus.time.ClusterClock
+      from: "&& readBootTimeMs() <= maxBootTimeMs"
+      to: ""
+
+- name: step_is_echoed_late
+  rule: A node answers a peer's new boot time at once
+  test: scenario.ClockTest#stepOfTheLeadersWallClockDelaysWritesByOneRoundTrip
+  edits:
+    - in: consensus.state.PeerTable
+      from: "|| clock.isEchoDue()"
+      to: ""
+
+- name: own_wall_clock_confirms_the_time
+  rule: Each node without an anchor confirms a cluster time by its own wall clock
+  test: scenario.ClockTest#leadersOwnWallClockDoesNotConfirmItsWrongTime
+  edits:
+    - in: consensus.time.ClusterClock
+      from: "samples.selectConfirmingSamples(timeMs + wallOffsetMs)"
+      to: "isStep(measuredWallOffsetMs, wallOffsetMs) ? samples.selectConfirmingSamples(timeMs + wallOffsetMs) : samples"
+
+- name: leader_adopts_first_anchor
+  rule: A rebooted leader waits for further anchors unless a majority confirms the time
+  test: scenario.ClockTest#rebootedLeaderDoesNotAdoptTheFirstAnchorThatArrives
+  edits:
+    - in: consensus.time.ClusterClock
+      from: "(isWriteAuthority && confirming.hasMajority())"
+      to: "isWriteAuthority"
+
+- name: adoption_deadline_without_majority
+  rule: The wait for further anchors restarts when the majority returns
+  test: scenario.ClockTest#waitForFurtherAnchorsRestartsAfterAPause
+  edits:
+    - in: consensus.time.ClusterClock
+      from: "if (!samples.hasMajority()) { adoptionDeadlineMs = NO_DEADLINE;"
+      to: "if (!samples.hasMajority()) {"
+
+- name: reports_queued_during_freeze_count
+  rule: After a possible freeze, only a report that echoes the new boot time counts
+  test: scenario.ClockTest#resumedLeaderWaitsForNewReportsBeforeItStampsAWrite(long,boolean)
+  edits:
+    - in: consensus.time.PeerClocks
+      from: "reading.receiverBootTimeMs()"
+      to: "context.ports().clock().getWallClockMs() - uptimeMs"

@@ -47,7 +47,7 @@ record MessageReader(ByteBuffer input) {
     }
 
     ClockReading getClockReading() {
-        return new ClockReading(getLong(), getLong(), getLong(), getLong(), getLong());
+        return new ClockReading(getLong(), getLong(), getLong(), getLong(), getLong(), getLong());
     }
 
     Position getPosition() {

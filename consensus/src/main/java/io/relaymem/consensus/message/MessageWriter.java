@@ -35,7 +35,8 @@ record MessageWriter(ByteBuffer output) {
                 .putLong(reading.clusterTimeMs())
                 .putLong(reading.wallClockMs())
                 .putLong(reading.receiverIncarnation())
-                .putLong(reading.receiverUptimeMs());
+                .putLong(reading.receiverUptimeMs())
+                .putLong(reading.receiverBootTimeMs());
     }
 
     MessageWriter putPosition(Position position) {

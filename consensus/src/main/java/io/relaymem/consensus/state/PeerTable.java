@@ -53,6 +53,7 @@ public final class PeerTable {
         Message.PeerReport last = peers[context.getNodeId()].report;
         if (nowNanos - nextReportNanos >= 0
                 || clock.hasUnreportedStep()
+                || clock.isEchoDue()
                 || last.legacyStatus() != state.getStatus(Layer.LEGACY)
                 || last.raftStatus() != state.getStatus(Layer.RAFT)
                 || last.logFull() != state.getLogPressure().isFull()

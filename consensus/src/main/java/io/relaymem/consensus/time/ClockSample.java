@@ -2,8 +2,18 @@ package io.relaymem.consensus.time;
 
 import io.relaymem.consensus.message.ClockReading;
 
-/** A node's reading, which was sent at most {@code maxDelayMs} before the local uptime {@code receivedUptimeMs}. */
-record ClockSample(int nodeId, long incarnation, ClockReading reading, long receivedUptimeMs, long maxDelayMs) {
+/**
+ * A node's reading, which was sent at most {@code maxDelayMs} before the local uptime {@code receivedUptimeMs}.
+ *
+ * @param localBootTimeMs a {@link ClockReading#getBootTimeMs} of this node from before the reading was taken
+ */
+record ClockSample(
+        int nodeId,
+        long incarnation,
+        ClockReading reading,
+        long receivedUptimeMs,
+        long maxDelayMs,
+        long localBootTimeMs) {
     /** Each bound is a sum of clock values that were truncated to milliseconds. */
     private static final long ROUNDING_ERROR_MS = 2;
 

@@ -48,7 +48,11 @@ public final class ClusterClock {
     /** The uptime at which the samples behind the estimates are too old. */
     private long synchronizedUntilMs = Long.MIN_VALUE;
 
+    /** The boot time above which those samples may precede a freeze of the uptime. */
+    private long maxBootTimeMs = Long.MIN_VALUE;
+
     private long reportedBootTimeMs;
+    private boolean isEchoDue;
     private boolean hasNewSample;
     private boolean wasWriteAuthority;
 
@@ -66,17 +70,24 @@ public final class ClusterClock {
     /** Returns the reading for a report to {@code receiverId}, which may be this node. */
     public ClockReading createReading(int receiverId) {
         ClockReading reading = readClocks(receiverId);
-        reportedBootTimeMs = reading.wallClockMs() - reading.uptimeMs();
+        reportedBootTimeMs = reading.getBootTimeMs();
+        isEchoDue = false;
         return reading;
     }
 
     /** Returns whether this node's wall clock was stepped since its last report, so that a new one is due. */
     public boolean hasUnreportedStep() {
-        return isStep(clock.getWallClockMs() - clock.getUptimeMs(), reportedBootTimeMs);
+        return isStep(readBootTimeMs(), reportedBootTimeMs);
+    }
+
+    /** Returns whether a peer needs a report that echoes its new boot time. */
+    public boolean isEchoDue() {
+        return isEchoDue;
     }
 
     public void onReading(int nodeId, long incarnation, ClockReading reading) {
         if (nodeId != context.getNodeId()) {
+            isEchoDue |= peerClocks.getBootTimeGainMs(nodeId, reading) > STEP_THRESHOLD_MS;
             peerClocks.addReading(nodeId, incarnation, reading, clock.getUptimeMs());
         }
         hasNewSample = true;
@@ -92,6 +103,7 @@ public final class ClusterClock {
         ClockReading own = readClocks(context.getNodeId());
         SampleSet samples = peerClocks.collectRecentSamples(own);
         if (!samples.hasMajority()) {
+            adoptionDeadlineMs = NO_DEADLINE;
             return;
         }
         long timeMs = own.hasClusterTime()
@@ -117,10 +129,12 @@ public final class ClusterClock {
         long wallClockMs = samples.estimateWallClock(timeMs + wallOffsetMs).clampTime(own.wallClockMs());
         wallClockCorrectionMs = wallClockMs - own.wallClockMs();
         measuredWallOffsetMs = samples.estimateWallOffset(timeMs, wallOffsetMs).clampTime(wallOffsetMs);
-        // A rebooted node has no anchor with which to contradict this one, so only its wall clock can confirm it.
-        boolean isConfirmed = samples.hasAnchoredMajority() || !isStep(measuredWallOffsetMs, wallOffsetMs);
-        if (isConfirmed) {
-            synchronizedUntilMs = samples.getMajorityUptimeMs() + peerClocks.getAgeLimitMs();
+        SampleSet confirming = samples.selectConfirmingSamples(timeMs + wallOffsetMs);
+        if (confirming.hasMajority()) {
+            synchronizedUntilMs =
+                    confirming.getMajorityValue(ClockSample::receivedUptimeMs) + peerClocks.getAgeLimitMs();
+            maxBootTimeMs =
+                    confirming.getMajorityValue(ClockSample::localBootTimeMs) + PeerClocks.MAX_BOOT_TIME_GAIN_MS;
         }
         if (timeMs == own.clusterTimeMs()) {
             correctDriftWithinMedian(own, samples);
@@ -129,7 +143,7 @@ public final class ClusterClock {
 
     /** Returns whether recent samples of a majority confirm this node's cluster time. */
     public boolean isSynchronized() {
-        return clock.getUptimeMs() < synchronizedUntilMs;
+        return clock.getUptimeMs() < synchronizedUntilMs && readBootTimeMs() <= maxBootTimeMs;
     }
 
     /** Returns the timestamp for a new entry. It is 0 before the first synchronization, and stops when that ends. */
@@ -190,14 +204,16 @@ public final class ClusterClock {
         if (!samples.hasAnchor()) {
             return isWriteAuthority ? wallClockTimeMs : ClockReading.NO_TIME;
         }
-        // The first anchor to arrive may be the one of a faulty clock.
-        adoptionDeadlineMs = Math.min(adoptionDeadlineMs, own.uptimeMs() + peerClocks.getDelayLimitMs());
-        if (!isWriteAuthority && !samples.hasAllNodes() && own.uptimeMs() < adoptionDeadlineMs) {
-            return ClockReading.NO_TIME;
-        }
         TimeInterval median = samples.estimateClusterTime(wallClockTimeMs);
         long nearestMs = median.clampTime(wallClockTimeMs);
-        return isStep(nearestMs, wallClockTimeMs) ? median.getMidpointMs() : nearestMs;
+        long timeMs = isStep(nearestMs, wallClockTimeMs) ? median.getMidpointMs() : nearestMs;
+        SampleSet confirming = samples.selectConfirmingSamples(timeMs + stateMachine.getWallOffsetMs());
+        if (samples.hasAllNodes() || (isWriteAuthority && confirming.hasMajority())) {
+            return timeMs;
+        }
+        // The first anchor to arrive may be the one of a faulty clock.
+        adoptionDeadlineMs = Math.min(adoptionDeadlineMs, own.uptimeMs() + peerClocks.getDelayLimitMs());
+        return own.uptimeMs() < adoptionDeadlineMs ? ClockReading.NO_TIME : timeMs;
     }
 
     /**
@@ -225,7 +241,11 @@ public final class ClusterClock {
         return peerClocks.createReading(receiverId, uptimeMs, clusterTimeMs, wallClockMs);
     }
 
-    private static boolean isStep(long firstMs, long secondMs) {
+    private long readBootTimeMs() {
+        return clock.getWallClockMs() - clock.getUptimeMs();
+    }
+
+    static boolean isStep(long firstMs, long secondMs) {
         return Math.abs(firstMs - secondMs) > STEP_THRESHOLD_MS;
     }
 }

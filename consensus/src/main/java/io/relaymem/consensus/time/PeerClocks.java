@@ -8,6 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps each node's latest clock sample. As in NTP, a reading echoes the receiver's uptime, which bounds its delay. */
 final class PeerClocks {
+    /**
+     * If the wall clock has gained more on the uptime, the uptime may have been frozen, so a sample's age is unknown. It exceeds
+     * the gain at which new samples are requested, so that a slow uptime always has some.
+     */
+    static final long MAX_BOOT_TIME_GAIN_MS = 2 * ClusterClock.STEP_THRESHOLD_MS;
+
     private final ReplicaContext context;
     private final long delayLimitMs;
     private final long ageLimitMs;
@@ -29,10 +35,22 @@ final class PeerClocks {
     ClockReading createReading(int receiverId, long uptimeMs, long clusterTimeMs, long wallClockMs) {
         ClockSample echoed = latestSamples[receiverId];
         if (echoed == null) {
-            return new ClockReading(uptimeMs, clusterTimeMs, wallClockMs, 0, 0);
+            return new ClockReading(uptimeMs, clusterTimeMs, wallClockMs, 0, 0, 0);
         }
         long receiverUptimeMs = echoed.reading().uptimeMs() + (uptimeMs - echoed.receivedUptimeMs());
-        return new ClockReading(uptimeMs, clusterTimeMs, wallClockMs, echoed.incarnation(), receiverUptimeMs);
+        return new ClockReading(
+                uptimeMs,
+                clusterTimeMs,
+                wallClockMs,
+                echoed.incarnation(),
+                receiverUptimeMs,
+                echoed.reading().getBootTimeMs());
+    }
+
+    /** Returns by how much the boot time in {@code reading} exceeds the one that is echoed to {@code nodeId}. */
+    long getBootTimeGainMs(int nodeId, ClockReading reading) {
+        ClockSample echoed = latestSamples[nodeId];
+        return echoed == null ? 0 : reading.getBootTimeMs() - echoed.reading().getBootTimeMs();
     }
 
     void addReading(int nodeId, long incarnation, ClockReading reading, long uptimeMs) {
@@ -43,7 +61,8 @@ final class PeerClocks {
             return;
         }
         long maxDelayMs = Math.max(0, uptimeMs - reading.receiverUptimeMs());
-        latestSamples[nodeId] = new ClockSample(nodeId, incarnation, reading, uptimeMs, maxDelayMs);
+        latestSamples[nodeId] =
+                new ClockSample(nodeId, incarnation, reading, uptimeMs, maxDelayMs, reading.receiverBootTimeMs());
         if (reading.receiverIncarnation() == context.incarnation() && maxDelayMs <= delayLimitMs) {
             boundedSamples[nodeId] = latestSamples[nodeId];
         }
@@ -53,9 +72,11 @@ final class PeerClocks {
     SampleSet collectRecentSamples(ClockReading own) {
         long uptimeMs = own.uptimeMs();
         List<ClockSample> samples = new ArrayList<>(boundedSamples.length);
-        samples.add(new ClockSample(context.getNodeId(), context.incarnation(), own, uptimeMs, 0));
+        samples.add(new ClockSample(context.getNodeId(), context.incarnation(), own, uptimeMs, 0, own.getBootTimeMs()));
         for (ClockSample sample : boundedSamples) {
-            if (sample != null && uptimeMs - sample.receivedUptimeMs() < ageLimitMs) {
+            if (sample != null
+                    && uptimeMs - sample.receivedUptimeMs() < ageLimitMs
+                    && own.getBootTimeMs() - sample.localBootTimeMs() <= MAX_BOOT_TIME_GAIN_MS) {
                 samples.add(sample);
             }
         }

@@ -5,6 +5,7 @@ import io.relaymem.consensus.message.ClockReading;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** The recent samples of distinct nodes, and their medians at the local {@code uptimeMs}. */
 record SampleSet(ReplicaConfig config, List<ClockSample> samples, long uptimeMs) {
@@ -24,19 +25,28 @@ record SampleSet(ReplicaConfig config, List<ClockSample> samples, long uptimeMs)
         return samples.stream().anyMatch(sample -> sample.reading().hasClusterTime());
     }
 
-    boolean hasAnchoredMajority() {
-        return samples.stream()
-                        .filter(sample -> sample.reading().hasClusterTime())
-                        .count()
-                >= config.getMajority();
+    /**
+     * Returns the samples that confirm a cluster time from {@link #estimateClusterTime}, given as {@code wallTimeMs}. A node with
+     * an anchor is part of that median. Any other cannot contradict it, and counts only if its own wall clock agrees.
+     */
+    SampleSet selectConfirmingSamples(long wallTimeMs) {
+        List<ClockSample> confirming = new ArrayList<>(samples.size());
+        for (ClockSample sample : samples) {
+            TimeInterval wallClock = sample.extrapolateClock(sample.reading().wallClockMs(), uptimeMs);
+            if (sample.reading().hasClusterTime()
+                    || !ClusterClock.isStep(wallClock.clampTime(wallTimeMs), wallTimeMs)) {
+                confirming.add(sample);
+            }
+        }
+        return new SampleSet(config, confirming, uptimeMs);
     }
 
-    /** Returns the latest uptime since which a majority of the nodes has reported. */
-    long getMajorityUptimeMs() {
-        long[] uptimesMs = new long[samples.size()];
-        Arrays.setAll(uptimesMs, i -> samples.get(i).receivedUptimeMs());
-        Arrays.sort(uptimesMs);
-        return uptimesMs[uptimesMs.length - config.getMajority()];
+    /** Returns the highest value of {@code property} that the samples of a majority of the nodes reach. */
+    long getMajorityValue(ToLongFunction<ClockSample> property) {
+        long[] values = new long[samples.size()];
+        Arrays.setAll(values, i -> property.applyAsLong(samples.get(i)));
+        Arrays.sort(values);
+        return values[values.length - config.getMajority()];
     }
 
     /** Returns the median cluster time of the nodes that have an anchor. */

@@ -335,6 +335,108 @@ class ClockTest extends Scenario {
         assertNewWritesAreCorrect();
     }
 
+    @ParameterizedTest
+    @CsvSource({"700, false", "700, true", "15000, false", "15000, true"})
+    void resumedLeaderWaitsForNewReportsBeforeItStampsAWrite(long freezeMs, boolean receivesOldReports) {
+        script.enterRaftPhase(A);
+        script.runFor(SECOND);
+        MessageFilter reportsToLeader =
+                MessageFilter.ofType(Message.PeerReport.class).to(A);
+        getNode(A).freezeProcess();
+        Interceptor oldReports = holdMessages(reportsToLeader);
+        script.runFor(300 * MILLISECOND);
+        oldReports.stopIntercepting();
+        Interceptor laterReports = holdMessages(reportsToLeader);
+        script.runFor((freezeMs - 300) * MILLISECOND);
+        getNode(A).resumeProcess();
+        if (receivesOldReports) {
+            deliverHeldMessages(oldReports, A);
+        }
+
+        long requestTimeMs = getTrueTimeMs();
+        WriteAttempt write = submitRemember(A, "long", LONG_TTL_MS);
+        exchangeMessages();
+        laterReports.releasePackets();
+        script.waitForAnswer(write);
+        script.runFor(SECOND);
+
+        assertThat(findExpiryMs("long").orElseThrow()).isCloseTo(requestTimeMs + LONG_TTL_MS, within(50L));
+    }
+
+    @Test
+    void stepOfTheLeadersWallClockDelaysWritesByOneRoundTrip() {
+        script.enterRaftPhase(A);
+        script.runFor(SECOND);
+
+        for (int stepCount = 1; stepCount <= 3; stepCount++) {
+            getNode(A).getClock().setWallClockOffsetMs(stepCount * DAY_MS);
+            long requestTimeMs = getTrueTimeMs();
+            assertThat(rememberMemory("long", LONG_TTL_MS)).isCloseTo(requestTimeMs + LONG_TTL_MS, within(20L));
+        }
+    }
+
+    @Test
+    void leadersOwnWallClockDoesNotConfirmItsWrongTime() {
+        Interceptor reports = holdReportsOfTheCorrectAnchor();
+        advanceMonotonicClock(C);
+        getNode(C).getClock().setWallClockOffsetMs(99_900);
+        rebootAndCatchUp(B);
+
+        script.electLeader(C, Layer.RAFT);
+
+        assertMemorySurvivesDelayOf(reports);
+    }
+
+    @Test
+    void rebootedLeaderDoesNotAdoptTheFirstAnchorThatArrives() {
+        Interceptor reports = holdReportsOfTheCorrectAnchor();
+        advanceMonotonicClock(C);
+        rebootAndCatchUp(B);
+
+        script.electLeader(B, Layer.RAFT);
+
+        assertMemorySurvivesDelayOf(reports);
+    }
+
+    @Test
+    void waitForFurtherAnchorsRestartsAfterAPause() {
+        Interceptor reports = holdReportsOfTheCorrectAnchor();
+        advanceMonotonicClock(C);
+        rebootAndCatchUp(B);
+
+        getNode(B).pauseProcess();
+        script.getNetwork().isolateNodes(B);
+        script.runFor(3 * SECOND);
+        getNode(B).resumeProcess();
+        exchangeMessages();
+        script.getNetwork().unblockLinks();
+
+        assertMemorySurvivesDelayOf(reports);
+    }
+
+    /** Starts three nodes that store the memory "minute". The returned interceptor holds the reports of their leader A. */
+    private Interceptor holdReportsOfTheCorrectAnchor() {
+        useThreeNodes();
+        script.enterRaftPhase(A);
+        script.runFor(SECOND);
+        rememberMemory("minute", 60_000);
+        script.replicateLogs();
+        return holdMessages(MessageFilter.ofType(Message.PeerReport.class).from(A));
+    }
+
+    private void rebootAndCatchUp(int nodeId) {
+        getNode(nodeId).restartProcess(CrashKind.REBOOT);
+        waitUntilCurrent(nodeId, Layer.RAFT);
+        exchangeMessages();
+    }
+
+    private void assertMemorySurvivesDelayOf(Interceptor reports) {
+        script.runFor(300 * MILLISECOND);
+        reports.stopIntercepting();
+        waitForLeader();
+        assertThat(findExpiryMs("minute")).isPresent();
+    }
+
     private void useThreeNodes() {
         ClusterSettings defaults = ClusterSettings.DEFAULT;
         useSettings(new ClusterSettings(
@@ -393,16 +495,20 @@ class ClockTest extends Scenario {
         assertThat(findExpiryMs("probe")).isEmpty();
     }
 
-    /** Returns the expiry time that a recall shows for the new memory. */
-    private long rememberMemory(String id, long ttlMs) {
-        WriteAttempt write = script.waitForAnswer(script.getCluster()
+    private WriteAttempt submitRemember(int nodeId, String id, long ttlMs) {
+        return script.getCluster()
                 .submitWrite(
-                        getLeader().getId(),
+                        nodeId,
                         Requests.createWrite(
                                 Script.NAMESPACE,
                                 script.getCluster().generateRequestId(),
                                 Requests.createRemember(id, id, ttlMs)),
-                        false));
+                        false);
+    }
+
+    /** Returns the expiry time that a recall shows for the new memory. */
+    private long rememberMemory(String id, long ttlMs) {
+        WriteAttempt write = script.waitForAnswer(submitRemember(getLeader().getId(), id, ttlMs));
         assertThat(write.getOutcome())
                 .isInstanceOfSatisfying(
                         WriteOutcome.Applied.class,
