@@ -64,6 +64,7 @@ gets that variant, where asking the others after a timeout is cheap.
 | At most one round in 0.4 ms (caaa699) | 1.30, 7.26 | 41.7 | 33.7 |
 | A later commit, with 3% steal time | 1.70, 6.50 | 9.3 | 33.2 |
 | A later commit, with apply threads | 1.20, 21.1 | 23.9 | 38.8 |
+| A round starts as soon as none is in flight; apply threads take every write (1feb47d) | 1.01, 2.04 | 3.9 | 43.0 |
 
 **Spacing rounds on a fast network lost:** it saved 5% of the CPU, and all three runs missed the recall limit. Since 08e7f45 a round starts as soon as none is in
 flight, and the interval limits only the overlap. Since dfde01e a finished round also serves the recalls of earlier ones, which may have asked a stalled peer.

@@ -27,8 +27,11 @@ speed or accuracy.
   that it measured during the run. The first run showed why: 10 ms became 13.1 at p50 and 41 at p99 on the overloaded machine.
   Recalls of f513f7e took 2.61 of those round trips at p50, within the 2.4 to 2.7 of five machines.
 
-Not yet known: the forwarder's accuracy at 35,000 requests/s. At a load average of 34, 2 ms became 6.8, and 1,000 plain clients fell
+Not known at first: the forwarder's accuracy at 35,000 requests/s. At a load average of 34, 2 ms became 6.8, and 1,000 plain clients fell
 seconds behind at 3,500 requests/s while the generator got 0.38 of a core. No answer was wrong.
+
+On 32 vCPUs at that rate, two forwarder CPUs turned 2 ms into 2.42 ms for f513f7e, and into 10.4 ms once barrier rounds overlapped (caaa699).
+Four gave 2.21 ms, with a p99 of 2.70, and are now the rule.
 
 ## Baseline at 10 ms
 
