@@ -103,6 +103,10 @@ class OldDiskTest extends Scenario {
 
         WriteAttempt lateWrite = script.runOnly(A, B, D, E).submitWrite(D);
         assertThat(script.waitForAnswer(lateWrite).isCommitted()).isFalse();
+
+        // The first write can also time out while the rebooted nodes adopt the cluster time.
+        script.runFor(SECOND);
+        assertThat(script.waitForAnswer(script.submitWrite(D)).isCommitted()).isFalse();
     }
 
     @Test
