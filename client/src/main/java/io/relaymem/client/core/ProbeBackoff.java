@@ -15,12 +15,21 @@ final class ProbeBackoff {
     /** On a slow network, the barrier's second round trip costs more than a few repeats. */
     private static final int MAX_SLOW_NETWORK_FAILURE_PERCENT = 15;
 
+    /** An election also fails many results, but ends sooner. On a slow network, the barrier would then double the latency. */
+    private static final long MIN_SLOW_NETWORK_FAILURE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    /** The end of the last window that was within the limit. */
+    private long lastSuccessNanos;
+
     private int resultCount;
     private int failureCount;
+    private long windowStartNanos;
     private long suspensionEndNanos;
 
     ProbeBackoff(long nowNanos) {
         suspensionEndNanos = nowNanos;
+        lastSuccessNanos = nowNanos;
+        windowStartNanos = nowNanos;
     }
 
     void recordResult(boolean confirmed, boolean isNetworkSlow, long nowNanos) {
@@ -30,9 +39,12 @@ final class ProbeBackoff {
         failureCount += confirmed ? 0 : 1;
         if (++resultCount == WINDOW_SIZE) {
             int maxPercent = isNetworkSlow ? MAX_SLOW_NETWORK_FAILURE_PERCENT : MAX_FAILURE_PERCENT;
-            if (100 * failureCount > maxPercent * WINDOW_SIZE) {
+            if (100 * failureCount <= maxPercent * WINDOW_SIZE) {
+                lastSuccessNanos = nowNanos;
+            } else if (!isNetworkSlow || windowStartNanos - lastSuccessNanos >= MIN_SLOW_NETWORK_FAILURE_NANOS) {
                 suspensionEndNanos = nowNanos + SUSPENSION_NANOS;
             }
+            windowStartNanos = nowNanos;
             resultCount = 0;
             failureCount = 0;
         }

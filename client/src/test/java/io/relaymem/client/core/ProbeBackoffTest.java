@@ -7,15 +7,26 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ProbeBackoffTest {
     @ParameterizedTest
-    @CsvSource({"50, false, false", "20, false, true", "20, true, false", "5, true, true"})
-    void suspendsProbesTemporarilyAboveAFailureRate(int failurePeriod, boolean isNetworkSlow, boolean expected) {
+    @CsvSource({
+        "50, false, 5, false",
+        "20, false, 1, true",
+        "20, true, 5, false",
+        "5, true, 4, false",
+        "5, true, 5, true"
+    })
+    void suspendsProbesTemporarilyAboveAFailureRate(
+            int failurePeriod, boolean isNetworkSlow, int windowCount, boolean expected) {
         ProbeBackoff backoff = new ProbeBackoff(0);
 
-        for (int index = 0; index < 3 * ProbeBackoff.WINDOW_SIZE; index++) {
-            backoff.recordResult(index % failurePeriod != 0, isNetworkSlow, 0);
+        long nowNanos = 0;
+        for (int index = 0; index < windowCount * ProbeBackoff.WINDOW_SIZE; index++) {
+            nowNanos += 50_000;
+            backoff.recordResult(index % failurePeriod != 0, isNetworkSlow, nowNanos);
         }
 
-        assertThat(backoff.isSuspended(ProbeBackoff.SUSPENSION_NANOS - 1)).isEqualTo(expected);
-        assertThat(backoff.isSuspended(ProbeBackoff.SUSPENSION_NANOS)).isFalse();
+        assertThat(backoff.isSuspended(nowNanos + ProbeBackoff.SUSPENSION_NANOS - 1))
+                .isEqualTo(expected);
+        assertThat(backoff.isSuspended(nowNanos + ProbeBackoff.SUSPENSION_NANOS))
+                .isFalse();
     }
 }
