@@ -135,7 +135,7 @@ test("the node refuses a form of another origin, and a rebound host name", async
   assert.equal((await formResponse).status(), 403);
 
   const reboundPage = await browser.newPage();
-  const reboundResponse = await reboundPage.goto(`http://rebound.test:${new URL(NODE_URL).port}/health`);
+  const reboundResponse = await reboundPage.goto(`http://rebound.test:${new URL(NODE_URL).port}/v1/status`);
   assert.equal(reboundResponse.status(), 403);
 });
 
