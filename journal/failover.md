@@ -43,6 +43,11 @@ A leader that pauses for 50, 100, 200, 400 and twice 700 ms was deposed before, 
 The protocol needed only 11 ms of the 53 to 133 ms that real clients see after a kill. The rest is outside the simulator: the kernel's
 teardown of the process, cold code, and the clients' rerouting.
 
+## On real processes
+
+A leader whose machine vanishes stops writes for 169 ms instead of 424 ([separate machines](separate-machines.md)). **A killed leader gained nothing:**
+at 35,000 requests/s and 2 ms, the gap was 72, 62 and 82 ms on 7109582, against the release's 63, 64 and 64. That gap has not been broken down yet.
+
 ## Two faults of this design
 
 - **Dead peers kept the round trip low**, if they were the nearest, and no election finished. A review found it; bcb0c4d drops them.

@@ -50,12 +50,18 @@ A shortened `main-job`, one run each, on 32 vCPUs with 7 to 11% steal time, so t
 | | 3dd762a | All | 9.1, 213 | 25.2 |
 
 Since 3dd762a, a client whose last 2,048 results had over 3% failures uses the barrier for 0.5 s; in that run, 95% of the recalls did.
-The limit on a slow network, 15%, is a guess. Not built: sending only hot namespaces through the barrier, and repeating with the
+The limit on a slow network, 15%, is a guess.
+
+**That first form cost the main job its limit at 2 ms.** An election also fails a window of results, and the suspension then sent about 17,000 recalls (0.9%)
+through the barrier: p99 was 4.86 and 5.02 ms on 14caac1, against 3.69 before. Since 7109582, the failures must last 0.4 s on a slow network. Three runs then had
+506 to 1,190 such recalls, and a p99 of 3.84 to 4.02 ms. On loopback at 700,000/s, the suspension lowered p99 from 158 ms (9dd3841) to 12; the release has 5.5 to 8.6.
+
+Not built: sending only hot namespaces through the barrier, and repeating with the
 reported index on any node, which would spare the leader.
 
 ### The generator's cost
 
-`steady --saturate` on 7e79e71 reached 983,455 requests/s in one run, with 7% of the recalls repeated. The generator was the limit: 6.0 cores, or 6.1 µs a request.
+`steady --saturate` on an unmerged variant of d374fd4 reached 983,455 requests/s in one run, with 7% of the recalls repeated. The generator was the limit: 6.0 cores, or 6.1 µs a request.
 Its roofline is 3 µs, and 1.4 million requests/s on seven cores need 5.
 
 | Part | Share of the generator's CPU |
