@@ -4,7 +4,7 @@ package io.relaymem.consensus.config;
  * When the protocol tries something. No value affects safety.
  *
  * @param heartbeatNanos the interval between a leader's heartbeats, and between retransmissions
- * @param electionNanos the silence after which a Raft follower campaigns
+ * @param electionNanos the silence after which a Raft follower campaigns, until it has measured its leader
  * @param leaseNanos the duration of a legacy lease
  * @param holdNanos how long a write waits for a leader, and a recall for its barrier
  * @param unverifiedDelayNanos how long an unverified node acts as stale after its start

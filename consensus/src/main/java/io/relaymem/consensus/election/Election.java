@@ -241,11 +241,7 @@ public final class Election {
         int backoffShift = Math.clamp(electionCount - ELECTIONS_WITHOUT_BACKOFF, 0, MAX_BACKOFF_SHIFT);
         long baseNanos = timeouts.electionNanos() / 2 + jitterNanos;
         backoffNanos = (baseNanos << backoffShift) - baseNanos;
-        supportNode(
-                nodeId,
-                durationNanos
-                        + backoffNanos
-                        + QuorumRound.TIMEOUT_STEP_COUNT * stepDuration.getDurableRoundTripNanos());
+        supportNode(nodeId, durationNanos + backoffNanos + stepDuration.getRoundAllowanceNanos());
     }
 
     /** A winner that a late rival deposes at once does not show that the nodes wait long enough. */

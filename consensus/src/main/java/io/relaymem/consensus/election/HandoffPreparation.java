@@ -18,7 +18,7 @@ public record HandoffPreparation(ReplicaContext context, LeadershipTransfers tra
         transfers.requestRaftTransfer(view.leader());
         long deadlineNanos = context.getNowNanos()
                 + context.getTimeouts().electionNanos() / 3
-                + QuorumRound.TIMEOUT_STEP_COUNT * stepDuration.getDurableRoundTripNanos();
+                + stepDuration.getRoundAllowanceNanos();
         return laterView -> !isMoveNeeded(laterView) || context.getNowNanos() - deadlineNanos >= 0;
     }
 

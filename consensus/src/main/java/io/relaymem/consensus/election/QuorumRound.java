@@ -18,9 +18,6 @@ import java.util.function.Consumer;
  * grants and seals, fetches the highest legacy log reported. A lost message ends in a timeout and a new round.
  */
 public final class QuorumRound {
-    /** A round needs two fsyncs and two round trips. Its timeout allows twice that. */
-    static final int TIMEOUT_STEP_COUNT = 4;
-
     private static final int MAX_BACKOFF_SHIFT = 3;
 
     /** The result of a completed round: the highest log end and the highest epoch among the replies. */
@@ -107,8 +104,7 @@ public final class QuorumRound {
     /** Returns whether a round is active and has not timed out. The timeout doubles, so slow disks can finish. */
     public boolean isProgressing(long nowNanos) {
         long baseNanos = (context.getTimeouts().electionNanos() / 2) << Math.min(unfinishedCount, MAX_BACKOFF_SHIFT);
-        return isActive()
-                && nowNanos - progressNanos < baseNanos + TIMEOUT_STEP_COUNT * stepDuration.getDurableRoundTripNanos();
+        return isActive() && nowNanos - progressNanos < baseNanos + stepDuration.getRoundAllowanceNanos();
     }
 
     /** Repeats an unanswered fetch, as is necessary while a snapshot is in transfer. */
