@@ -14,3 +14,6 @@ the release's own answers. One node compacts midway and one serves the backup, s
 with evictions, expiry and changed settings. To get evictions without a wait of 10 minutes, the first 2,500 writes ran 20
 minutes in the past under libfaketime. The `raft` fixture records 143 memories and 663 repeats: 504 successes, 150 failed
 conditions and 9 expired ids.
+
+The fixtures of c1a6d1b come from the same generator, which also sets `max-memory` by command, gives a memory its times, and
+forgets by tags. The generator as of c1a6d1b made those of f513f7e.

@@ -20,7 +20,7 @@ import java.util.regex.Pattern;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Opens the files that a release wrote, and expects its answers. {@code src/test/fixtures} has their generator. */
 class ReleaseFixtureTest {
@@ -34,9 +34,9 @@ class ReleaseFixtureTest {
     final ClusterFixture fixture = new ClusterFixture();
 
     @ParameterizedTest
-    @ValueSource(strings = {"shadow", "raft"})
-    void dataDirectoriesOpenWithEveryMemoryAndRequestId(String phase) throws IOException {
-        JsonNode expected = extractArchive(phase);
+    @CsvSource({"f513f7e,shadow", "f513f7e,raft", "c1a6d1b,shadow", "c1a6d1b,raft"})
+    void dataDirectoriesOpenWithEveryMemoryAndRequestId(String release, String phase) throws IOException {
+        JsonNode expected = extractArchive(release, phase);
         Files.move(archive.getDirectory().resolve("cluster"), fixture.getDirectory());
         assignFreePorts();
         installWitnesses();
@@ -54,9 +54,9 @@ class ReleaseFixtureTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"shadow", "raft"})
-    void backupRestoresEveryMemoryAndRequestId(String phase) throws IOException {
-        JsonNode expected = extractArchive(phase);
+    @CsvSource({"f513f7e,shadow", "f513f7e,raft", "c1a6d1b,shadow", "c1a6d1b,raft"})
+    void backupRestoresEveryMemoryAndRequestId(String release, String phase) throws IOException {
+        JsonNode expected = extractArchive(release, phase);
 
         Commands.runCommand(
                         "cluster",
@@ -71,9 +71,9 @@ class ReleaseFixtureTest {
         assertReleasedState(expected);
     }
 
-    private JsonNode extractArchive(String phase) throws IOException {
+    private JsonNode extractArchive(String release, String phase) throws IOException {
         Path directory = Files.createDirectories(archive.getDirectory());
-        String file = "src/test/fixtures/f513f7e-" + phase + ".tar.gz";
+        String file = "src/test/fixtures/" + release + "-" + phase + ".tar.gz";
         ProgramResult.runProgram(new ProcessBuilder("tar", "--no-same-owner", "-xzf", file, "-C", directory.toString()))
                 .requireOutput();
         return MAPPER.readTree(directory.resolve("expected.json").toFile());
