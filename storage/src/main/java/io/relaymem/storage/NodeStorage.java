@@ -1,5 +1,7 @@
 package io.relaymem.storage;
 
+import io.relaymem.storage.snapshot.SnapshotManifest;
+import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.CompactionStore;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.port.SnapshotStore;
@@ -67,7 +69,7 @@ public final class NodeStorage implements AutoCloseable {
         HardState hardState = target.lowerStatus(result.status());
         WalWriter writer = new WalWriter(directory, witness, writerId);
         resources.push(writer);
-        writer.startWriting(result.tail(), hardState);
+        writer.startWriting(result.tail(), hardState, /* logBase= */ null);
         String detail = hardState.getLowestStatus() == result.status()
                 ? result.detail()
                 : result.detail() + ", but the node had not rejoined its cluster when it last stopped";
@@ -121,8 +123,10 @@ public final class NodeStorage implements AutoCloseable {
                                 .formatted(config.dataDirectory(), config.getWitnessFile()));
             }
             installSnapshot(directory, installer);
-            try (WalWriter writer = new WalWriter(directory, witness, FORMAT_WRITER_ID)) {
-                writer.startWriting(null, HardState.INITIAL);
+ SnapshotManifest snapshot = SnapshotManifest.readLatest(directory);
+ Position logBase = snapshot == null ? null : snapshot.getDescriptor().metadata().position();
+ try (WalWriter writer = new WalWriter(directory, witness, FORMAT_WRITER_ID)) {
+                writer.startWriting(null, HardState.INITIAL, logBase);
             }
         } catch (IOException error) {
             throw new StorageException("cannot format " + config.dataDirectory(), error);

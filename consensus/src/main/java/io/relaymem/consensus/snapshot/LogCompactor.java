@@ -1,5 +1,6 @@
 package io.relaymem.consensus.snapshot;
 
+import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.consensus.port.WriteAheadLog;
@@ -29,7 +30,10 @@ final class LogCompactor {
         WriteAheadLog wal = context.ports().wal();
         long mark = wal.createMark();
         state.recordHardState(state.getHardState());
-        if (!coversFence) {
+        recordLogEnd(Layer.LEGACY);
+        if (coversFence) {
+            recordLogEnd(Layer.RAFT);
+        } else {
             state.rewriteRaftLog();
         }
         long index = snapshot.position().index();
@@ -38,5 +42,10 @@ final class LogCompactor {
             context.reportEvent(ReplicaListener.Event.WAL_RELEASED, "index=" + snapshot.getClientIndex());
         });
         return true;
+    }
+
+    /** The release may leave no entry of {@code layer}. This record then shows recovery that the snapshot is missing or older. */
+    private void recordLogEnd(Layer layer) {
+        state.recordLogChange(layer, state.getLog(layer).getLastIndex());
     }
 }

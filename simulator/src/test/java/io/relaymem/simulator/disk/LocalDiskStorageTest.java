@@ -1,5 +1,6 @@
 package io.relaymem.simulator.disk;
 
+import java.nio.file.StandardCopyOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -50,6 +51,23 @@ class LocalDiskStorageTest {
                         .exists();
             }
         }
+    }
+
+    /** A link to itself makes {@code stat} fail with another error than ENOENT. */
+    @Test
+    void failedStatFailsTheStartAndChangesNoFile() throws IOException {
+        try (StorageProcess process = new StorageProcess(disk, config, random)) {
+            workload.runRounds(process, 1);
+        }
+        List<String> expectedNames = disk.listFiles(config.dataDirectory());
+        Path manifest = config.dataDirectory().resolve(DataDirectory.SNAPSHOT_MANIFEST);
+        Path saved = Files.move(manifest, config.dataDirectory().resolveSibling("saved"));
+        Files.createSymbolicLink(manifest, manifest);
+
+        assertThatThrownBy(() -> openAndDiagnose(config)).hasMessageContaining("cannot open");
+
+        Files.move(saved, manifest, StandardCopyOption.REPLACE_EXISTING);
+        assertThat(disk.listFiles(config.dataDirectory())).isEqualTo(expectedNames);
     }
 
     @Test

@@ -1,5 +1,8 @@
 package io.relaymem.simulator.scenario;
 
+import io.relaymem.consensus.view.DiskStatus;
+import java.nio.file.Path;
+import io.relaymem.simulator.cluster.NodeDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.Operation;
@@ -193,6 +196,17 @@ class RestoreTest extends Scenario {
         script.runAll().replicateLogs();
 
         assertThat(script.waitForAnswer(script.submitWrite(A)).isAcknowledged()).isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource(Layer.class)
+    void diskThatLosesItsSnapshotBeforeTheFirstStartIsStale(Layer layer) {
+        SimulatedCluster cluster = createRestoredCluster(createBackupIn(layer));
+        NodeDisk disk = cluster.getNode(E).getDisk();
+        disk.restoreImage(disk.copyImage().withoutFile(Path.of("/data/snapshot.manifest")));
+        script = new Script(cluster);
+
+        assertThat(getNode(E).getLowestStatus()).isEqualTo(DiskStatus.STALE);
     }
 
     private SimulatedBackup createBackupIn(Layer layer) {

@@ -1,5 +1,9 @@
 package io.relaymem.storage.file;
 
+import java.util.ArrayList;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -17,7 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
+
 
 /** The file system of the operating system. Files and directories are created accessible only to their owner. */
 public final class LocalDisk implements Disk {
@@ -64,12 +68,13 @@ public final class LocalDisk implements Disk {
         if (Files.notExists(directory)) {
             return List.of();
         }
-        try (Stream<Path> paths = Files.list(directory)) {
-            return paths.filter(Files::isRegularFile)
-                    .map(path -> path.getFileName().toString())
-                    .sorted()
-                    .toList();
+        List<String> names = new ArrayList<>();
+        try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, LocalDisk::isRegularFile)) {
+            paths.forEach(path -> names.add(path.getFileName().toString()));
+        } catch (DirectoryIteratorException error) {
+            throw error.getCause();
         }
+        return names.stream().sorted().toList();
     }
 
     @Override
@@ -120,6 +125,15 @@ public final class LocalDisk implements Disk {
                 && directoryKeys.containsKey(directory)
                 && !readFileKey(directory).equals(directoryKeys.get(directory))) {
             throw new IOException(directory + " was replaced or mounted over while the node ran; restart the node");
+        }
+    }
+
+    /** Unlike {@link Files#isRegularFile}, this never reports an I/O error as an absent file. */
+    private static boolean isRegularFile(Path path) throws IOException {
+        try {
+            return Files.readAttributes(path, BasicFileAttributes.class).isRegularFile();
+        } catch (NoSuchFileException deletedMeanwhile) {
+            return false;
         }
     }
 

@@ -1,5 +1,7 @@
 package io.relaymem.storage.wal;
 
+import io.relaymem.consensus.log.EntryBatch;
+import io.relaymem.consensus.log.Position;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.storage.Buffers;
@@ -32,8 +34,12 @@ public final class WalWriter implements Closeable {
         this.appender = new SegmentAppender(directory);
     }
 
-    /** Durably appends {@code hardState} after {@code tail}, or to a new WAL if it is null, then writes the witness. */
-    public void startWriting(@Nullable WalTail tail, HardState hardState) throws IOException {
+    /**
+     * Durably appends {@code hardState} after {@code tail}, or to a new WAL if it is null, then writes the witness.
+     *
+     * @param logBase the position of the snapshot that a new WAL continues, if any, so that recovery notices its loss
+     */
+    public void startWriting(@Nullable WalTail tail, HardState hardState, @Nullable Position logBase) throws IOException {
         if (tail == null) {
             appender.createSegment(FIRST_SEGMENT);
             segments.add(new Segment(FIRST_SEGMENT, lastBatch, RecordBounds.EMPTY));
@@ -42,8 +48,11 @@ public final class WalWriter implements Closeable {
             segments.addAll(tail.segments());
             lastBatch = tail.lastBatch();
         }
-        ByteBuffer batch = Buffers.allocate(BatchHeader.BYTES + RecordCodec.getEncodedSize(hardState));
+        ByteBuffer batch = Buffers.allocate(BatchHeader.BYTES + RecordCodec.getEncodedSize(hardState) + RecordCodec.ENTRIES_HEADER_BYTES);
         RecordCodec.encodeHardState(hardState, batch.position(BatchHeader.BYTES));
+        if (logBase != null) {
+            RecordCodec.encodeEntries(logBase, logBase.index(), EntryBatch.EMPTY, batch);
+        }
         writeBatch(batch.flip(), RecordBounds.EMPTY, hardState);
         createManifest().write(directory);
     }
