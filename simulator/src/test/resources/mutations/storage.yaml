@@ -21,3 +21,19 @@
     - in: storage.wal.WalWriter
       from: "if (logBase != null)"
       to: "if (false)"
+
+- name: cluster_parameters_are_not_compared
+  rule: A disk is used only under the node count, dimension and slots with which it was written
+  test: disk.StorageRecoveryTest#changedClusterParametersStopTheNodeAndChangeNoFile(int, int, java.lang.String)
+  edits:
+    - in: storage.wal.WalReader
+      from: "reader.requireSameParameters();"
+      to: ""
+
+- name: earlier_release_accepts_any_dimension
+  rule: Without stored parameters, the replayed vectors must have the configured dimension
+  test: disk.NodeCoreRestartTest#changedDimensionStopsANodeOfAnEarlierReleaseThatHasNoSnapshot
+  edits:
+    - in: storage.Recovery
+      from: "target.requireMatchingDimension();"
+      to: ""

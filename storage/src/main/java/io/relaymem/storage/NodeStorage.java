@@ -1,6 +1,5 @@
 package io.relaymem.storage;
 
-import io.relaymem.storage.snapshot.SnapshotManifest;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.CompactionStore;
 import io.relaymem.consensus.port.HardState;
@@ -13,6 +12,7 @@ import io.relaymem.storage.file.OpenMode;
 import io.relaymem.storage.snapshot.BackupFile;
 import io.relaymem.storage.snapshot.FileSnapshotStore;
 import io.relaymem.storage.snapshot.SnapshotContent;
+import io.relaymem.storage.snapshot.SnapshotManifest;
 import io.relaymem.storage.wal.GroupCommitWal;
 import io.relaymem.storage.wal.WalWriter;
 import io.relaymem.storage.wal.Witness;
@@ -123,9 +123,11 @@ public final class NodeStorage implements AutoCloseable {
                                 .formatted(config.dataDirectory(), config.getWitnessFile()));
             }
             installSnapshot(directory, installer);
- SnapshotManifest snapshot = SnapshotManifest.readLatest(directory);
- Position logBase = snapshot == null ? null : snapshot.getDescriptor().metadata().position();
- try (WalWriter writer = new WalWriter(directory, witness, FORMAT_WRITER_ID)) {
+            SnapshotManifest snapshot = SnapshotManifest.readLatest(directory);
+            Position logBase = snapshot == null
+                    ? null
+                    : snapshot.getDescriptor().metadata().position();
+            try (WalWriter writer = new WalWriter(directory, witness, FORMAT_WRITER_ID)) {
                 writer.startWriting(null, HardState.INITIAL, logBase);
             }
         } catch (IOException error) {

@@ -90,6 +90,8 @@ final class Recovery {
         attachSnapshot(manifest == null ? null : manifest.getDescriptor());
         if (manifest != null) {
             snapshots.loadAtStart(manifest);
+        } else if (!tail.hasParameters()) {
+            target.requireMatchingDimension();
         }
         return tail;
     }

@@ -14,6 +14,9 @@ public interface RecoveryTarget {
     /** Adopts the latest snapshot after replay. Returns false if entries are missing between it and the log. */
     boolean attachSnapshot(@Nullable SnapshotDescriptor latest);
 
+    /** Throws {@link StorageException} if a replayed entry has vectors of another dimension than the configured one. */
+    default void requireMatchingDimension() {}
+
     /** Discards all that was replayed or restored, including the state machine's content. */
     void discardState();
 

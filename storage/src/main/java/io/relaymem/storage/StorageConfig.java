@@ -9,7 +9,12 @@ import java.util.regex.Pattern;
  * @param witnessDirectory a directory on tmpfs, so that it is neither restored with a disk nor kept across a reboot
  */
 public record StorageConfig(
-        Path dataDirectory, Path witnessDirectory, String clusterId, int nodeId, StorageLimits limits) {
+        Path dataDirectory,
+        Path witnessDirectory,
+        String clusterId,
+        int nodeId,
+        ClusterParameters parameters,
+        StorageLimits limits) {
     private static final Pattern CLUSTER_ID = Pattern.compile("[A-Za-z0-9_-]{1,64}");
 
     public StorageConfig {

@@ -61,7 +61,13 @@ class ClockAnchorFileTest {
     }
 
     private StorageConfig createConfig(String clusterId) {
-        return new StorageConfig(directory.resolve("data"), directory, clusterId, 1, StorageLimits.DEFAULT);
+        return new StorageConfig(
+                directory.resolve("data"),
+                directory,
+                clusterId,
+                1,
+                new ClusterParameters(5, 64, "0-16383"),
+                StorageLimits.DEFAULT);
     }
 
     private static ClockAnchorFile openFile(StorageConfig storageConfig, long uptimeMs) {

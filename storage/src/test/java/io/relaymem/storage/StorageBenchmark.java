@@ -69,7 +69,12 @@ public final class StorageBenchmark {
         for (int id = 1; id <= NODE_COUNT; id++) {
             nodes.add(new Node(
                     new StorageConfig(
-                            root.resolve("node-" + id), witnessDirectory, clusterId, id, StorageLimits.DEFAULT),
+                            root.resolve("node-" + id),
+                            witnessDirectory,
+                            clusterId,
+                            id,
+                            new ClusterParameters(5, 64, "0-16383"),
+                            StorageLimits.DEFAULT),
                     snapshotBytes));
         }
         Thread.sleep(JVM_WARM_UP);

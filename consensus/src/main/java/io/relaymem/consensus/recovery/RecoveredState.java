@@ -89,6 +89,10 @@ public final class RecoveredState implements WalRecordSink {
         return hardState;
     }
 
+    public EntryLog getLog(Layer layer) {
+        return getLayer(layer).getLog();
+    }
+
     public @Nullable SnapshotDescriptor getSnapshot() {
         return snapshot;
     }

@@ -3,6 +3,7 @@ package io.relaymem.server.config;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.storage.ClusterParameters;
 import io.relaymem.storage.StorageConfig;
 import io.relaymem.storage.StorageLimits;
 import java.nio.file.Path;
@@ -85,6 +86,7 @@ public record NodeConfig(
                 witnessDir,
                 clusterId.toString(),
                 nodeId,
+                new ClusterParameters(nodes.size(), settings.dimension(), SlotRange.formatSlots(listSlots())),
                 StorageLimits.DEFAULT.limitSegmentBytes(NodeSettings.computeLogBudgetBytes(settings.maxMemoryBytes())));
     }
 

@@ -1,12 +1,12 @@
 package io.relaymem.simulator.disk;
 
-import java.util.function.Predicate;
-import java.util.TreeMap;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /** An immutable copy of the files of a {@link SimulatedDisk}, without its tmpfs. */
 public final class DiskImage {

@@ -1,5 +1,6 @@
 package io.relaymem.simulator.disk;
 
+import io.relaymem.storage.ClusterParameters;
 import io.relaymem.storage.StorageConfig;
 import io.relaymem.storage.StorageLimits;
 import io.relaymem.storage.file.Disk;
@@ -21,6 +22,9 @@ import java.util.TreeMap;
 public final class SimulatedDisk implements Disk {
     /** Limits under which a few records reach every code path. */
     public static final StorageLimits TINY_LIMITS = new StorageLimits(64, 128, 512, 512, 512, 64 << 20, 512, 2048, 2);
+
+    /** Storage only compares these between starts, so one value serves all simulated clusters. */
+    public static final ClusterParameters PARAMETERS = new ClusterParameters(5, 3, "0-16383");
 
     private static final Path DATA_DIRECTORY = Path.of("/data");
     private static final Path TMPFS_DIRECTORY = Path.of("/tmpfs");
@@ -45,7 +49,7 @@ public final class SimulatedDisk implements Disk {
 
     /** Returns a configuration whose witness is on the simulated tmpfs. */
     public static StorageConfig createConfig(int nodeId, StorageLimits limits) {
-        return new StorageConfig(DATA_DIRECTORY, TMPFS_DIRECTORY, "simulated", nodeId, limits);
+        return new StorageConfig(DATA_DIRECTORY, TMPFS_DIRECTORY, "simulated", nodeId, PARAMETERS, limits);
     }
 
     /** Ends the process: its locks and open files are gone, and the page cache and the witness stay. */

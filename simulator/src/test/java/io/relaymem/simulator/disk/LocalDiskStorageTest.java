@@ -1,6 +1,5 @@
 package io.relaymem.simulator.disk;
 
-import java.nio.file.StandardCopyOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +15,7 @@ import io.relaymem.storage.file.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -36,7 +36,8 @@ class LocalDiskStorageTest {
 
     @BeforeEach
     void formatDirectory(@TempDir Path root) {
-        config = new StorageConfig(root.resolve("node/data"), root.resolve("witness"), "first", 1, LIMITS);
+        config = new StorageConfig(
+                root.resolve("node/data"), root.resolve("witness"), "first", 1, SimulatedDisk.PARAMETERS, LIMITS);
         NodeStorage.format(disk, config);
     }
 
@@ -104,6 +105,7 @@ class LocalDiskStorageTest {
                 config.witnessDirectory(),
                 config.clusterId(),
                 config.nodeId() + 1,
+                config.parameters(),
                 SimulatedDisk.TINY_LIMITS);
         NodeStorage.format(disk, smallPages);
 
@@ -136,9 +138,15 @@ class LocalDiskStorageTest {
     @Test
     void directoryOfAnotherNodeOrClusterIsRefusedAndUnchanged() {
         for (StorageConfig other : List.of(
-                new StorageConfig(config.dataDirectory(), config.witnessDirectory(), "first", 2, LIMITS),
                 new StorageConfig(
-                        config.dataDirectory(), config.witnessDirectory().resolve("other"), "second", 1, LIMITS))) {
+                        config.dataDirectory(), config.witnessDirectory(), "first", 2, config.parameters(), LIMITS),
+                new StorageConfig(
+                        config.dataDirectory(),
+                        config.witnessDirectory().resolve("other"),
+                        "second",
+                        1,
+                        config.parameters(),
+                        LIMITS))) {
             assertThatThrownBy(() -> openAndDiagnose(other)).hasMessageContaining("belongs to node 1 of cluster first");
         }
         assertThat(openAndDiagnose(config).detectedStatus()).isEqualTo(DiskStatus.CURRENT);

@@ -123,7 +123,12 @@ class LostRevocationsTest {
 
     private StorageConfig createConfig() {
         return new StorageConfig(
-                directory.resolve("data"), directory.resolve("witness"), "test", 1, StorageLimits.DEFAULT);
+                directory.resolve("data"),
+                directory.resolve("witness"),
+                "test",
+                1,
+                SimulatedDisk.PARAMETERS,
+                StorageLimits.DEFAULT);
     }
 
     private TokenStore openStore() {

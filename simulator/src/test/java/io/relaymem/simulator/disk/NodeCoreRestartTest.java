@@ -25,6 +25,7 @@ import io.relaymem.server.core.StateMachineHook;
 import io.relaymem.simulator.event.EventQueue;
 import io.relaymem.storage.ClockAnchorFile;
 import io.relaymem.storage.DataDirectory;
+import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.StorageException;
 import io.relaymem.storage.StorageExecutors;
 import io.relaymem.storage.StorageListener;
@@ -53,12 +54,7 @@ class NodeCoreRestartTest implements Clock {
     @BeforeEach
     void writeMemories() throws IOException {
         try (NodeCore core = openCore(4)) {
-            runUntil(core, () -> core.getReplica().getView().acceptsWrites());
-            for (int id = 0; id < MEMORY_COUNT; id++) {
-                List<WriteOutcome> outcomes = new ArrayList<>();
-                core.getReplica().submitWrite(new RememberSubmission(id, nowNanos + 2000 * STEP_NANOS, outcomes::add));
-                runUntil(core, () -> !outcomes.isEmpty());
-            }
+            commitWrites(core, MEMORY_COUNT);
         }
         fixture.disk.losePowerKeepingWitness();
         assertThat(fixture.directory.listNumbers(DataDirectory.Series.WAL_SEGMENT))
@@ -93,6 +89,27 @@ class NodeCoreRestartTest implements Clock {
         assertRestartRecoversAllMemories();
     }
 
+    @Test
+    void changedDimensionStopsANodeOfAnEarlierReleaseThatHasNoSnapshot() throws IOException {
+        fixture.disk.wipe();
+        fixture.disk.removeWitness();
+        NodeStorage.format(fixture.disk, StorageProcess.CONFIG);
+        try (NodeCore core = openCore(4)) {
+            commitWrites(core, 1);
+        }
+        ByteBuffer manifest = fixture.directory.readManifest(DataDirectory.WAL_MANIFEST, payload -> payload);
+        fixture.directory.stageManifest(
+                DataDirectory.WAL_MANIFEST,
+                manifest.limit(manifest.limit() - SimulatedDisk.PARAMETERS.getEncodedSize()));
+        fixture.directory.commitManifest(DataDirectory.WAL_MANIFEST);
+
+        assertThatThrownBy(() -> openCore(8)).hasMessageContaining("its vectors have dimension 4, not 8");
+
+        try (NodeCore core = openCore(4)) {
+            runUntil(core, () -> core.getEngine().getStatistics().memoryCount() == 1);
+        }
+    }
+
     @Override
     public long getMonotonicNanos() {
         return nowNanos;
@@ -111,6 +128,15 @@ class NodeCoreRestartTest implements Clock {
     @Override
     public long getWallClockMs() {
         return TimeUnit.NANOSECONDS.toMillis(nowNanos);
+    }
+
+    private void commitWrites(NodeCore core, int writeCount) {
+        runUntil(core, () -> core.getReplica().getView().acceptsWrites());
+        for (int id = 0; id < writeCount; id++) {
+            List<WriteOutcome> outcomes = new ArrayList<>();
+            core.getReplica().submitWrite(new RememberSubmission(id, nowNanos + 2000 * STEP_NANOS, outcomes::add));
+            runUntil(core, () -> !outcomes.isEmpty());
+        }
     }
 
     private void assertRestartRecoversAllMemories() {
@@ -170,8 +196,8 @@ class NodeCoreRestartTest implements Clock {
         @Override
         public byte[] getCommand() {
             byte[] name = ("name-" + id).getBytes(StandardCharsets.UTF_8);
-            Operation remember =
-                    new Operation.Remember(name, name, List.of(), null, null, Operation.NO_TTL, Operation.ANY_VERSION);
+            Operation remember = new Operation.Remember(
+                    name, name, List.of(), new float[] {1, 2, 3, 4}, null, Operation.NO_TTL, Operation.ANY_VERSION);
             return WriteCodec.encode(new WriteRequest(name, name, List.of(remember)));
         }
 

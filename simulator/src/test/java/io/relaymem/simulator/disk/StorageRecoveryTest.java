@@ -7,8 +7,10 @@ import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.storage.Buffers;
+import io.relaymem.storage.ClusterParameters;
 import io.relaymem.storage.DataDirectory;
 import io.relaymem.storage.RecoveryDiagnosis;
+import io.relaymem.storage.StorageConfig;
 import io.relaymem.storage.StorageContext;
 import io.relaymem.storage.StorageException;
 import io.relaymem.storage.file.OpenMode;
@@ -21,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The classification of empty, old, damaged and foreign data directories. */
@@ -182,6 +185,26 @@ class StorageRecoveryTest {
                 .contains(DataDirectory.SNAPSHOT_MANIFEST);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 3, 0-16383", "5, 8, 0-16383", "5, 3, 0-8191"})
+    void changedClusterParametersStopTheNodeAndChangeNoFile(int nodeCount, int dimension, String slots) {
+        DiskImage expected = fixture.disk.copyImage();
+
+        assertThatThrownBy(() -> restartWithParameters(new ClusterParameters(nodeCount, dimension, slots)))
+                .hasMessageContaining("a cluster with 5 nodes, dimension 3 and the slots 0-16383");
+
+        assertThat(fixture.disk.copyImage()).usingRecursiveComparison().isEqualTo(expected);
+        assertThat(fixture.restartProcess().getStatus()).isEqualTo(DiskStatus.CURRENT);
+    }
+
+    @Test
+    void wrongClusterParametersOfAnEmptyDiskCanBeCorrected() {
+        fixture.disk.wipe();
+        restartWithParameters(new ClusterParameters(3, 8, "0-8191"));
+
+        assertThat(fixture.restartProcess().getStatus()).isEqualTo(DiskStatus.STALE);
+    }
+
     @Test
     void newerFormatVersionStopsTheNode() throws IOException {
         byte[] manifest = fixture.readFile(DataDirectory.WAL_MANIFEST);
@@ -253,6 +276,21 @@ class StorageRecoveryTest {
         process.storage.getWal().appendHardState(HardState.INITIAL);
         process.syncWal();
         process.runUntilIdle();
+    }
+
+    private StorageProcess restartWithParameters(ClusterParameters parameters) {
+        StorageConfig config = StorageProcess.CONFIG;
+        fixture.disk.crashProcess();
+        return new StorageProcess(
+                fixture.disk,
+                new StorageConfig(
+                        config.dataDirectory(),
+                        config.witnessDirectory(),
+                        config.clusterId(),
+                        config.nodeId(),
+                        parameters,
+                        config.limits()),
+                fixture.random);
     }
 
     private StorageProcess restartWithDamage() throws IOException {

@@ -1,8 +1,5 @@
 package io.relaymem.simulator.scenario;
 
-import io.relaymem.consensus.view.DiskStatus;
-import java.nio.file.Path;
-import io.relaymem.simulator.cluster.NodeDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.Operation;
@@ -13,10 +10,12 @@ import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.numbering.IndexJump;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.Refusal;
+import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.engine.WriteStatus;
 import io.relaymem.simulator.cluster.AppliedEntry;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.NodeClock;
+import io.relaymem.simulator.cluster.NodeDisk;
 import io.relaymem.simulator.cluster.RecallAttempt;
 import io.relaymem.simulator.cluster.SimulatedBackup;
 import io.relaymem.simulator.cluster.SimulatedCluster;
@@ -26,6 +25,7 @@ import io.relaymem.simulator.model.Requests;
 import io.relaymem.simulator.network.MessageFilter;
 import io.relaymem.simulator.script.BackupSteps;
 import io.relaymem.simulator.script.Script;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -8,6 +8,7 @@ import io.relaymem.consensus.port.WalRecordSink;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.storage.DataDirectory;
 import io.relaymem.storage.MetadataCodec;
+import io.relaymem.storage.StorageConfig;
 import io.relaymem.storage.StorageContext;
 import io.relaymem.storage.StorageException;
 import io.relaymem.storage.file.CorruptionException;
@@ -60,6 +61,7 @@ public final class WalReader {
             throws IOException {
         WalReader reader = new WalReader(context, witnessed, sink);
         reader.replaySegments();
+        reader.requireSameParameters();
         return reader.verifyTail();
     }
 
@@ -124,6 +126,22 @@ public final class WalReader {
         return true;
     }
 
+    /** A stale disk without entries is exempt, so that a wrong configuration of an empty node can be corrected. */
+    private void requireSameParameters() {
+        StorageConfig config = directory.config();
+        boolean holdsState = Witness.isWrittenUnder(sink.lastHardState)
+                || segments.stream().anyMatch(segment -> !segment.bounds().equals(RecordBounds.EMPTY));
+        if (holdsState && manifest.parameters() != null && !config.parameters().equals(manifest.parameters())) {
+            throw new StorageException(
+                    "%s belongs to node %d of a cluster with %s, but the configuration has %s; these values cannot change"
+                            .formatted(
+                                    config.dataDirectory(),
+                                    config.nodeId(),
+                                    manifest.parameters(),
+                                    config.parameters()));
+        }
+    }
+
     private WalTail verifyTail() throws IOException {
         if (segments.isEmpty()) {
             throw new CorruptionException(
@@ -144,7 +162,8 @@ public final class WalReader {
                 }
             }
         }
-        return new WalTail(segments, lastBatch, lastBatchOffset, endOffset, matchWitness());
+        return new WalTail(
+                segments, lastBatch, lastBatchOffset, endOffset, matchWitness(), manifest.parameters() != null);
     }
 
     private WalTail.WitnessMatch matchWitness() {

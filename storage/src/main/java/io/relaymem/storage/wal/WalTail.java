@@ -7,9 +7,15 @@ import java.util.List;
  *
  * @param lastBatchOffset where {@code lastBatch} starts in the last of {@code segments}
  * @param endOffset where it ends, with its padding
+ * @param hasParameters whether the manifest stores the cluster's parameters, which earlier releases did not
  */
 public record WalTail(
-        List<Segment> segments, BatchId lastBatch, long lastBatchOffset, long endOffset, WitnessMatch witnessMatch) {
+        List<Segment> segments,
+        BatchId lastBatch,
+        long lastBatchOffset,
+        long endOffset,
+        WitnessMatch witnessMatch,
+        boolean hasParameters) {
     /** How a WAL relates to the witness. */
     public enum WitnessMatch {
         /** The node was stale when it stopped, so it wrote no witness. */

@@ -1,8 +1,8 @@
 package io.relaymem.storage.wal;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
 import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.Position;
-import com.dynatrace.hash4j.hashing.Hasher64;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.storage.Buffers;
 import io.relaymem.storage.DataDirectory;
@@ -39,7 +39,8 @@ public final class WalWriter implements Closeable {
      *
      * @param logBase the position of the snapshot that a new WAL continues, if any, so that recovery notices its loss
      */
-    public void startWriting(@Nullable WalTail tail, HardState hardState, @Nullable Position logBase) throws IOException {
+    public void startWriting(@Nullable WalTail tail, HardState hardState, @Nullable Position logBase)
+            throws IOException {
         if (tail == null) {
             appender.createSegment(FIRST_SEGMENT);
             segments.add(new Segment(FIRST_SEGMENT, lastBatch, RecordBounds.EMPTY));
@@ -48,7 +49,8 @@ public final class WalWriter implements Closeable {
             segments.addAll(tail.segments());
             lastBatch = tail.lastBatch();
         }
-        ByteBuffer batch = Buffers.allocate(BatchHeader.BYTES + RecordCodec.getEncodedSize(hardState) + RecordCodec.ENTRIES_HEADER_BYTES);
+        ByteBuffer batch = Buffers.allocate(
+                BatchHeader.BYTES + RecordCodec.getEncodedSize(hardState) + RecordCodec.ENTRIES_HEADER_BYTES);
         RecordCodec.encodeHardState(hardState, batch.position(BatchHeader.BYTES));
         if (logBase != null) {
             RecordCodec.encodeEntries(logBase, logBase.index(), EntryBatch.EMPTY, batch);
@@ -135,6 +137,11 @@ public final class WalWriter implements Closeable {
 
     private WalManifest createManifest() {
         Segment first = segments.getFirst();
-        return new WalManifest(first.number(), first.predecessor(), lastBatch.sequence(), writerId);
+        return new WalManifest(
+                first.number(),
+                first.predecessor(),
+                lastBatch.sequence(),
+                writerId,
+                directory.config().parameters());
     }
 }
