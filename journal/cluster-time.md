@@ -41,8 +41,7 @@ Decisions within it:
   it equals the faked wall clock, so a restart with another offset would have counted as a day of downtime.
 - **The stable offset.** A step that lasted under an hour may be reverted. Remembering the offset before it lets a revert
   restore exact values, keeps the UUIDv7 ids of correct clients valid during a backward step, and keeps a reboot that corrects
-  the clocks from counting as downtime. The price: if all machines stop within an hour of a real correction and stay off for
-  over half its size, up to that size of the downtime can be lost, which extends TTLs.
+  the clocks from counting as downtime. Its price is in [Downtime after a clock correction](downtime-after-clock-correction.md).
 - **Two of three nodes.** Two clocks have no median, so the wall clocks decide between two cluster times, and the cluster time
   between two wall clocks.
 
@@ -101,7 +100,7 @@ third are late. Each is a scenario in `ClockTest`, in which a TTL of 60 s ended 
 | A rebooted leader adopted the first anchor without waiting. Its copy then completed a majority of anchors. | It waits like a follower, unless a majority confirms the time. |
 | The deadline of that wait kept running without a majority, so after a pause the first anchor was adopted at once. | The wait restarts. |
 
-If the correct anchor stays unreachable for the whole wait, the wrong one still wins: that state equals a step of all wall clocks.
+If the correct anchor stayed unreachable for the whole wait, the wrong one still won. [A later rule](minority-uptime-ends-ttls.md) prevents that.
 
 ## A day ahead for 11 minutes
 

@@ -61,14 +61,14 @@
   test: scenario.ClockTest#ttlEndsWhileAllMachinesAreOffAfterAnEarlierCorrection
   edits:
     - in: consensus.time.ClusterClock
-      from: "isWriteAuthority ? wallClockTimeMs :"
-      to: "isWriteAuthority ? (state.getApplied().getTimestampMs() == 0 ? wallClockTimeMs : state.getApplied().getTimestampMs()) :"
+      from: "delayAdoption(own, wallClockTimeMs) : wallClockTimeMs"
+      to: "delayAdoption(own, wallClockTimeMs) : state.getApplied().getTimestampMs() == 0 ? wallClockTimeMs : state.getApplied().getTimestampMs()"
 
 - name: reboot_ignores_offset
   rule: The downtime is computed with the wall offset
   test: scenario.ClockTest#ttlEndsWhileAllMachinesAreOffAfterAnEarlierCorrection
   edits:
-    - in: consensus.time.ClusterClock
+    - in: consensus.time.TimeSupport
       from: "wallClockMs - stateMachine.getWallOffsetMs() - lastMs"
       to: "wallClockMs - lastMs"
 
@@ -76,9 +76,9 @@
   rule: A reboot that reverts a recent step adds no downtime
   test: scenario.ClockTest#rebootThatRevertsARecentStepCountsOnlyTheDowntime(long)
   edits:
-    - in: consensus.time.ClusterClock
-      from: "Math.abs(elapsedIfRevertedMs) < Math.abs(elapsedMs)"
-      to: "false"
+    - in: consensus.time.TimeSupport
+      from: "(isReverted ?"
+      to: "(false ?"
 
 - name: clock_reports_never_age
   rule: A silent node's clock report ages out
@@ -98,7 +98,7 @@
 
 - name: unbounded_report_delay
   rule: A report counts only if its delay is bounded
-  test: scenario.ClockTest#reportsThatEchoTheTimeBeforeAJumpDoNotConfirmIt(long)
+  test: scenario.ClockTest#reportsThatEchoTheTimeBeforeAJumpDoNotConfirmIt(long,long)
   edits:
     - in: consensus.time.PeerClocks
       from: "&& maxDelayMs <= delayLimitMs"
@@ -106,7 +106,7 @@
 
 - name: unconfirmed_leader_clock
   rule: A leader uses its clock only while recent reports of a majority confirm it
-  test: scenario.ClockTest#reportsThatEchoTheTimeBeforeAJumpDoNotConfirmIt(long)
+  test: scenario.ClockTest#reportsThatEchoTheTimeBeforeAJumpDoNotConfirmIt(long,long)
   edits:
     - in: consensus.time.ClusterClock
       from: "confirming.getMajorityValue(ClockSample::receivedUptimeMs) + peerClocks.getAgeLimitMs()"
@@ -122,7 +122,7 @@
 
 - name: anchor_without_quorum
   rule: A rebooted node adopts an anchor only among a quorum
-  test: scenario.ClockTest#rebootedNodesWaitForAQuorumBeforeTheyAdoptAnAnchor
+  test: scenario.ClockTest#rebootedNodesWaitForAQuorumBeforeTheyAdoptAnAnchor(long)
   edits:
     - in: consensus.time.ClusterClock
       from: "!isQuorum.test(samples::containsNode)"
@@ -130,7 +130,7 @@
 
 - name: first_anchor_adopted
   rule: A rebooted node waits for the anchors of further peers
-  test: scenario.ClockTest#rebootedNodesDoNotAdoptTheFirstAnchorThatArrives
+  test: scenario.ClockTest#rebootedNodesDoNotAdoptTheFirstAnchorThatArrives(long)
   edits:
     - in: consensus.time.ClusterClock
       from: "own.uptimeMs() < adoptionDeadlineMs"
@@ -194,7 +194,7 @@
 
 - name: own_wall_clock_confirms_the_time
   rule: Each node without an anchor confirms a cluster time by its own wall clock
-  test: scenario.ClockTest#leadersOwnWallClockDoesNotConfirmItsWrongTime
+  test: scenario.ClockTest#leadersOwnWallClockDoesNotConfirmItsWrongTime(long)
   edits:
     - in: consensus.time.ClusterClock
       from: "samples.selectConfirmingSamples(timeMs + wallOffsetMs)"
@@ -202,7 +202,7 @@
 
 - name: leader_adopts_first_anchor
   rule: A rebooted leader waits for further anchors unless a majority confirms the time
-  test: scenario.ClockTest#rebootedLeaderDoesNotAdoptTheFirstAnchorThatArrives
+  test: scenario.ClockTest#rebootedLeaderDoesNotAdoptTheFirstAnchorThatArrives(long)
   edits:
     - in: consensus.time.ClusterClock
       from: "(isWriteAuthority && confirming.hasMajority())"
@@ -210,7 +210,7 @@
 
 - name: adoption_deadline_without_majority
   rule: The wait for further anchors restarts when the majority returns
-  test: scenario.ClockTest#waitForFurtherAnchorsRestartsAfterAPause
+  test: scenario.ClockTest#waitForFurtherAnchorsRestartsAfterAPause(long)
   edits:
     - in: consensus.time.ClusterClock
       from: "if (!samples.hasMajority()) { adoptionDeadlineMs = NO_DEADLINE;"
@@ -223,3 +223,67 @@
     - in: consensus.time.PeerClocks
       from: "reading.receiverBootTimeMs()"
       to: "context.ports().clock().getWallClockMs() - uptimeMs"
+
+- name: offset_of_reporting_nodes
+  rule: The wall offset moves only as far as a majority of all nodes supports
+  test: scenario.MinorityClocksTest#twoWrongWallClocksBesideTwoSilentNodesKeepTheOffset(int,long)
+  edits:
+    - in: consensus.time.SampleSet
+      from: "computeMedian(offsets, config.nodeCount(),"
+      to: "computeMedian(offsets, offsets.size(),"
+
+- name: downtime_of_first_reports
+  rule: A leader waits for further wall clocks if those that it knows disagree
+  test: scenario.MinorityClocksTest#wallClocksThatAreBehindDoNotShortenTheDowntimeBeforeAllNodesHaveReported
+  edits:
+    - in: consensus.time.ClusterClock
+      from: "return dependsOnAbsentNodes ?"
+      to: "return false ?"
+
+- name: minority_of_anchors_sets_time
+  rule: The cluster time is at most what a majority of all nodes supports
+  test: scenario.MinorityClocksTest#twoFastUptimesBesideTwoSilentNodesEndNoTtl(int,long)
+  edits:
+    - in: consensus.time.ClusterClock
+      from: "if (medianMs <= supported.maxMs()) {"
+      to: "if (true) {"
+
+- name: wall_clock_before_history_counts
+  rule: A wall clock that precedes the history outweighs no anchor
+  test: scenario.MinorityClocksTest#oneAnchorGivesTheDowntimeIfTheWallClocksPrecedeTheHistory
+  edits:
+    - in: consensus.time.TimeSupport
+      from: "return precedesHistory(timeMs) ?"
+      to: "return false ?"
+
+- name: anchors_overridden_without_quorum
+  rule: Only a node that follows a leader with a quorum lowers its anchor to the supported time
+  test: scenario.MinorityClocksTest#groupWithoutAQuorumKeepsItsAnchorsAgainstARebootedNode
+  edits:
+    - in: consensus.time.ClusterClock
+      from: "hasAppliedLeaderEpoch() && isQuorum.test(samples::containsNode)"
+      to: "true"
+
+- name: unbounded_extrapolation
+  rule: A timestamp is at most 750 ms above the reported times
+  test: scenario.MinorityClocksTest#fastLeaderWithoutNewReportsEndsNoTtlASecondEarly(int)
+  edits:
+    - in: consensus.time.ClusterClock
+      from: "support.findReportedTimeMs(samples) + MAX_EXTRAPOLATION_MS"
+      to: "Long.MAX_VALUE"
+
+- name: write_with_stopped_timestamp
+  rule: Writes wait while the timestamp has stopped
+  test: scenario.MinorityClocksTest#writeWaitsForNewReportsInsteadOfGettingAnOldTimestamp
+  edits:
+    - in: consensus.write.WriteRouter
+      from: "peers.getClock().needsNewerReports()"
+      to: "false"
+
+- name: correction_counts_as_reverted
+  rule: A backward step counts as reverted only if that leaves a short downtime
+  test: scenario.ClockTest#downtimeCountsAfterARecentBackwardCorrection(long,boolean)
+  edits:
+    - in: consensus.time.TimeSupport
+      from: "&& elapsedIfRevertedMs <= -stepMs / MIN_STEP_TO_DOWNTIME_RATIO"
+      to: ""

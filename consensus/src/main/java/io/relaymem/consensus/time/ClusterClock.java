@@ -1,5 +1,6 @@
 package io.relaymem.consensus.time;
 
+import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.ClockReading;
 import io.relaymem.consensus.port.Clock;
 import io.relaymem.consensus.port.ClockAnchorStore.Anchor;
@@ -8,6 +9,7 @@ import io.relaymem.consensus.port.StateMachine;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.ClockStatus;
+import io.relaymem.consensus.view.ClusterView;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,9 @@ public final class ClusterClock {
     /** Below {@link #STEP_THRESHOLD_MS}, so that no lasting error of the offset keeps timestamps from the wall clock. */
     private static final long OFFSET_TOLERANCE_MS = 200;
 
+    /** By how much a timestamp may exceed the times that a majority has reported. A memory expires at most this early. */
+    private static final long MAX_EXTRAPOLATION_MS = 750;
+
     private static final long NO_DEADLINE = Long.MAX_VALUE;
 
     private final ReplicaState state;
@@ -31,6 +36,7 @@ public final class ClusterClock {
     private final Clock clock;
     private final StateMachine stateMachine;
     private final PeerClocks peerClocks;
+    private final TimeSupport support;
     private final Predicate<IntPredicate> isQuorum;
 
     /** Null from a reboot until a peer or, on a leader, the wall clocks have provided the time. */
@@ -51,6 +57,9 @@ public final class ClusterClock {
     /** The boot time above which those samples may precede a freeze of the uptime. */
     private long maxBootTimeMs = Long.MIN_VALUE;
 
+    /** The highest timestamp that the reports justify, whatever the rate of this node's clocks. */
+    private long maxTimestampMs;
+
     private long reportedBootTimeMs;
     private boolean isEchoDue;
     private boolean hasNewSample;
@@ -64,6 +73,7 @@ public final class ClusterClock {
         this.clock = context.ports().clock();
         this.stateMachine = context.ports().stateMachine();
         this.peerClocks = new PeerClocks(context);
+        this.support = new TimeSupport(state, peerClocks.getMaxErrorMs() + 2 * STEP_THRESHOLD_MS);
         this.anchor = clock.getAnchorStore().readAnchor();
     }
 
@@ -106,29 +116,33 @@ public final class ClusterClock {
             adoptionDeadlineMs = NO_DEADLINE;
             return;
         }
-        long timeMs = own.hasClusterTime()
+        long medianMs = own.hasClusterTime()
                 ? samples.estimateClusterTime(deriveTimeFromWallClocks(own, samples))
                         .clampTime(own.clusterTimeMs())
                 : findInitialTime(own, samples, isWriteAuthority);
+        long timeMs = limitToSupportedTime(medianMs, own, samples);
         if (timeMs == ClockReading.NO_TIME) {
             return;
         }
+        boolean overridesAnchors = isStep(timeMs, medianMs);
         // A quorum that could not reach any anchor may have moved the history's time, which never decreases.
-        if (timeMs < state.getApplied().getTimestampMs() - peerClocks.getMaxErrorMs() - 2 * STEP_THRESHOLD_MS) {
+        if (support.precedesHistory(timeMs)) {
             timeMs = state.getApplied().getTimestampMs();
         }
         if (timeMs != own.clusterTimeMs()) {
             storeAnchor(own.uptimeMs(), timeMs);
         }
-        if (!own.hasClusterTime()) {
+        if (!own.hasClusterTime() || (overridesAnchors && timeMs < own.clusterTimeMs() - STEP_THRESHOLD_MS)) {
             context.reportEvent(
                     ReplicaListener.Event.CLOCK_ANCHORED,
-                    "source=" + (samples.hasAnchor() ? "peers" : "wall_clocks") + " clusterTimeMs=" + timeMs);
+                    "source=" + (samples.hasAnchor() && !overridesAnchors ? "peers" : "wall_clocks") + " clusterTimeMs="
+                            + timeMs);
         }
         long wallOffsetMs = stateMachine.getWallOffsetMs();
         long wallClockMs = samples.estimateWallClock(timeMs + wallOffsetMs).clampTime(own.wallClockMs());
         wallClockCorrectionMs = wallClockMs - own.wallClockMs();
         measuredWallOffsetMs = samples.estimateWallOffset(timeMs, wallOffsetMs).clampTime(wallOffsetMs);
+        maxTimestampMs = support.findReportedTimeMs(samples) + MAX_EXTRAPOLATION_MS;
         SampleSet confirming = samples.selectConfirmingSamples(timeMs + wallOffsetMs);
         if (confirming.hasMajority()) {
             synchronizedUntilMs =
@@ -146,8 +160,17 @@ public final class ClusterClock {
         return clock.getUptimeMs() < synchronizedUntilMs && readBootTimeMs() <= maxBootTimeMs;
     }
 
+    /** Returns whether {@link #getTimestampMs} has stopped until newer reports of a majority arrive. */
+    public boolean needsNewerReports() {
+        return extrapolateTimestampMs() > maxTimestampMs;
+    }
+
     /** Returns the timestamp for a new entry. It is 0 before the first synchronization, and stops when that ends. */
     public long getTimestampMs() {
+        return Math.min(extrapolateTimestampMs(), maxTimestampMs);
+    }
+
+    private long extrapolateTimestampMs() {
         if (anchor == null || synchronizedUntilMs == Long.MIN_VALUE) {
             return 0;
         }
@@ -183,9 +206,34 @@ public final class ClusterClock {
         if (wallClockCorrectionMs == 0
                 && Math.abs(measuredWallOffsetMs - wallOffsetMs) <= OFFSET_TOLERANCE_MS
                 && Math.abs(wallClockTimeMs - own.clusterTimeMs()) > OFFSET_TOLERANCE_MS) {
-            storeAnchor(
-                    own.uptimeMs(), samples.estimateClusterTime(wallClockTimeMs).clampTime(wallClockTimeMs));
+            long medianMs = samples.estimateClusterTime(wallClockTimeMs).clampTime(wallClockTimeMs);
+            storeAnchor(own.uptimeMs(), limitToSupportedTime(medianMs, own, samples));
         }
+    }
+
+    /**
+     * The anchors behind {@code medianMs} can be a minority of all nodes. Returns the part of that time which a majority supports,
+     * or this node's time, possibly {@link ClockReading#NO_TIME}, if it must not change yet.
+     */
+    private long limitToSupportedTime(long medianMs, ClockReading own, SampleSet samples) {
+        TimeInterval supported = support.estimateSupportedTime(samples);
+        if (medianMs <= supported.maxMs()) {
+            return medianMs;
+        }
+        if (own.hasClusterTime() && own.clusterTimeMs() <= supported.maxMs()) {
+            return supported.clampTime(own.clusterTimeMs());
+        }
+        // An outdated wall offset, or a group that commits nothing, must not discard a correct anchor.
+        boolean mayOverrideAnchors = hasAppliedLeaderEpoch() && isQuorum.test(samples::containsNode);
+        return mayOverrideAnchors || (!own.hasClusterTime() && !isStep(medianMs, supported.maxMs()))
+                ? supported.clampTime(deriveTimeFromWallClocks(own, samples))
+                : own.clusterTimeMs();
+    }
+
+    private boolean hasAppliedLeaderEpoch() {
+        Position applied = state.getApplied().getPosition();
+        return state.getLayer(applied.layer()).getLeaderId() != ClusterView.NO_NODE
+                && applied.epoch() == state.getEpoch(applied.layer());
     }
 
     private void storeAnchor(long uptimeMs, long clusterTimeMs) {
@@ -202,7 +250,14 @@ public final class ClusterClock {
         }
         long wallClockTimeMs = deriveTimeFromWallClocks(own, samples);
         if (!samples.hasAnchor()) {
-            return isWriteAuthority ? wallClockTimeMs : ClockReading.NO_TIME;
+            if (!isWriteAuthority) {
+                return ClockReading.NO_TIME;
+            }
+            // A wall clock that is behind would shorten the downtime, although further nodes may outvote it.
+            boolean dependsOnAbsentNodes = isStep(
+                    samples.estimateWallClock(Long.MIN_VALUE).clampTime(own.wallClockMs()),
+                    samples.estimateWallClock(Long.MAX_VALUE).clampTime(own.wallClockMs()));
+            return dependsOnAbsentNodes ? delayAdoption(own, wallClockTimeMs) : wallClockTimeMs;
         }
         TimeInterval median = samples.estimateClusterTime(wallClockTimeMs);
         long nearestMs = median.clampTime(wallClockTimeMs);
@@ -212,21 +267,19 @@ public final class ClusterClock {
             return timeMs;
         }
         // The first anchor to arrive may be the one of a faulty clock.
+        return delayAdoption(own, timeMs);
+    }
+
+    /** Returns {@link ClockReading#NO_TIME} until the other nodes have had time to report, and then {@code timeMs}. */
+    private long delayAdoption(ClockReading own, long timeMs) {
         adoptionDeadlineMs = Math.min(adoptionDeadlineMs, own.uptimeMs() + peerClocks.getDelayLimitMs());
         return own.uptimeMs() < adoptionDeadlineMs ? ClockReading.NO_TIME : timeMs;
     }
 
-    /**
-     * Returns the cluster time according to the wall clocks alone. A recent step may have been reverted since the last entry,
-     * so of the current and the stable offset, the one that implies the shorter time since then is used.
-     */
+    /** Returns the cluster time that the wall clocks of a majority of all nodes have reached. */
     private long deriveTimeFromWallClocks(ClockReading own, SampleSet samples) {
-        long lastMs = state.getApplied().getTimestampMs();
         long wallClockMs = samples.estimateWallClock(Long.MIN_VALUE).clampTime(own.wallClockMs());
-        long elapsedMs = wallClockMs - stateMachine.getWallOffsetMs() - lastMs;
-        long elapsedIfRevertedMs = wallClockMs - stateMachine.getStableWallOffsetMs(lastMs) - lastMs;
-        return lastMs
-                + Math.max(0, Math.abs(elapsedIfRevertedMs) < Math.abs(elapsedMs) ? elapsedIfRevertedMs : elapsedMs);
+        return Math.max(state.getApplied().getTimestampMs(), support.convertWallClock(wallClockMs));
     }
 
     private ClockReading readClocks(int receiverId) {

@@ -57,20 +57,22 @@ record SampleSet(ReplicaConfig config, List<ClockSample> samples, long uptimeMs)
                 clocks.add(sample.extrapolateClock(sample.reading().clusterTimeMs(), uptimeMs));
             }
         }
-        return TimeInterval.computeMedian(clocks, tieBreakMs);
+        return TimeInterval.computeMedian(clocks, clocks.size(), tieBreakMs);
     }
 
+    /** Returns the median wall clock of all configured nodes. Each node without a sample counts as {@code tieBreakMs}. */
     TimeInterval estimateWallClock(long tieBreakMs) {
         List<TimeInterval> clocks = new ArrayList<>(samples.size());
         for (ClockSample sample : samples) {
             clocks.add(sample.extrapolateClock(sample.reading().wallClockMs(), uptimeMs));
         }
-        return TimeInterval.computeMedian(clocks, tieBreakMs);
+        return TimeInterval.computeMedian(clocks, config.nodeCount(), tieBreakMs);
     }
 
     /**
      * Returns the median of the nodes' wall offsets. A node with an anchor has read both times itself, so neither a delay nor
-     * the local clock's rate affects its offset. Any other node is compared with the local {@code clusterTimeMs}.
+     * the local clock's rate affects its offset. Any other node is compared with the local {@code clusterTimeMs}. Each node
+     * without a sample counts as {@code tieBreakMs}.
      */
     TimeInterval estimateWallOffset(long clusterTimeMs, long tieBreakMs) {
         List<TimeInterval> offsets = new ArrayList<>(samples.size());
@@ -81,6 +83,6 @@ record SampleSet(ReplicaConfig config, List<ClockSample> samples, long uptimeMs)
                             ? TimeInterval.of(reading.wallClockMs() - reading.clusterTimeMs())
                             : sample.extrapolateClock(reading.wallClockMs() - clusterTimeMs, uptimeMs));
         }
-        return TimeInterval.computeMedian(offsets, tieBreakMs);
+        return TimeInterval.computeMedian(offsets, config.nodeCount(), tieBreakMs);
     }
 }

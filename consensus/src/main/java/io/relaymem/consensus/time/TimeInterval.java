@@ -9,9 +9,9 @@ record TimeInterval(long minMs, long maxMs) {
         return new TimeInterval(exactMs, exactMs);
     }
 
-    /** Returns the bounds of the median of {@code clocks}. If their count is even, {@code tieBreakMs} counts too. */
-    static TimeInterval computeMedian(List<TimeInterval> clocks, long tieBreakMs) {
-        long[] minima = new long[clocks.size() | 1];
+    /** Returns the bounds of the median of {@code clocks}, padded with {@code tieBreakMs} to an odd count of at least {@code minCount}. */
+    static TimeInterval computeMedian(List<TimeInterval> clocks, int minCount, long tieBreakMs) {
+        long[] minima = new long[minCount | 1];
         long[] maxima = new long[minima.length];
         for (int i = 0; i < minima.length; i++) {
             minima[i] = i < clocks.size() ? clocks.get(i).minMs : tieBreakMs;
@@ -24,6 +24,11 @@ record TimeInterval(long minMs, long maxMs) {
 
     long clampTime(long timeMs) {
         return Math.clamp(timeMs, minMs, maxMs);
+    }
+
+    /** Returns the bounds of the earlier of this clock and {@code other}. */
+    TimeInterval computeMinimum(TimeInterval other) {
+        return new TimeInterval(Math.min(minMs, other.minMs), Math.min(maxMs, other.maxMs));
     }
 
     long getMidpointMs() {

@@ -132,6 +132,9 @@ public final class WriteRouter {
             passToLeader(view, layer);
             return Long.MAX_VALUE;
         }
+        if (peers.getClock().needsNewerReports()) {
+            return Long.MAX_VALUE;
+        }
         long remainingNanos = pacer.getDelayNanos(nowNanos);
         if (remainingNanos > 0) {
             return remainingNanos;

@@ -8,31 +8,18 @@ import static org.assertj.core.api.Assertions.within;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
-import io.relaymem.consensus.request.WriteOutcome;
-import io.relaymem.engine.WriteStatus;
-import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.cluster.CrashKind;
-import io.relaymem.simulator.cluster.NodeClock;
 import io.relaymem.simulator.cluster.RecallAttempt;
-import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.simulator.cluster.WriteAttempt;
-import io.relaymem.simulator.model.Memory;
-import io.relaymem.simulator.model.Requests;
 import io.relaymem.simulator.network.Interceptor;
 import io.relaymem.simulator.network.MessageFilter;
-import io.relaymem.simulator.script.Script;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Steps of the wall clocks and faulty monotonic clocks. The client's clock is always correct. */
-class ClockTest extends Scenario {
-    private static final long DAY_MS = 86_400_000;
-    private static final long LONG_TTL_MS = DAY_MS / 2;
-    private static final int[] ALL_NODES = {A, B, C, D, E};
-
+class ClockTest extends ClockScenario {
     @ParameterizedTest
     @ValueSource(longs = {DAY_MS, -DAY_MS})
     void shortStepOfAMajorityChangesNoExpiryTime(long stepMs) {
@@ -92,6 +79,26 @@ class ClockTest extends Scenario {
 
         assertThat(findExpiryMs("long")).contains(expiresAtMs);
         assertThat(findExpiryMs("short")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"40000, false", "80000, false", "40000, true", "80000, true"})
+    void downtimeCountsAfterARecentBackwardCorrection(long errorMs, boolean isRestore) {
+        stepClocks(errorMs, ALL_NODES);
+        script.enterRaftPhase(A);
+        stepClocks(0, ALL_NODES);
+        long expiresAtMs = rememberMemory("long", LONG_TTL_MS);
+        rememberMemory("short", 50_000);
+
+        if (isRestore) {
+            restoreBackupAfter(60_000);
+            waitForLeader();
+        } else {
+            restartAfterDowntime(CrashKind.REBOOT, 0, ALL_NODES);
+        }
+
+        assertThat(findExpiryMs("short")).isEmpty();
+        assertThat(findExpiryMs("long")).contains(expiresAtMs);
     }
 
     @ParameterizedTest
@@ -206,9 +213,10 @@ class ClockTest extends Scenario {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {0, -DAY_MS})
-    void reportsThatEchoTheTimeBeforeAJumpDoNotConfirmIt(long wallClockErrorMs) {
+    @CsvSource({"0, 0", "-86400000, 0", "-86400000, 86400000"})
+    void reportsThatEchoTheTimeBeforeAJumpDoNotConfirmIt(long wallClockErrorMs, long peerWallClockErrorMs) {
         script.enterLegacyPhase(A);
+        setWallClockOffsets(peerWallClockErrorMs, D, E);
         getNode(B).getClock().setWallClockOffsetMs(wallClockErrorMs);
         script.runFor(SECOND);
         rememberMemory("minute", 60_000);
@@ -240,14 +248,16 @@ class ClockTest extends Scenario {
         assertThat(findExpiryMs("minute")).isEmpty();
     }
 
-    @Test
-    void rebootedNodesWaitForAQuorumBeforeTheyAdoptAnAnchor() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, -DAY_MS})
+    void rebootedNodesWaitForAQuorumBeforeTheyAdoptAnAnchor(long rebootedWallClockErrorMs) {
         script.enterRaftPhase(A);
         script.runFor(SECOND);
         rememberMemory("minute", 60_000);
         script.getNetwork().isolateNodes(C, D, E);
         getNode(D).crashProcess(CrashKind.REBOOT);
         getNode(E).crashProcess(CrashKind.REBOOT);
+        setWallClockOffsets(rebootedWallClockErrorMs, D, E);
         advanceMonotonicClock(C);
         script.getCluster().startNodes();
         script.runFor(3 * SECOND);
@@ -282,14 +292,16 @@ class ClockTest extends Scenario {
         assertThat(findExpiryMs("minute")).isPresent();
     }
 
-    @Test
-    void rebootedNodesDoNotAdoptTheFirstAnchorThatArrives() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, -DAY_MS})
+    void rebootedNodesDoNotAdoptTheFirstAnchorThatArrives(long rebootedWallClockErrorMs) {
         script.enterRaftPhase(A);
         script.runFor(SECOND);
         rememberMemory("minute", 60_000);
         script.getNetwork().isolateNodes(A);
         script.getNetwork().isolateNodes(B);
         advanceMonotonicClock(B);
+        setWallClockOffsets(rebootedWallClockErrorMs, C, D, E);
         for (int nodeId : new int[] {C, D, E}) {
             getNode(nodeId).restartProcess(CrashKind.REBOOT);
         }
@@ -375,11 +387,13 @@ class ClockTest extends Scenario {
         }
     }
 
-    @Test
-    void leadersOwnWallClockDoesNotConfirmItsWrongTime() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, -DAY_MS})
+    void leadersOwnWallClockDoesNotConfirmItsWrongTime(long rebootedWallClockErrorMs) {
         Interceptor reports = holdReportsOfTheCorrectAnchor();
         advanceMonotonicClock(C);
         getNode(C).getClock().setWallClockOffsetMs(99_900);
+        setWallClockOffsets(rebootedWallClockErrorMs, B);
         rebootAndCatchUp(B);
 
         script.electLeader(C, Layer.RAFT);
@@ -387,10 +401,12 @@ class ClockTest extends Scenario {
         assertMemorySurvivesDelayOf(reports);
     }
 
-    @Test
-    void rebootedLeaderDoesNotAdoptTheFirstAnchorThatArrives() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, -DAY_MS})
+    void rebootedLeaderDoesNotAdoptTheFirstAnchorThatArrives(long rebootedWallClockErrorMs) {
         Interceptor reports = holdReportsOfTheCorrectAnchor();
         advanceMonotonicClock(C);
+        setWallClockOffsets(rebootedWallClockErrorMs, B);
         rebootAndCatchUp(B);
 
         script.electLeader(B, Layer.RAFT);
@@ -398,10 +414,12 @@ class ClockTest extends Scenario {
         assertMemorySurvivesDelayOf(reports);
     }
 
-    @Test
-    void waitForFurtherAnchorsRestartsAfterAPause() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, -DAY_MS})
+    void waitForFurtherAnchorsRestartsAfterAPause(long rebootedWallClockErrorMs) {
         Interceptor reports = holdReportsOfTheCorrectAnchor();
         advanceMonotonicClock(C);
+        setWallClockOffsets(rebootedWallClockErrorMs, B);
         rebootAndCatchUp(B);
 
         getNode(B).pauseProcess();
@@ -435,118 +453,5 @@ class ClockTest extends Scenario {
         reports.stopIntercepting();
         waitForLeader();
         assertThat(findExpiryMs("minute")).isPresent();
-    }
-
-    private void useThreeNodes() {
-        ClusterSettings defaults = ClusterSettings.DEFAULT;
-        useSettings(new ClusterSettings(
-                3,
-                defaults.timeouts(),
-                defaults.logLimits(),
-                defaults.engine(),
-                defaults.requestTimeoutNanos(),
-                defaults.walLatencyNanos(),
-                defaults.backgroundLatencyNanos(),
-                defaults.inputDelayNanos()));
-    }
-
-    /** Adds 100 s to the node's monotonic clock within 100 ms. */
-    private void advanceMonotonicClock(int nodeId) {
-        getNode(nodeId).getClock().setRatePercent(100_000);
-        script.runFor(100 * MILLISECOND);
-        getNode(nodeId).getClock().setRatePercent(100);
-    }
-
-    private void stepClocks(long offsetMs, int... nodeIds) {
-        for (int nodeId : nodeIds) {
-            getNode(nodeId).getClock().setWallClockOffsetMs(offsetMs);
-        }
-        script.runFor(60 * MILLISECOND);
-    }
-
-    private void restartAfterDowntime(CrashKind kind, long wallClockOffsetMs, int... nodeIds) {
-        for (int nodeId : nodeIds) {
-            getNode(nodeId).crashProcess(kind);
-        }
-        stepClocks(wallClockOffsetMs, nodeIds);
-        script.runFor(60 * SECOND);
-        for (int nodeId : nodeIds) {
-            getNode(nodeId).startProcess();
-        }
-        waitForLeader();
-    }
-
-    private void waitForLeader() {
-        script.allowElections();
-        script.runUntil("a node accepts writes", () -> findLeader().isPresent());
-        script.runFor(2 * SECOND);
-    }
-
-    private void assertNewWritesAreCorrect() {
-        assertThat(rememberMemory("new", LONG_TTL_MS)).isCloseTo(getTrueTimeMs() + LONG_TTL_MS, within(20L));
-        assertTtlLastsAsAsked();
-    }
-
-    private void assertTtlLastsAsAsked() {
-        rememberMemory("probe", 3_000);
-        script.runFor(2_950 * MILLISECOND);
-        assertThat(findExpiryMs("probe")).isPresent();
-        script.runFor(500 * MILLISECOND);
-        assertThat(findExpiryMs("probe")).isEmpty();
-    }
-
-    private WriteAttempt submitRemember(int nodeId, String id, long ttlMs) {
-        return script.getCluster()
-                .submitWrite(
-                        nodeId,
-                        Requests.createWrite(
-                                Script.NAMESPACE,
-                                script.getCluster().generateRequestId(),
-                                Requests.createRemember(id, id, ttlMs)),
-                        false);
-    }
-
-    /** Returns the expiry time that a recall shows for the new memory. */
-    private long rememberMemory(String id, long ttlMs) {
-        WriteAttempt write = script.waitForAnswer(submitRemember(getLeader().getId(), id, ttlMs));
-        assertThat(write.getOutcome())
-                .isInstanceOfSatisfying(
-                        WriteOutcome.Applied.class,
-                        result -> assertThat(WriteStatus.fromCode(result.status()))
-                                .isEqualTo(WriteStatus.OK));
-        return findExpiryMs(id).orElseThrow();
-    }
-
-    private Optional<Long> findExpiryMs(String id) {
-        return findExpiryMs(script.submitRecall(getLeader().getId()), id);
-    }
-
-    private Optional<Long> findExpiryMs(RecallAttempt recall, String id) {
-        script.waitForAnswer(recall);
-        if (!(recall.getOutcome() instanceof RecallAttempt.Served served)) {
-            throw new IllegalStateException(recall + " has the outcome " + recall.getOutcome());
-        }
-        return served.memories().stream()
-                .filter(memory -> memory.id().equals(id))
-                .map(Memory::expiresAtMs)
-                .findAny();
-    }
-
-    private Optional<SimulatedNode> findLeader() {
-        return script.getCluster().getNodes().stream()
-                .filter(node -> node.isRunning() && node.getView().acceptsWrites())
-                .findAny();
-    }
-
-    private SimulatedNode getLeader() {
-        return findLeader().orElseThrow();
-    }
-
-    private long getWallOffsetMs() {
-        return getLeader().getEngine().getWallOffsetMs();
-    }
-
-    private long getTrueTimeMs() {
-        return NodeClock.getTrueWallClockMs(script.getCluster().getEvents());
     }
 }

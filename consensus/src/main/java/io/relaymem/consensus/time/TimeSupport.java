@@ -1,0 +1,80 @@
+package io.relaymem.consensus.time;
+
+import io.relaymem.consensus.message.ClockReading;
+import io.relaymem.consensus.port.StateMachine;
+import io.relaymem.consensus.state.ReplicaState;
+
+/**
+ * Computes the latest cluster time that a majority of all nodes supports. Every majority includes a node with correct clocks,
+ * which supports no time above the true one. A node with a provably wrong clock is not that node, so it limits nothing.
+ */
+final class TimeSupport {
+    /** Above every time, and small enough to be extrapolated without an overflow. */
+    private static final long UNLIMITED_MS = Long.MAX_VALUE / 2;
+
+    /** A backward step counts as reverted if that leaves a downtime of at most the step divided by this. */
+    private static final long MIN_STEP_TO_DOWNTIME_RATIO = 100;
+
+    private final ReplicaState state;
+    private final StateMachine stateMachine;
+    private final long maxErrorMs;
+
+    /** {@code maxErrorMs} is by how much a correct time can precede the last applied timestamp. */
+    TimeSupport(ReplicaState state, long maxErrorMs) {
+        this.state = state;
+        this.stateMachine = state.getContext().ports().stateMachine();
+        this.maxErrorMs = maxErrorMs;
+    }
+
+    /** Returns the bounds of the supported time at the uptime of {@code samples}, which must be a majority. */
+    TimeInterval estimateSupportedTime(SampleSet samples) {
+        return new TimeInterval(
+                samples.getMajorityValue(
+                        sample -> extrapolateSupport(sample, samples).minMs()),
+                samples.getMajorityValue(
+                        sample -> extrapolateSupport(sample, samples).maxMs()));
+    }
+
+    /** Returns the time that enough peers for a majority with this node supported when they reported. It uses no local clock. */
+    long findReportedTimeMs(SampleSet samples) {
+        return samples.getMajorityValue(sample ->
+                sample.nodeId() == state.getContext().getNodeId() ? UNLIMITED_MS : getSupportMs(sample.reading()));
+    }
+
+    /** Returns whether {@code timeMs} is provably wrong, because the history has a much later timestamp. */
+    boolean precedesHistory(long timeMs) {
+        return timeMs < state.getApplied().getTimestampMs() - maxErrorMs;
+    }
+
+    /**
+     * Returns the cluster time at {@code wallClockMs}, by the wall offset in force. The stable offset replaces it if the last step
+     * appears to be reverted: the clock is nearer to the time before a forward step, or just past the time before a backward one.
+     */
+    long convertWallClock(long wallClockMs) {
+        long lastMs = state.getApplied().getTimestampMs();
+        long stepMs = stateMachine.getWallOffsetMs() - stateMachine.getStableWallOffsetMs(lastMs);
+        long elapsedMs = wallClockMs - stateMachine.getWallOffsetMs() - lastMs;
+        long elapsedIfRevertedMs = elapsedMs + stepMs;
+        boolean isReverted = stepMs > 0
+                ? elapsedMs < -stepMs / 2
+                : elapsedIfRevertedMs >= 0 && elapsedIfRevertedMs <= -stepMs / MIN_STEP_TO_DOWNTIME_RATIO;
+        return lastMs + (isReverted ? elapsedIfRevertedMs : elapsedMs);
+    }
+
+    private TimeInterval extrapolateSupport(ClockSample sample, SampleSet samples) {
+        return sample.extrapolateClock(getSupportMs(sample.reading()), samples.uptimeMs());
+    }
+
+    private long getSupportMs(ClockReading reading) {
+        if (!reading.hasClusterTime()) {
+            long timeMs = convertWallClock(reading.wallClockMs());
+            return precedesHistory(timeMs)
+                    ? UNLIMITED_MS
+                    : Math.max(timeMs, state.getApplied().getTimestampMs());
+        }
+        long wallClockTimeMs = reading.wallClockMs() - stateMachine.getWallOffsetMs();
+        return ClusterClock.isStep(wallClockTimeMs, reading.clusterTimeMs()) || precedesHistory(wallClockTimeMs)
+                ? UNLIMITED_MS
+                : Math.max(wallClockTimeMs, reading.clusterTimeMs());
+    }
+}

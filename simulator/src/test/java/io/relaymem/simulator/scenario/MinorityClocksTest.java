@@ -1,0 +1,181 @@
+package io.relaymem.simulator.scenario;
+
+import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
+import static io.relaymem.simulator.event.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.relaymem.consensus.log.EntryType;
+import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.message.Message;
+import io.relaymem.simulator.cluster.CrashKind;
+import io.relaymem.simulator.cluster.WriteAttempt;
+import io.relaymem.simulator.network.Interceptor;
+import io.relaymem.simulator.network.MessageFilter;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Wrong clocks on a minority of all nodes, while other nodes are silent or have lost their anchors. */
+class MinorityClocksTest extends ClockScenario {
+    @ParameterizedTest
+    @CsvSource({"1, 86400000", "1, -86400000", "4, 86400000", "4, -86400000"})
+    void twoWrongWallClocksBesideTwoSilentNodesKeepTheOffset(int leaderId, long errorMs) {
+        script.enterRaftPhase(leaderId);
+        stepClocks(errorMs, D, E);
+        crashNodes(CrashKind.PROCESS, B, C);
+        script.runFor(3 * SECOND);
+
+        assertNewWritesAreCorrect();
+        getNode(B).startProcess();
+        script.runFor(3 * SECOND);
+
+        assertThat(script.getCluster().getHistory()).noneMatch(entry -> entry.type() == EntryType.WALL_OFFSET);
+    }
+
+    @Test
+    void offsetMovesOnlyAsFarAsEachNodeOfAMajoritySupports() {
+        script.enterRaftPhase(A);
+        crashNodes(CrashKind.PROCESS, B, C);
+        script.runFor(3 * SECOND);
+
+        stepClocks(DAY_MS, D, E);
+        stepClocks(5_000, A);
+
+        assertThat(getWallOffsetMs()).isEqualTo(5_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {A, D})
+    void twoWallClocksThatAreAheadDoNotSetTheTimeOfARestore(int leaderId) {
+        script.enterRaftPhase(A);
+        long expiresAtMs = rememberMemory("long", LONG_TTL_MS);
+        restoreBackupAfter(60_000);
+        crashNodes(CrashKind.PROCESS, B, C);
+        stepClocks(DAY_MS, D, E);
+
+        script.electLeader(leaderId, Layer.RAFT);
+        waitForLeader();
+
+        assertThat(findExpiryMs("long")).contains(expiresAtMs);
+        assertNewWritesAreCorrect();
+    }
+
+    @Test
+    void wallClocksThatAreBehindDoNotShortenTheDowntimeBeforeAllNodesHaveReported() {
+        script.enterRaftPhase(A);
+        rememberMemory("short", 50_000);
+        restoreBackupAfter(60_000);
+        Interceptor reports =
+                holdMessages(MessageFilter.ofType(Message.PeerReport.class).from(B, C));
+        stepClocks(-DAY_MS, D, E);
+
+        script.electLeader(A, Layer.RAFT);
+        script.runFor(300 * MILLISECOND);
+        reports.stopIntercepting();
+        waitForLeader();
+
+        assertThat(findExpiryMs("short")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "1, 99900", "4, 0", "4, 99900"})
+    void twoFastUptimesBesideTwoSilentNodesEndNoTtl(int leaderId, long wallClockErrorMs) {
+        script.enterRaftPhase(A);
+        rememberMemory("minute", 60_000);
+        script.runFor(SECOND);
+        crashNodes(CrashKind.PROCESS, ALL_NODES);
+        advanceMonotonicClock(D);
+        advanceMonotonicClock(E);
+        stepClocks(wallClockErrorMs, D, E);
+        for (int nodeId : new int[] {A, D, E}) {
+            getNode(nodeId).startProcess();
+        }
+        script.runFor(SECOND);
+
+        script.electLeader(leaderId, Layer.RAFT);
+        waitForLeader();
+
+        assertThat(findExpiryMs("minute")).isPresent();
+        assertNewWritesAreCorrect();
+    }
+
+    @Test
+    void oneFastUptimeDoesNotOutweighTheWallClocksOfTheRebootedNodes() {
+        script.enterRaftPhase(A);
+        long expiresAtMs = rememberMemory("long", 120_000);
+        rememberMemory("short", 50_000);
+        script.runFor(SECOND);
+        getNode(E).crashProcess(CrashKind.PROCESS);
+        crashNodes(CrashKind.REBOOT, A, B, C, D);
+        advanceMonotonicClock(E);
+
+        restartAfterDowntime(CrashKind.PROCESS, 0, ALL_NODES);
+
+        assertThat(findExpiryMs("long")).contains(expiresAtMs);
+        assertThat(findExpiryMs("short")).isEmpty();
+    }
+
+    @Test
+    void oneAnchorGivesTheDowntimeIfTheWallClocksPrecedeTheHistory() {
+        script.enterRaftPhase(A);
+        rememberMemory("short", 50_000);
+        script.runFor(SECOND);
+        crashNodes(CrashKind.REBOOT, A, B, C, D);
+
+        restartAfterDowntime(CrashKind.PROCESS, -DAY_MS, ALL_NODES);
+
+        assertThat(findExpiryMs("short")).isEmpty();
+    }
+
+    @Test
+    void groupWithoutAQuorumKeepsItsAnchorsAgainstARebootedNode() {
+        script.enterRaftPhase(A);
+        rememberMemory("short", 25_000);
+        script.runFor(20 * SECOND);
+        crashNodes(CrashKind.PROCESS, D, E);
+        getNode(C).crashProcess(CrashKind.REBOOT);
+        stepClocks(-15_000, C);
+        getNode(C).startProcess();
+        script.runFor(5 * SECOND);
+
+        script.getCluster().startNodes();
+        waitForLeader();
+
+        assertThat(findExpiryMs("short")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {400, 600})
+    void fastLeaderWithoutNewReportsEndsNoTtlASecondEarly(int ratePercent) {
+        script.enterRaftPhase(A);
+        script.runFor(SECOND);
+        long expiresAtMs = rememberMemory("short", 1_500);
+        holdMessages(MessageFilter.ofType(Message.PeerReport.class).to(A));
+        getNode(A).getClock().setRatePercent(ratePercent);
+
+        while (getTrueTimeMs() < expiresAtMs - 1_000) {
+            script.submitWrite(A);
+            exchangeMessages();
+        }
+
+        assertThat(findExpiryMs(script.submitRecall(B), "short")).isPresent();
+    }
+
+    @Test
+    void writeWaitsForNewReportsInsteadOfGettingAnOldTimestamp() {
+        script.enterRaftPhase(A);
+        script.runFor(SECOND);
+        Interceptor reports =
+                holdMessages(MessageFilter.ofType(Message.PeerReport.class).to(A));
+        script.runFor(1_200 * MILLISECOND);
+
+        long requestTimeMs = getTrueTimeMs();
+        WriteAttempt write = script.submitWrite(A);
+        exchangeMessages();
+        reports.stopIntercepting();
+
+        assertThat(script.waitForAnswer(write).getCommittedEntries().getFirst().timestampMs())
+                .isGreaterThanOrEqualTo(requestTimeMs);
+    }
+}
