@@ -1,16 +1,22 @@
 package io.relaymem.cluster;
 
 import io.relaymem.api.Credentials;
+import io.relaymem.cluster.admin.AdminClient;
+import io.relaymem.cluster.admin.NodeIdentity;
 import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.cluster.support.FileLocks;
 import io.relaymem.cluster.support.JsonFiles;
+import io.relaymem.server.config.ConfigException;
+import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
 import io.relaymem.storage.ClockAnchorFile;
 import io.relaymem.storage.StorageConfig;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
@@ -19,6 +25,8 @@ import org.apache.commons.io.file.PathUtils;
 record ClusterDirectory(Path root) {
     private static final int OPTIONS_FORMAT_VERSION = 1;
     private static final String LOCK_FILE_NAME = "cluster.lock";
+
+    private static final String RESTART_LOCK_FILE_NAME = "restart.lock";
 
     private record StoredOptions(int formatVersion, ClusterOptions options) {}
 
@@ -86,12 +94,43 @@ record ClusterDirectory(Path root) {
         return NodeConfigFile.readConfig(getConfigFile(nodeId)).toStorageConfig();
     }
 
+    /** Returns the first valid configuration of {@code nodeIds}, so that one damaged file does not block the commands. */
+    Optional<NodeConfig> findConfig(List<Integer> nodeIds) {
+        for (int nodeId : nodeIds) {
+            try {
+                return Optional.of(NodeConfigFile.readConfig(getConfigFile(nodeId)));
+            } catch (ConfigException _) {
+                // The next start of that node reports the error.
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Returns a client that refuses any other node at the address of {@code node}. */
+    AdminClient createAdmin(ClusterNode node, Credentials credentials) {
+        return new AdminClient(node.host(), node.httpPort(), credentials, () -> findConfig(List.of(node.id()))
+                .or(() -> findConfig(readOptions().listNodeIds()))
+                .map(config -> NodeIdentity.fromConfig(config, node.id()))
+                .orElseThrow(() -> new ClusterException("no node in " + root + " has a readable config.json")));
+    }
+
     /** Returns what the creation of a cluster adds to the directory, which may also hold other files. */
     List<Path> listClusterPaths(List<Integer> nodeIds) {
         return Stream.concat(
                         Stream.of(getOptionsFile(), getManifestFile(), getSecretFile(), getInitializationMarker()),
                         nodeIds.stream().map(this::getNodeDirectory))
                 .toList();
+    }
+
+    /** The marker of a restored cluster holds the backup's memory limit. */
+    boolean isMaxMemoryOfBackup(long maxMemoryBytes) {
+        try {
+            return Files.readString(getInitializationMarker()).equals(Long.toString(maxMemoryBytes));
+        } catch (NoSuchFileException _) {
+            return false;
+        } catch (IOException e) {
+            throw ClusterException.fromIoFailure("read " + getInitializationMarker(), e);
+        }
     }
 
     void deleteInitializationMarker() {
@@ -112,6 +151,7 @@ record ClusterDirectory(Path root) {
         }
         listClusterPaths(nodeIds).forEach(ClusterDirectory::deletePath);
         deletePath(root.resolve(LOCK_FILE_NAME));
+        deletePath(root.resolve(RESTART_LOCK_FILE_NAME));
         deleteIfEmpty(root);
     }
 
@@ -168,11 +208,20 @@ record ClusterDirectory(Path root) {
 
     /** Runs {@code action} while no other thread or process does, and creates the directory if it is absent. */
     void runLocked(Runnable action) {
+        runLocked(LOCK_FILE_NAME, action);
+    }
+
+    private void runLocked(String lockFileName, Runnable action) {
         try {
-            FileLocks.runLocked(root.resolve(LOCK_FILE_NAME), action);
+            FileLocks.runLocked(root.resolve(lockFileName), action);
         } catch (IOException e) {
             throw ClusterException.fromIoFailure("use " + root + " as a cluster directory", e);
         }
+    }
+
+    /** Runs {@code restart} while no other rolling restart runs. It may call {@link #runLocked(Runnable)}. */
+    void runExclusiveRestart(Runnable restart) {
+        runLocked(RESTART_LOCK_FILE_NAME, restart);
     }
 
     private static void deleteIfEmpty(Path directory) {

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,10 +51,11 @@ final class ClusterFormatter {
     }
 
     void formatCluster() {
-        formatCluster(config -> NodeStorage.format(new LocalDisk(), config));
+        formatCluster(config -> NodeStorage.format(new LocalDisk(), config), null);
     }
 
-    void formatCluster(Consumer<StorageConfig> diskFormatter) {
+    /** {@code backupMaxMemoryBytes} is null unless {@code diskFormatter} restores a backup. */
+    void formatCluster(Consumer<StorageConfig> diskFormatter, @Nullable Long backupMaxMemoryBytes) {
         checkPreconditions();
         NodeSettings settings = createSettings();
         try {
@@ -62,7 +64,7 @@ final class ClusterFormatter {
             for (ClusterNode node : nodes) {
                 formatNode(node, settings, diskFormatter);
             }
-            Files.createFile(directory.getInitializationMarker());
+            Files.writeString(directory.getInitializationMarker(), Objects.toString(backupMaxMemoryBytes, ""));
         } catch (IOException e) {
             throw ClusterException.fromIoFailure("create a cluster in " + directory.root(), e);
         }

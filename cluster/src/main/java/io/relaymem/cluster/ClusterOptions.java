@@ -62,8 +62,13 @@ public record ClusterOptions(
                 phase.getOwner() != Owner.NONE,
                 "phase must be legacy, shadow, raft or finalized, got "
                         + phase.name().toLowerCase(Locale.ROOT));
+        tokens |= !areLoopbackHosts(hosts);
+    }
+
+    /** Throws {@link ClusterException} unless all {@code hosts} are IP addresses. */
+    public static boolean areLoopbackHosts(List<String> hosts) {
         hosts.forEach(ClusterOptions::validateHost);
-        tokens |= !hosts.stream().map(InetAddress::ofLiteral).allMatch(InetAddress::isLoopbackAddress);
+        return hosts.stream().map(InetAddress::ofLiteral).allMatch(InetAddress::isLoopbackAddress);
     }
 
     public static Builder builder() {

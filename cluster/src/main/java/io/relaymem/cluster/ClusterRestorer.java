@@ -1,14 +1,9 @@
 package io.relaymem.cluster;
 
-import io.relaymem.cluster.security.SecurityDirectory;
-import io.relaymem.server.config.FleetCluster;
-import io.relaymem.server.config.FleetNode;
 import io.relaymem.server.security.NodeRestorer;
 import io.relaymem.storage.snapshot.BackupFile;
 import io.relaymem.storage.snapshot.BackupHeader;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 
 /** Creates the files of a new local cluster, with a new cluster id, whose nodes all start from one backup. */
 public final class ClusterRestorer {
@@ -19,28 +14,7 @@ public final class ClusterRestorer {
      * they have its slots and addresses, and the security of the fleet.
      */
     public static ClusterOptions.Builder createDefaultOptions(Path path, BackupHeader header) {
-        ClusterOptions.Builder options =
-                ClusterOptions.builder().dimension(header.dimension()).maxMemoryBytes(header.maxMemoryBytes());
-        ClusterDirectory directory = new ClusterDirectory(path);
-        if (directory.root().getParent() == null
-                || !FleetDirectory.ofCluster(directory).hasFleet()) {
-            return options;
-        }
-        FleetDirectory fleet = FleetDirectory.ofCluster(directory);
-        SecurityDirectory security = SecurityDirectory.resolveIn(fleet.root());
-        List<FleetCluster> clusters = fleet.readMap().clusters();
-        for (FleetCluster cluster : clusters) {
-            if (cluster.getNode(1).dataDir() != null
-                    && fleet.getCluster(cluster.name()).equals(directory)) {
-                options.fleet(new FleetShare(cluster.name(), cluster.slots(), clusters.size()))
-                        .nodeCount(cluster.nodes().size())
-                        .basePort(cluster.getNode(1).respPort() - 1)
-                        .hosts(cluster.nodes().stream().map(FleetNode::host).toList())
-                        .tokens(Files.exists(security.getTokensFile()))
-                        .tls(Files.exists(security.getCaFile()));
-            }
-        }
-        return options;
+        return LocalFleet.createDefaultOptions(path).dimension(header.dimension()).maxMemoryBytes(header.maxMemoryBytes());
     }
 
     public static void restoreCluster(Path path, ClusterOptions options, BackupFile backup) {
@@ -56,7 +30,7 @@ public final class ClusterRestorer {
             }
             backup.verifyBackup().requireDimension(options.dimension());
             new ClusterFormatter(directory, options)
-                    .formatCluster(config -> NodeRestorer.restoreBackup(config, backup));
+                    .formatCluster(config -> NodeRestorer.restoreBackup(config, backup), backup.readHeader().maxMemoryBytes());
         });
     }
 }

@@ -4,10 +4,12 @@ import io.relaymem.cluster.support.JsonFiles;
 import io.relaymem.server.config.FleetCluster;
 import io.relaymem.server.config.FleetMap;
 import io.relaymem.server.config.FleetNode;
+import io.relaymem.server.config.SlotRange;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 
 /** The file layout of a local fleet: {@code fleet.json}, and one {@link ClusterDirectory} for each cluster. */
 record FleetDirectory(Path root) {
@@ -17,6 +19,28 @@ record FleetDirectory(Path root) {
 
     static FleetDirectory ofCluster(ClusterDirectory cluster) {
         return new FleetDirectory(Objects.requireNonNull(cluster.root().getParent()));
+    }
+
+    /** Returns the entry of {@code cluster} in the map of the local fleet in its parent directory, if there is one. */
+    static Optional<FleetCluster> findEntry(ClusterDirectory cluster) {
+        if (cluster.root().getParent() == null || !ofCluster(cluster).hasFleet()) {
+            return Optional.empty();
+        }
+        FleetDirectory fleet = ofCluster(cluster);
+        return fleet.readMap().clusters().stream()
+                .filter(entry -> entry.getNode(1).dataDir() != null && fleet.getCluster(entry.name()).equals(cluster))
+                .findFirst();
+    }
+
+    /** Throws if a fleet lists {@code cluster}, but {@code options} give it another name or other slots. */
+    static void requireListedShare(ClusterDirectory cluster, ClusterOptions options) {
+        FleetShare share = options.fleet();
+        findEntry(cluster).ifPresent(entry -> {
+            if (share == null || !share.clusterName().equals(entry.name()) || !share.slots().equals(entry.slots())) {
+                throw new ClusterException("%s lists %s as cluster %s with the slots %s, but it holds another cluster; move that one out of the fleet"
+                        .formatted(ofCluster(cluster).getFleetFile(), cluster.root(), entry.name(), SlotRange.formatSlots(entry.slots())));
+            }
+        });
     }
 
     Path getFleetFile() {

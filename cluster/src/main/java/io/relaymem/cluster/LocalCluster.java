@@ -52,7 +52,7 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
     /**
      * Starts all stopped nodes, and returns when every node serves. If {@code path} has no cluster, it is created with
      * {@code creationOptions}; otherwise those are ignored. After a failure, the nodes of a new cluster are stopped,
-     * and those of an existing one keep running, because recovery needs them.
+     * unless any ran before the call. Those of an existing one keep running, because recovery needs them.
      */
     public static LocalCluster start(Path path, ClusterOptions creationOptions) {
         return start(path, creationOptions, LaunchOptions.DEFAULTS);
@@ -62,17 +62,19 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
     public static LocalCluster start(Path path, ClusterOptions creationOptions, LaunchOptions launch) {
         ClusterDirectory directory = new ClusterDirectory(path);
         directory.runLocked(() -> {
+            FleetDirectory.requireListedShare(directory, directory.hasCluster() ? directory.readOptions() : creationOptions);
             if (!directory.hasCluster()) {
                 new ClusterFormatter(directory, creationOptions).formatCluster();
             }
         });
         LocalCluster cluster = new LocalCluster(directory, true, Credentials.NONE, launch);
+        boolean wasStopped = cluster.getNodeIds().stream().noneMatch(cluster::isRunning);
         try {
-            cluster.startAllNodes();
+ cluster.startAllNodes(creationOptions.phase());
             return cluster;
         } catch (RuntimeException e) {
             cluster.close();
-            if (cluster.isInitializing()) {
+            if (wasStopped && cluster.isInitializing()) {
                 cluster.stop();
             }
             throw e;
@@ -191,6 +193,21 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
         return createAdmin(getNode(nodeId));
     }
 
+    /** Throws if another cluster answers at the address of a stopped node, where a client would take it for this one. */
+    public void requireOwnAddresses() {
+        for (ClusterNode node : getNodes()) {
+            try {
+                if (supervisor.findProcess(node).isEmpty()) {
+                    var _ = createAdmin(node).getStatus();
+                }
+            } catch (ClusterException e) {
+                if (e instanceof AdminException error && error.getCode().equals(AdminException.WRONG_NODE)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
     /** Queries the nodes that are neither stopped nor paused. */
     public ClusterStatus getClusterStatus() {
         List<String> failures = new ArrayList<>();
@@ -276,35 +293,41 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
         return Files.exists(directory.getInitializationMarker());
     }
 
-    private void startAllNodes() {
+    private void startAllNodes(Phase requestedPhase) {
         // A restarted node grants no lease until its last grant may have expired.
         Duration timeout = SERVING_TIMEOUT.plusMillis(2 * options.leaseMs());
         supervisor.startNodes(getNodeIds());
         waitUntilServing(timeout, this::requireAllRunning);
         reconcileMaxMemory();
         if (isInitializing()) {
-            listStepsTo(options.phase()).forEach(this::migrate);
+            listInitialSteps(requestedPhase).forEach(this::migrate);
             waitUntilServing(timeout, this::requireAllRunning);
             directory.runLocked(directory::deleteInitializationMarker);
         }
     }
 
-    /** A cluster that is created from a backup gets the requested limit. The files of an existing one follow its setting. */
+    /** A cluster that is created from a backup gets the requested limit, unless a command has changed it. Otherwise the files follow the setting. */
     private void reconcileMaxMemory() {
         long maxMemoryBytes = callAnyNode(AdminClient::getStatus).getMaxMemoryBytes();
         if (maxMemoryBytes == options.maxMemoryBytes()) {
             return;
         }
-        if (isInitializing()) {
-            changeSettings(new SettingsChange(options.maxMemoryBytes(), null));
+        if (directory.isMaxMemoryOfBackup(maxMemoryBytes)) {
+ changeSettings(new SettingsChange(options.maxMemoryBytes(), null));
         } else {
             new SettingsFiles(directory).storeMaxMemory(maxMemoryBytes);
         }
     }
 
-    /** Returns the steps from the current phase to {@code targetPhase}; an interrupted start may have run some. */
-    private List<MigrationStep> listStepsTo(Phase targetPhase) {
-        return MigrationTarget.listSteps(callAnyNode(AdminClient::getStatus).phase(), targetPhase);
+    /**
+     * Returns the steps to the initial phase that an interrupted start has not run. A cluster that has been used since
+     * takes them only if {@code requestedPhase} is that phase again.
+     */
+    private List<MigrationStep> listInitialSteps(Phase requestedPhase) {
+        NodeStatus status = callAnyNode(AdminClient::getStatus);
+        return requestedPhase == options.phase() || status.json().at("/memory/memories").asLong() == 0
+                ? MigrationTarget.listSteps(status.phase(), options.phase())
+                : List.of();
     }
 
     private void waitUntilServing(Duration timeout, Supplier<ClusterStatus> statusSource) {
@@ -360,6 +383,6 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
     }
 
     private AdminClient createAdmin(ClusterNode node) {
-        return new AdminClient(node.host(), node.httpPort(), credentials);
+        return directory.createAdmin(node, credentials);
     }
 }

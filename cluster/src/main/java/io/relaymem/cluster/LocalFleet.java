@@ -2,8 +2,12 @@ package io.relaymem.cluster;
 
 import io.relaymem.api.Credentials;
 import io.relaymem.cluster.fleet.ClusterAdmin;
+import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.cluster.support.ParallelTasks;
+import io.relaymem.server.config.FleetCluster;
 import io.relaymem.server.config.FleetMap;
+import io.relaymem.server.config.FleetNode;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Several {@link LocalCluster}s that divide the hash slots among them. All of its state is in its directory. */
 public final class LocalFleet {
@@ -18,6 +23,9 @@ public final class LocalFleet {
     private static final int CORES_PER_STARTING_CLUSTER = 4;
 
     private static final int STOP_CONCURRENCY = 20;
+
+    /** The expected id of a cluster without a readable configuration. No node reports it. */
+    private static final String UNREADABLE_CLUSTER_ID = "the id in a config.json that cannot be read";
 
     private final FleetDirectory directory;
     private final List<LocalCluster> clusters;
@@ -30,9 +38,13 @@ public final class LocalFleet {
                     + directory.getFleetFile());
         }
         clusters = map.clusters().stream()
-                .map(cluster ->
-                        LocalCluster.open(directory.getCluster(cluster.name()).root(), overrides))
+                .map(cluster -> directory.getCluster(cluster.name()))
+                .filter(ClusterDirectory::hasCluster)
+                .map(cluster -> LocalCluster.open(cluster.root(), overrides))
                 .toList();
+        if (clusters.isEmpty()) {
+            requireAllDirectories();
+        }
     }
 
     public static boolean isFleetDirectory(Path path) {
@@ -49,12 +61,36 @@ public final class LocalFleet {
         return new LocalFleet(new FleetDirectory(path), overrides);
     }
 
-    /** Returns the local fleet in which the data directories of {@code map} lie, if there is one. */
-    public static Optional<LocalFleet> findFleet(FleetMap map) {
-        return findDataDirectory(map)
-                .map(dataDirectory -> dataDirectory.resolve("../../.."))
-                .filter(LocalFleet::isFleetDirectory)
-                .map(LocalFleet::open);
+    /** Returns the local fleet that {@code fleetFile}, which may be a copy, describes, if there is one. */
+    public static Optional<LocalFleet> findFleet(Path fleetFile, Credentials overrides) {
+        return findDirectory(fleetFile).map(directory -> open(directory.root(), overrides));
+    }
+
+    /**
+     * Returns the default options of a new cluster in {@code path}. If a local fleet lists that directory, they have its
+     * slots and addresses, the security of the fleet, and the settings of another of its clusters.
+     */
+    public static ClusterOptions.Builder createDefaultOptions(Path path) {
+        ClusterOptions.Builder options = ClusterOptions.builder();
+        ClusterDirectory directory = new ClusterDirectory(path);
+        FleetDirectory.findEntry(directory).ifPresent(cluster -> {
+            FleetDirectory fleet = FleetDirectory.ofCluster(directory);
+            SecurityDirectory security = SecurityDirectory.resolveIn(fleet.root());
+            List<FleetCluster> entries = fleet.readMap().clusters();
+            options.fleet(new FleetShare(cluster.name(), cluster.slots(), entries.size()))
+                    .nodeCount(cluster.nodes().size())
+                    .basePort(cluster.getNode(1).respPort() - 1)
+                    .hosts(cluster.nodes().stream().map(FleetNode::host).toList())
+                    .tokens(Files.exists(security.getTokensFile()))
+                    .tls(Files.exists(security.getCaFile()));
+            entries.stream()
+                    .map(entry -> fleet.getCluster(entry.name()))
+                    .filter(ClusterDirectory::hasCluster)
+                    .findFirst()
+                    .map(ClusterDirectory::readOptions)
+                    .ifPresent(other -> options.dimension(other.dimension()).maxMemoryBytes(other.maxMemoryBytes()));
+        });
+        return options;
     }
 
     /**
@@ -73,15 +109,26 @@ public final class LocalFleet {
             }
         });
         LocalFleet fleet = new LocalFleet(directory, Credentials.NONE);
+        ClusterOptions requestedOptions = template.build();
         int concurrency = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_STARTING_CLUSTER);
         ParallelTasks.runAll(fleet.clusters, concurrency, cluster -> {
-            startCluster(cluster);
+            startCluster(cluster, requestedOptions);
             progress.accept(cluster.getOptions().getClusterName() + " is serving");
         });
-        return fleet;
+ fleet.requireAllDirectories();
+ return fleet;
     }
 
-    /** Returns the clusters in the order of {@link #readMap}. */
+    /** Throws, with their names, if the directories of any clusters are absent. */
+    public void requireAllDirectories() {
+        List<String> names = readMap().clusters().stream().map(FleetCluster::name).filter(name -> !directory.getCluster(name).hasCluster()).toList();
+        if (!names.isEmpty()) {
+            throw new ClusterException(("%s lacks the directory or options.json of %s; put it back or, if it is lost,"
+                    + " run `relaymem cluster up --dir %s --restore BACKUP`").formatted(directory.root(), String.join(", ", names), directory.getCluster(names.getFirst()).root()));
+        }
+    }
+
+    /** Returns the clusters whose directories exist, in the order of {@link #readMap}. */
     public List<LocalCluster> getClusters() {
         return clusters;
     }
@@ -91,7 +138,15 @@ public final class LocalFleet {
     }
 
     public List<ClusterAdmin> listAdmins() {
-        return ClusterAdmin.listAdmins(readMap(), getCredentials());
+        return createAdmins(directory, readMap(), getCredentials());
+    }
+
+    /** Returns the clusters of {@code fleetFile}, with the cluster ids of its local fleet if this user can read those. */
+    public static List<ClusterAdmin> listAdmins(Path fleetFile, Credentials credentials) {
+        FleetMap map = FleetMap.readFile(fleetFile);
+        return findDirectory(fleetFile)
+                .map(directory -> createAdmins(directory, map, credentials))
+                .orElseGet(() -> ClusterAdmin.listAdmins(map, credentials));
     }
 
     public FleetMap readMap() {
@@ -109,14 +164,38 @@ public final class LocalFleet {
         ClusterDirectory.deletePath(directory.root());
     }
 
+    private static List<ClusterAdmin> createAdmins(FleetDirectory directory, FleetMap map, Credentials credentials) {
+        return map.clusters().stream()
+                .map(cluster -> new ClusterAdmin(cluster, findClusterId(directory, cluster).orElse(UNREADABLE_CLUSTER_ID), credentials))
+                .toList();
+    }
+
+    private static Optional<String> findClusterId(FleetDirectory directory, FleetCluster cluster) {
+        return directory.getCluster(cluster.name())
+                .findConfig(cluster.nodes().stream().map(FleetNode::id).toList())
+                .map(config -> config.clusterId().toString());
+    }
+
+    /** Prefers the directory of the original file, because the data directories in it are outdated after a move. */
+    private static Optional<FleetDirectory> findDirectory(Path fleetFile) {
+        FleetMap map = FleetMap.readFile(fleetFile);
+        Path file = fleetFile.toAbsolutePath().normalize();
+        return findDataDirectory(map).stream()
+                .flatMap(dataDirectory -> Stream.concat(
+                        Stream.of(new FleetDirectory(file.resolveSibling(""))).filter(directory -> directory.getFleetFile().equals(file)),
+                        Stream.of(new FleetDirectory(dataDirectory.resolve("../../..")))))
+                .filter(directory -> map.clusters().stream().anyMatch(cluster -> findClusterId(directory, cluster).isPresent()))
+                .findFirst();
+    }
+
     /** Only the map of a local fleet names data directories. */
     private static Optional<Path> findDataDirectory(FleetMap map) {
         return Optional.ofNullable(map.clusters().getFirst().getNode(1).dataDir());
     }
 
-    private static void startCluster(LocalCluster cluster) {
+    private static void startCluster(LocalCluster cluster, ClusterOptions requestedOptions) {
         try {
-            LocalCluster.start(cluster.getDirectory(), cluster.getOptions()).close();
+            LocalCluster.start(cluster.getDirectory(), requestedOptions).close();
         } catch (ClusterException e) {
             throw new ClusterException("cluster " + cluster.getOptions().getClusterName() + ": " + e.getMessage(), e);
         }

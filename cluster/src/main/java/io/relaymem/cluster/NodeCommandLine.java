@@ -18,7 +18,7 @@ import org.apache.commons.io.IOUtils;
 final class NodeCommandLine {
     private static final String JVM_OPTIONS_VARIABLE = "RELAYMEM_NODE_JVM_OPTIONS";
     private static final String CLASS_PATH_PREFIX_VARIABLE = "RELAYMEM_NODE_CLASS_PATH_PREFIX";
-    private static final String MAIN_CLASS = "io.relaymem.server.NodeMain";
+    static final String MAIN_CLASS = "io.relaymem.server.NodeMain";
 
     /** Replaces itself with the JVM, in a session that the terminal's SIGINT and SIGHUP do not reach. */
     private static final List<String> OWN_SESSION_PREFIX = List.of("setsid");

@@ -4,15 +4,18 @@ import io.relaymem.cluster.support.Polling;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The running JVM of one node, which need not be a child of this process. */
 final class NodeProcess {
     private static final Duration SIGNAL_TIMEOUT = Duration.ofSeconds(30);
+    private static final Set<String> NODE_ENTRY_POINTS = Set.of(NodeCommandLine.MAIN_CLASS, "node");
 
     private final ProcessHandle handle;
     private final Path procDirectory;
@@ -28,6 +31,11 @@ final class NodeProcess {
      */
     static Optional<NodeProcess> findProcess(long pid, Path configFile) {
         return ProcessHandle.of(pid).map(NodeProcess::new).filter(process -> process.usesConfig(configFile));
+    }
+
+    /** Searches all processes for a node's JVM that uses {@code configFile}. */
+    static Optional<NodeProcess> findUnrecordedProcess(Path configFile) {
+        return ProcessHandle.allProcesses().map(NodeProcess::new).filter(process -> process.isNodeWithConfig(configFile)).findFirst();
     }
 
     boolean isPaused() {
@@ -67,14 +75,43 @@ final class NodeProcess {
         Polling.waitUntil("process " + handle.pid() + " to exit", SIGNAL_TIMEOUT, this::hasExited);
     }
 
+    /** The working directory identifies a node whose start path no longer exists, as after the removal of a link. */
     private boolean usesConfig(Path configFile) {
-        // ProcessHandle.Info truncates a command line at 4 KiB, which a class path can exceed.
-        List<String> arguments =
-                List.of(readProcFile(procDirectory.resolve("cmdline")).split("\0"));
+        List<String> arguments = readLastArguments();
+        return !arguments.isEmpty()
+                && (isSameFile(Path.of(arguments.getLast()), configFile)
+                        || (NODE_ENTRY_POINTS.contains(arguments.getFirst())
+                                && isSameFile(procDirectory.resolve("cwd").resolve(configFile.getFileName()), configFile)));
+    }
+
+    /** Resolves the argument as the process does, because a process in another container may use an equal path. */
+    private boolean isNodeWithConfig(Path configFile) {
+        if (!readProcFile(procDirectory.resolve("comm")).equals("java\n")) {
+            return false;
+        }
+        List<String> arguments = readLastArguments();
+        if (arguments.isEmpty() || !NODE_ENTRY_POINTS.contains(arguments.getFirst())) {
+            return false;
+        }
+        String path = arguments.getLast();
         try {
-            return arguments.size() > 2
-                    && arguments.get(arguments.size() - 2).equals("--config")
-                    && Files.isSameFile(Path.of(arguments.getLast()), configFile);
+            return isSameFile(procDirectory.resolve((path.startsWith("/") ? "root" : "cwd/") + path), configFile);
+        } catch (InvalidPathException _) {
+            return false;
+        }
+    }
+
+    /** Returns the last three arguments if the second of them is {@code --config}, and otherwise none. */
+    private List<String> readLastArguments() {
+        // ProcessHandle.Info truncates a command line at 4 KiB, which a class path can exceed.
+        List<String> arguments = List.of(readProcFile(procDirectory.resolve("cmdline")).split("\0"));
+        int count = arguments.size();
+        return count > 2 && arguments.get(count - 2).equals("--config") ? arguments.subList(count - 3, count) : List.of();
+    }
+
+    private static boolean isSameFile(Path first, Path second) {
+        try {
+            return Files.isSameFile(first, second);
         } catch (IOException e) {
             return false;
         }

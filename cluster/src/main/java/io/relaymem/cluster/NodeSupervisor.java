@@ -33,8 +33,10 @@ final class NodeSupervisor {
         this.launch = launch;
     }
 
+    /** Also finds a process whose id was not recorded, such as one that {@code relaymem node} started. */
     Optional<NodeProcess> findProcess(ClusterNode node) {
-        return NodeProcess.findProcess(node.pid(), directory.getConfigFile(node.id()));
+        Path configFile = directory.getConfigFile(node.id());
+        return NodeProcess.findProcess(node.pid(), configFile).or(() -> NodeProcess.findUnrecordedProcess(configFile));
     }
 
     ClusterStatus.ProcessState getState(ClusterNode node) {
@@ -115,7 +117,7 @@ final class NodeSupervisor {
                     .redirectOutput(directory.getConsoleFile(node.id()).toFile())
                     .redirectErrorStream(true)
                     .start();
-            directory.updateNode(node.id(), entry -> entry.withPid(process.pid()));
+            recordProcess(node, process);
             // A command line is empty during exec, and the next holder of the lock must recognize the process.
             Polling.waitUntil(
                     "the JVM of node " + node.id(),
@@ -129,8 +131,17 @@ final class NodeSupervisor {
         }
     }
 
+    private void recordProcess(ClusterNode node, Process process) {
+        try {
+            directory.updateNode(node.id(), entry -> entry.withPid(process.pid()));
+        } catch (RuntimeException e) {
+            process.destroyForcibly();
+            throw e;
+        }
+    }
+
     private void waitForStatus(ClusterNode node, Process process) {
-        AdminClient admin = new AdminClient(node.host(), node.httpPort(), credentials);
+        AdminClient admin = directory.createAdmin(node, credentials);
         Polling.waitUntil(
                 "the status of node " + node.id() + "; see " + directory.getLogFile(node.id()),
                 START_TIMEOUT,

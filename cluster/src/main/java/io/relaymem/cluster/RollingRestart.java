@@ -12,6 +12,10 @@ public final class RollingRestart {
 
     /** The leader is last, so that the write authority moves only once. {@code progress} receives a line for each node. */
     public static void restartAllNodes(LocalCluster cluster, Consumer<String> progress) {
+        new ClusterDirectory(cluster.getDirectory()).runExclusiveRestart(() -> restartNodesSequentially(cluster, progress));
+    }
+
+    private static void restartNodesSequentially(LocalCluster cluster, Consumer<String> progress) {
         requireAllServing(cluster);
         int leaderId = cluster.waitForLeader(CATCH_UP_TIMEOUT);
         for (int nodeId : cluster.getNodeIds().stream()

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -62,6 +63,7 @@ public final class ClusterTarget implements Target {
 
     /** Uses the running {@code cluster}, and leaves it running. */
     public static Target attachCluster(LocalCluster cluster, ClientProtocol protocol) {
+        cluster.requireOwnAddresses();
         return new ClusterTarget(cluster, protocol, false, null);
     }
 
@@ -79,9 +81,21 @@ public final class ClusterTarget implements Target {
         return startCluster(createDirectory(), options.build(), launch, protocol);
     }
 
-    /** After a failed start, neither {@code directory} nor a witness remains. */
-    static ClusterTarget startCluster(
-            Path directory, ClusterOptions options, LaunchOptions launch, ClientProtocol protocol) {
+    /** After a failed start or the exit of this JVM, neither a node, {@code directory} nor a witness remains. */
+    static ClusterTarget startCluster(Path directory, ClusterOptions options, LaunchOptions launch, ClientProtocol protocol) {
+        CompletableFuture<Optional<ClusterTarget>> startResult = new CompletableFuture<>();
+        // The hook waits for the start, which would otherwise spawn further nodes after it.
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> startResult.join().ifPresent(ClusterTarget::close)));
+        try {
+            ClusterTarget target = startNodes(directory, options, launch, protocol);
+            startResult.complete(Optional.of(target));
+            return target;
+        } finally {
+            startResult.complete(Optional.empty());
+        }
+    }
+
+    private static ClusterTarget startNodes(Path directory, ClusterOptions options, LaunchOptions launch, ClientProtocol protocol) {
         try {
             if (launch.launcher() != null) {
                 ExternalBuild.createCluster(launch.launcher(), directory, options, launch.countLoops(options, 1));

@@ -108,12 +108,9 @@ public final class OperationsCommand implements Runnable {
                 .build();
         try (ClusterTarget target =
                 ClusterTarget.startCluster(ClusterTarget.createDirectory(), options, launch, ClientProtocol.RESP)) {
-            Thread shutdownHook = new Thread(target::close);
-            Runtime.getRuntime().addShutdownHook(shutdownHook);
             for (ClientProtocol protocol : protocols) {
                 connectionCounts.forEach(count -> measureMode(target, new Mode(dimension, transport, protocol, count)));
             }
-            Runtime.getRuntime().removeShutdownHook(shutdownHook);
         }
     }
 

@@ -8,6 +8,7 @@ import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.ClusterRestorer;
 import io.relaymem.cluster.ClusterStatus;
 import io.relaymem.cluster.LocalCluster;
+import io.relaymem.cluster.LocalFleet;
 import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.server.config.SlotRange;
 import io.relaymem.storage.snapshot.BackupFile;
@@ -43,13 +44,19 @@ final class ClusterUpCommand implements Runnable {
 
     @Override
     public void run() {
+        ClusterOptions.Builder defaults = ClusterOptions.builder();
         if (backupFile != null) {
             restoreCluster(new BackupFile(backupFile));
         } else if (LocalCluster.isClusterDirectory(directory.getPath())) {
             creation.requireRequestedSecurity(directory.openCluster().getOptions());
+        } else {
+            defaults = LocalFleet.createDefaultOptions(directory.getPath());
         }
-        try (LocalCluster cluster =
-                LocalCluster.start(directory.getPath(), creation.createBuilder().build())) {
+        ClusterOptions options = creation.applyTo(defaults).build();
+        if (options.fleet() != null) {
+            output.printWarning("without --restore, cluster " + options.getClusterName() + " of the fleet is created empty");
+        }
+        try (LocalCluster cluster = LocalCluster.start(directory.getPath(), options)) {
             creation.warnAboutIgnoredOptions(cluster.getOptions(), output);
             ClusterStatus status = cluster.getClusterStatus();
             output.printReport(status.toJson(), TextReports.formatCluster(status) + describeCredentials(cluster));

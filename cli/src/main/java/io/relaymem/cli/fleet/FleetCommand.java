@@ -97,6 +97,7 @@ public final class FleetCommand {
     void stopFleet(@ArgGroup(multiplicity = "1") FleetLocation location, @Mixin ReportOutput output) {
         LocalFleet fleet = location.openLocalFleet();
         fleet.stop();
+        fleet.requireAllDirectories();
         output.printReport(
                 JsonNodeFactory.instance
                         .objectNode()

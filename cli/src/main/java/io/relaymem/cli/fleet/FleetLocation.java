@@ -1,12 +1,12 @@
 package io.relaymem.cli.fleet;
 
+import io.relaymem.api.Credentials;
 import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.LocalFleet;
 import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.security.CredentialOptions;
-import io.relaymem.server.config.FleetMap;
 import io.relaymem.server.config.SettingsChange;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,7 +26,7 @@ final class FleetLocation {
         return file == null
                 ? LocalFleet.open(Objects.requireNonNull(directory), credentials.readOptions())
                         .listAdmins()
-                : ClusterAdmin.listAdmins(FleetMap.readFile(file), credentials.readCredentials());
+                : LocalFleet.listAdmins(file, credentials.readCredentials());
     }
 
     /** With {@code --dir}, this also updates the cluster's files. */
@@ -41,7 +41,7 @@ final class FleetLocation {
         if (file == null) {
             return LocalFleet.open(Objects.requireNonNull(directory));
         }
-        return LocalFleet.findFleet(FleetMap.readFile(file))
+        return LocalFleet.findFleet(file, Credentials.NONE)
                 .orElseThrow(
                         () -> new ClusterException(
                                 file

@@ -3,7 +3,7 @@ package io.relaymem.cli.maintenance;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.cli.output.ReportOutput;
-import io.relaymem.cluster.admin.AdminException;
+import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.admin.StorageClient;
 import io.relaymem.cluster.support.ParallelTasks;
 import io.relaymem.consensus.port.SnapshotDescriptor;
@@ -55,7 +55,7 @@ public final class CompactCommand implements Runnable {
                     .put("name", name)
                     .put("index", index)
                     .put("snapshot_bytes", snapshot.byteCount());
-        } catch (AdminException error) {
+        } catch (ClusterException error) {
             return output.printFailure(name, error);
         }
     }

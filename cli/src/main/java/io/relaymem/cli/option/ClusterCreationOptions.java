@@ -62,7 +62,7 @@ public final class ClusterCreationOptions {
                     "Requires tokens, as any host beyond loopback does. The operator's is in DIRECTORY/security/operator.token.")
     private @Nullable Boolean tokens;
 
-    @Option(names = "--tls", description = "Uses TLS on all ports. Clients must trust DIRECTORY/security/ca.pem.")
+    @Option(names = "--tls", negatable = true, description = "Uses TLS on all ports (default: if a host is beyond loopback). Clients must trust DIRECTORY/security/ca.pem.")
     private @Nullable Boolean tls;
 
     /** An option's value, and the field of {@link ClusterOptions} that it sets. */
@@ -88,6 +88,15 @@ public final class ClusterCreationOptions {
 
     /** Sets the options that were given, and returns {@code builder}. */
     public ClusterOptions.Builder applyTo(ClusterOptions.Builder builder) {
+        ClusterOptions defaults = builder.build();
+        if (defaults.fleet() != null) {
+            requireRequestedSecurity(defaults);
+            if (defaults.tls() && Objects.equals(tls, false)) {
+                throw new ClusterException("--no-tls cannot apply to one cluster of a fleet that uses TLS");
+            }
+        } else if (hosts != null && !ClusterOptions.areLoopbackHosts(hosts)) {
+            builder.tls(true);
+        }
         listSettings().forEach(setting -> setting.applyTo(builder));
         return builder;
     }

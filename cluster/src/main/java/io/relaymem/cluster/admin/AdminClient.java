@@ -11,7 +11,6 @@ import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.support.JsonFiles;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.server.config.SettingsChange;
-import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -24,7 +23,12 @@ import java.security.cert.CertificateNotYetValidException;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +41,9 @@ public final class AdminClient implements MigrationTarget {
     /** Longer than the time that a node gives a migration step. */
     private static final Duration POST_TIMEOUT = Duration.ofSeconds(20);
 
+    /** The longest silence of a node, also while it runs a command with a longer timeout. */
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
+
     /** Each HTTP client has its own threads and connections, so instances with the same TLS settings share one. */
     private static final LoadingCache<Optional<SSLContext>, HttpClient> HTTP_CLIENTS = CacheBuilder.newBuilder()
             .expireAfterAccess(Duration.ofMinutes(1))
@@ -44,8 +51,16 @@ public final class AdminClient implements MigrationTarget {
 
     private final URI baseUri;
     private final Credentials credentials;
+    private final @Nullable Supplier<NodeIdentity> expectedIdentity;
 
+    /** Creates a client for whichever node has the address. */
     public AdminClient(String host, int httpPort, Credentials credentials) {
+        this(host, httpPort, credentials, null);
+    }
+
+    /** Creates a client that accepts the status of, and sends operators' commands to, only the node of {@code expectedIdentity}. */
+    public AdminClient(String host, int httpPort, Credentials credentials, @Nullable Supplier<NodeIdentity> expectedIdentity) {
+        this.expectedIdentity = expectedIdentity;
         this.credentials = credentials;
         try {
             baseUri =
@@ -56,7 +71,12 @@ public final class AdminClient implements MigrationTarget {
     }
 
     public NodeStatus getStatus() {
-        return NodeStatus.fromJson(get("/v1/status").requireSuccess());
+        NodeStatus status = NodeStatus.fromJson(get("/v1/status").requireSuccess());
+        Optional<String> mismatch = Optional.ofNullable(expectedIdentity).flatMap(identity -> identity.get().findMismatch(status));
+        if (mismatch.isPresent()) {
+            throw new AdminException(AdminException.WRONG_NODE, "the node listed at " + baseUri.getAuthority() + " " + mismatch.get(), false);
+        }
+        return status;
     }
 
     /** Returns the status, or nothing if the node does not answer. A refused token is an {@link AdminException}. */
@@ -94,24 +114,24 @@ public final class AdminClient implements MigrationTarget {
 
     @Override
     public NodeStatus migrate(MigrationStep step) {
-        return NodeStatus.fromJson(post("/v1/migration/" + step.name().toLowerCase(Locale.ROOT), "{}")
+        return NodeStatus.fromJson(postCommand("/v1/migration/" + step.name().toLowerCase(Locale.ROOT), "{}")
                 .requireSuccess());
     }
 
     @Override
     public DigestReport checkDigests() {
-        return new DigestReport(post("/v1/migration/check", "{}").requireSuccess());
+        return new DigestReport(postCommand("/v1/migration/check", "{}").requireSuccess());
     }
 
     /** Makes the node count in quorums with the data that it has, which can lose acknowledged writes. */
     public NodeStatus declareCurrent() {
-        return NodeStatus.fromJson(post("/v1/recovery/declare-current", "{\"accept_data_loss\":true}")
+        return NodeStatus.fromJson(postCommand("/v1/recovery/declare-current", "{\"accept_data_loss\":true}")
                 .requireSuccess());
     }
 
     /** Moves the write authority to {@code targetId}, or to any other node if that is null. */
     public NodeStatus transferLeadership(@Nullable Integer targetId) {
-        return NodeStatus.fromJson(post("/v1/leader/transfer", targetId == null ? "{}" : "{\"to\":" + targetId + "}")
+        return NodeStatus.fromJson(postCommand("/v1/leader/transfer", targetId == null ? "{}" : "{\"to\":" + targetId + "}")
                 .requireSuccess());
     }
 
@@ -123,7 +143,7 @@ public final class AdminClient implements MigrationTarget {
 
     public NodeStatus changeSettings(SettingsChange change) {
         return NodeStatus.fromJson(
-                post("/v1/settings", JsonFiles.toTree(change).toString()).requireSuccess());
+                postCommand("/v1/settings", JsonFiles.toTree(change).toString()).requireSuccess());
     }
 
     public AdminResponse get(String path) {
@@ -141,6 +161,13 @@ public final class AdminClient implements MigrationTarget {
             decodeResponse(response).requireSuccess();
         }
         return response.body();
+    }
+
+    private AdminResponse postCommand(String path, String json) {
+        if (expectedIdentity != null) {
+            var _ = getStatus();
+        }
+        return post(path, json);
     }
 
     private HttpRequest.Builder createPost(String path, String json, Duration timeout) {
@@ -171,18 +198,38 @@ public final class AdminClient implements MigrationTarget {
         }
         HttpRequest request = builder.build();
         HttpClient client = HTTP_CLIENTS.getUnchecked(Optional.ofNullable(credentials.tlsContext()));
+        CompletableFuture<HttpResponse<byte[]>> response = client.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
         try {
-            return client.send(request, HttpResponse.BodyHandlers.ofByteArray());
-        } catch (IOException e) {
-            String reason = describeFailure(e);
+            return waitForResponse(response, request.timeout().orElseThrow());
+        } catch (ExecutionException | TimeoutException e) {
+            String reason = e.getCause() == null ? "request timed out" : describeFailure(e.getCause());
             throw new AdminException(
                     AdminException.UNREACHABLE, "no HTTP response from " + request.uri() + " (" + reason + ")", true);
         } catch (InterruptedException e) {
             throw ClusterException.fromInterrupt(e);
+        } finally {
+            if (!response.isDone()) {
+                response.cancel(true);
+            }
         }
     }
 
-    private static String describeFailure(IOException error) {
+    /** Applies {@code timeout} to the whole response, whereas the timeout of an {@link HttpRequest} ends at the headers. */
+    private HttpResponse<byte[]> waitForResponse(CompletableFuture<HttpResponse<byte[]>> response, Duration timeout)
+            throws ExecutionException, InterruptedException, TimeoutException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (deadlineNanos - System.nanoTime() > IDLE_TIMEOUT.toNanos()) {
+            try {
+                return response.get(IDLE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+            } catch (TimeoutException _) {
+                // Throws if the node has frozen during the command.
+                var _ = sendRequest(HttpRequest.newBuilder(baseUri.resolve("/health")).timeout(IDLE_TIMEOUT));
+            }
+        }
+        return response.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    }
+
+    private static String describeFailure(Throwable error) {
         return switch (Throwables.getRootCause(error)) {
             case CertificateExpiredException cause -> "its certificate has expired: " + cause.getMessage();
             case CertificateNotYetValidException cause -> "its certificate is not valid yet: " + cause.getMessage();

@@ -7,6 +7,9 @@ public final class AdminException extends ClusterException {
     /** The code of a request that got no reply. */
     public static final String UNREACHABLE = "UNREACHABLE";
 
+    /** The code of a request that was not sent, because an unexpected node answers at its address. */
+    public static final String WRONG_NODE = "WRONG_NODE";
+
     private static final long serialVersionUID = 1;
 
     private final String code;

@@ -68,6 +68,10 @@ public record NodeStatus(
                 .findFirst();
     }
 
+    public String getClusterId() {
+        return json.path("cluster_id").asText();
+    }
+
     public String formatPhase() {
         return phase.name().toLowerCase(Locale.ROOT);
     }

@@ -1,5 +1,6 @@
 package io.relaymem.cluster.fleet;
 
+import com.google.common.base.Suppliers;
 import io.relaymem.api.Credentials;
 import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.admin.AdminClient;
@@ -7,6 +8,7 @@ import io.relaymem.cluster.admin.AdminException;
 import io.relaymem.cluster.admin.BackupSource;
 import io.relaymem.cluster.admin.DigestReport;
 import io.relaymem.cluster.admin.MigrationTarget;
+import io.relaymem.cluster.admin.NodeIdentity;
 import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.admin.StorageClient;
 import io.relaymem.cluster.support.ParallelTasks;
@@ -17,6 +19,7 @@ import io.relaymem.server.config.FleetMap;
 import io.relaymem.server.config.FleetNode;
 import io.relaymem.server.config.SettingsChange;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +27,15 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Operates one cluster of a fleet through its HTTP ports alone, so its nodes may run on any machine. */
-public record ClusterAdmin(FleetCluster cluster, Credentials credentials) implements MigrationTarget {
+/**
+ * Operates one cluster of a fleet through its HTTP ports alone, so its nodes may run on any machine.
+ *
+ * @param clusterId the id that its nodes must report; if it is null, the one that a majority of them report
+ */
+public record ClusterAdmin(FleetCluster cluster, @Nullable String clusterId, Credentials credentials) implements MigrationTarget {
     /** Long enough for a second attempt after a node was paused during the first. */
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(45);
 
@@ -35,7 +44,7 @@ public record ClusterAdmin(FleetCluster cluster, Credentials credentials) implem
 
     public static List<ClusterAdmin> listAdmins(FleetMap map, Credentials credentials) {
         return map.clusters().stream()
-                .map(cluster -> new ClusterAdmin(cluster, credentials))
+                .map(cluster -> new ClusterAdmin(cluster, null, credentials))
                 .toList();
     }
 
@@ -49,12 +58,14 @@ public record ClusterAdmin(FleetCluster cluster, Credentials credentials) implem
 
     public ClusterHealth queryHealth() {
         Map<Integer, String> errorsByNodeId = new ConcurrentHashMap<>();
-        List<Optional<NodeStatus>> statuses = ParallelTasks.mapAll(
+        List<Optional<NodeStatus>> replies = ParallelTasks.mapAll(
                 cluster.nodes(),
                 cluster.nodes().size(),
                 node -> queryNode(node, error -> errorsByNodeId.put(node.id(), error)));
-        return new ClusterHealth(
-                cluster, statuses.stream().flatMap(Optional::stream).toList(), errorsByNodeId);
+        List<NodeStatus> statuses = replies.stream().flatMap(Optional::stream).toList();
+        String expectedId = findClusterId(statuses).orElse(null);
+        statuses.forEach(status -> createIdentity(status.node(), expectedId).findMismatch(status).ifPresent(error -> errorsByNodeId.put(status.node(), error)));
+        return new ClusterHealth(cluster, statuses.stream().filter(status -> !errorsByNodeId.containsKey(status.node())).toList(), errorsByNodeId);
     }
 
     @Override
@@ -76,27 +87,28 @@ public record ClusterAdmin(FleetCluster cluster, Credentials credentials) implem
 
     /** Returns every node by its name in reports. */
     public Map<String, StorageClient> openAllNodes() {
+        Supplier<String> expectedId = Suppliers.memoize(() -> clusterId != null ? clusterId : requireClusterId(queryHealth()));
         Map<String, StorageClient> clients = new LinkedHashMap<>();
         cluster.nodes()
                 .forEach(node ->
-                        clients.put(getName() + " node " + node.id(), new StorageClient(createClient(node), false)));
+                        clients.put(getName() + " node " + node.id(), new StorageClient(createClient(node.id(), expectedId), false)));
         return clients;
     }
 
     public BackupSource selectBackupSource() {
         AdminClient preferred = selectNode(health -> StorageClient.findBackupSource(health.statuses()));
         return BackupSource.withFallback(
-                new StorageClient(preferred, false), nodeId -> createClient(cluster.getNode(nodeId)));
+                new StorageClient(preferred, false), nodeId -> createClient(nodeId, () -> requireClusterId(queryHealth())));
     }
 
     private Optional<NodeStatus> queryNode(FleetNode node, Consumer<String> errorHandler) {
         try {
-            NodeStatus status = createClient(node).getStatus();
-            String clusterName = status.json().path("cluster").asText();
-            if (status.node() == node.id() && clusterName.equals(cluster.name())) {
+            NodeStatus status = new AdminClient(node.host(), node.httpPort(), credentials).getStatus();
+            Optional<String> mismatch = createIdentity(node.id(), clusterId).findMismatch(status);
+            if (mismatch.isEmpty()) {
                 return Optional.of(status);
             }
-            errorHandler.accept("has the address of node " + status.node() + " of " + clusterName);
+            errorHandler.accept(mismatch.get());
         } catch (ClusterException e) {
             boolean isUnreachable =
                     e instanceof AdminException error && error.getCode().equals(AdminException.UNREACHABLE);
@@ -109,12 +121,27 @@ public record ClusterAdmin(FleetCluster cluster, Credentials credentials) implem
     private AdminClient selectNode(Function<ClusterHealth, Optional<NodeStatus>> selector) {
         ClusterHealth health = queryHealth();
         return selector.apply(health)
-                .map(status -> createClient(cluster.getNode(status.node())))
+                .map(status -> createClient(status.node(), () -> requireClusterId(health)))
                 .orElseThrow(() -> new ClusterException(
                         "no node answers; node 1 " + health.errorsByNodeId().get(1)));
     }
 
-    private AdminClient createClient(FleetNode node) {
-        return new AdminClient(node.host(), node.httpPort(), credentials);
+    private Optional<String> findClusterId(List<NodeStatus> statuses) {
+        List<String> reportedIds = statuses.stream().map(NodeStatus::getClusterId).toList();
+        return Optional.ofNullable(clusterId).or(() -> reportedIds.stream().filter(id -> Collections.frequency(reportedIds, id) > cluster.nodes().size() / 2).findFirst());
+    }
+
+    private String requireClusterId(ClusterHealth health) {
+        return findClusterId(health.statuses()).orElseThrow(() -> new AdminException(AdminException.UNREACHABLE,
+                "no majority of the listed nodes reports one cluster_id: " + String.join("; ", health.listProblems()), true));
+    }
+
+    private NodeIdentity createIdentity(int nodeId, @Nullable String expectedId) {
+        return new NodeIdentity(cluster.name(), expectedId, cluster.slots(), nodeId, cluster.nodes().size());
+    }
+
+    private AdminClient createClient(int nodeId, Supplier<String> expectedId) {
+        FleetNode node = cluster.getNode(nodeId);
+        return new AdminClient(node.host(), node.httpPort(), credentials, () -> createIdentity(nodeId, expectedId.get()));
     }
 }

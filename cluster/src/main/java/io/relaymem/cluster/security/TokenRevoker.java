@@ -67,14 +67,14 @@ public final class TokenRevoker {
 
     /** The confirmations name the nodes behind an entry point, and replacements that a fleet file does not list yet. */
     private List<String> revokeOnAllNodes() {
-        Set<HostAndPort> contacted = new HashSet<>();
+        Set<String> contacted = new HashSet<>();
         List<TokenScope.Member> nodes = scope.nodes();
         while (!nodes.isEmpty()) {
-            nodes.forEach(node -> contacted.add(getAddress(node)));
+            nodes.forEach(node -> contacted.add(formatKey(node)));
             ParallelTasks.runAll(nodes, CONCURRENCY, this::revokeOnNode);
             nodes = confirmations.stream()
                     .flatMap(TokenRevoker::listPeers)
-                    .filter(node -> !contacted.contains(getAddress(node)))
+                    .filter(node -> !contacted.contains(formatKey(node)))
                     .distinct()
                     .toList();
         }
@@ -93,10 +93,19 @@ public final class TokenRevoker {
                 revokeOnStoppedNode(cluster.getNode(node.id()).dataDir());
             } else {
                 AdminClient admin = new AdminClient(node.host(), node.httpPort(), scope.credentials());
-                tokenHashes.forEach(tokenHash -> confirmations.add(requestRevocation(admin, tokenHash)));
+                tokenHashes.forEach(tokenHash -> acceptConfirmation(node, requestRevocation(admin, tokenHash)));
             }
         } catch (ClusterException | ConfigException e) {
-            failures.add(node.name() + " (" + e.getMessage() + ")");
+            failures.add(node.formatName() + " (" + e.getMessage() + ")");
+        }
+    }
+
+    private void acceptConfirmation(TokenScope.Member node, JsonNode confirmation) {
+        confirmations.add(confirmation);
+        String clusterName = confirmation.path("cluster").asText();
+        int nodeId = confirmation.path("node").asInt();
+        if (node.clusterName() != null && !(clusterName.equals(node.clusterName()) && nodeId == node.id())) {
+            throw new ClusterException("has the address of node " + nodeId + " of " + clusterName);
         }
     }
 
@@ -117,7 +126,7 @@ public final class TokenRevoker {
                 .path("nodes")
                 .valueStream()
                 .filter(node -> !node.path("id").equals(confirmation.path("node")))
-                .map(node -> TokenScope.Member.of(
+                .map(node -> new TokenScope.Member(
                         confirmation.path("cluster").asText(),
                         node.path("id").asInt(),
                         node.path("host").asText(),
@@ -125,7 +134,8 @@ public final class TokenRevoker {
                         null));
     }
 
-    private static HostAndPort getAddress(TokenScope.Member node) {
-        return HostAndPort.fromParts(node.host(), node.httpPort());
+    /** Includes the name, because a confirmation from an address counts only for the node that sent it. */
+    private static String formatKey(TokenScope.Member node) {
+        return node.formatName() + " at " + HostAndPort.fromParts(node.host(), node.httpPort());
     }
 }

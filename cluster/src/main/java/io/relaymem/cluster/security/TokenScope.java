@@ -3,11 +3,13 @@ package io.relaymem.cluster.security;
 import io.relaymem.api.Credentials;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.LocalFleet;
+import io.relaymem.server.config.FleetCluster;
 import io.relaymem.server.config.FleetMap;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,29 +18,28 @@ import org.jspecify.annotations.Nullable;
  * @param listsAllClusters false if {@code nodes} is only an entry point to one cluster
  */
 public record TokenScope(List<Member> nodes, Credentials credentials, boolean listsAllClusters) {
-    /** One node. {@code localCluster} is null unless a directory on this machine holds the node. */
-    public record Member(
-            String name,
-            int id,
-            String host,
-            int httpPort,
-            @Nullable LocalCluster localCluster) {
-        static Member of(String clusterName, int id, String host, int httpPort, @Nullable LocalCluster localCluster) {
-            return new Member(clusterName + " node " + id, id, host, httpPort, localCluster);
+    /**
+     * One node.
+     *
+     * @param clusterName null for an entry point, which may be any node
+     * @param localCluster null unless a directory on this machine holds the node
+     */
+    public record Member(@Nullable String clusterName, int id, String host, int httpPort, @Nullable LocalCluster localCluster) {
+        String formatName() {
+            return clusterName == null ? "the node at --endpoint" : clusterName + " node " + id;
         }
     }
 
     public static TokenScope ofEndpoint(String host, int httpPort, Path tokensFile, CredentialOptions options) {
         return new TokenScope(
-                List.of(new Member("the node at --endpoint", 0, host, httpPort, null)),
+                List.of(new Member(null, 0, host, httpPort, null)),
                 readCredentials(tokensFile, options),
                 false);
     }
 
     public static TokenScope ofFleetFile(Path fleetFile, Path tokensFile, CredentialOptions options) {
         List<Member> nodes = FleetMap.readFile(fleetFile).clusters().stream()
-                .flatMap(cluster -> cluster.nodes().stream()
-                        .map(node -> Member.of(cluster.name(), node.id(), node.host(), node.httpPort(), null)))
+                .flatMap(TokenScope::listRemoteMembers)
                 .toList();
         return new TokenScope(nodes, readCredentials(tokensFile, options), true);
     }
@@ -51,31 +52,36 @@ public record TokenScope(List<Member> nodes, Credentials credentials, boolean li
             return findFleetFile(file.resolveSibling("")).map(fleetFile -> ofFleetFile(fleetFile, file, options));
         }
         if (LocalCluster.isClusterDirectory(root)) {
-            return Optional.of(ofLocalClusters(List.of(LocalCluster.open(root, options.readOptions()))));
+            LocalCluster cluster = LocalCluster.open(root, options.readOptions());
+            return Optional.of(new TokenScope(listLocalMembers(cluster).toList(), cluster.getCredentials(), true));
         }
         return findFleetFile(root)
                 .map(fleetFile ->
-                        LocalFleet.findFleet(FleetMap.readFile(fleetFile)).isPresent()
-                                ? ofLocalClusters(LocalFleet.open(root, options.readOptions())
-                                        .getClusters())
-                                : ofFleetFile(fleetFile, file, options));
+                        LocalFleet.findFleet(fleetFile, options.readOptions()).map(TokenScope::ofLocalFleet).orElseGet(() -> ofFleetFile(fleetFile, file, options)));
     }
 
     private static Optional<Path> findFleetFile(Path directory) {
         return Optional.of(directory.resolve("fleet.json")).filter(Files::exists);
     }
 
-    private static TokenScope ofLocalClusters(List<LocalCluster> clusters) {
-        List<Member> nodes = clusters.stream()
-                .flatMap(cluster -> cluster.getNodes().stream()
-                        .map(node -> Member.of(
-                                cluster.getOptions().getClusterName(),
-                                node.id(),
-                                node.host(),
-                                node.httpPort(),
-                                cluster)))
+    /** The nodes of a cluster whose directory is absent may still run, so they must confirm like remote ones. */
+    private static TokenScope ofLocalFleet(LocalFleet fleet) {
+        List<Member> nodes = fleet.readMap().clusters().stream()
+                .flatMap(entry -> fleet.getClusters().stream()
+                        .filter(cluster -> cluster.getDirectory().endsWith(entry.name()))
+                        .findFirst()
+                        .map(TokenScope::listLocalMembers)
+                        .orElseGet(() -> listRemoteMembers(entry)))
                 .toList();
-        return new TokenScope(nodes, clusters.getFirst().getCredentials(), true);
+        return new TokenScope(nodes, fleet.getCredentials(), true);
+    }
+
+    private static Stream<Member> listRemoteMembers(FleetCluster cluster) {
+        return cluster.nodes().stream().map(node -> new Member(cluster.name(), node.id(), node.host(), node.httpPort(), null));
+    }
+
+    private static Stream<Member> listLocalMembers(LocalCluster cluster) {
+        return cluster.getNodes().stream().map(node -> new Member(cluster.getOptions().getClusterName(), node.id(), node.host(), node.httpPort(), cluster));
     }
 
     /** Completes {@code options} with the operator's token and the authority beside {@code tokensFile}. */

@@ -3,6 +3,7 @@ package io.relaymem.server.status;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.relaymem.consensus.message.MessageCodec;
 import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.Phase;
@@ -11,6 +12,7 @@ import io.relaymem.consensus.view.RestoreStatus;
 import io.relaymem.engine.EngineStatistics;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.SettingsChange;
+import io.relaymem.server.config.SlotRange;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -35,7 +37,9 @@ public final class StatusJson {
                 .put("applied_index", report.progress().appliedIndex());
         putFenceAndLayers(status, report.view());
         status.put("cluster_id", report.config().clusterId().toString())
-                .put("snapshot_index", report.progress().snapshotIndex())
+                .put("slots", SlotRange.formatSlots(report.config().listSlots()))
+.put("message_format_version", MessageCodec.VERSION)
+.put("snapshot_index", report.progress().snapshotIndex())
                 .put("lag_entries", report.progress().lagEntries())
                 .put("log_bytes", report.progress().logBytes());
         long differenceIndex = report.progress().digestDifferenceIndex();
