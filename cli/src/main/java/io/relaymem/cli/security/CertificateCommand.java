@@ -38,7 +38,7 @@ public final class CertificateCommand implements Runnable {
             names = "--output",
             paramLabel = "DIRECTORY",
             required = true,
-            description = "Receives node.pem, node.key and ca.pem, replacing earlier ones.")
+            description = "Receives node.pem, node.key and ca.pem, replacing earlier ones. A ca.pem that lists the authority is kept.")
     private Path outputDirectory;
 
     @Mixin

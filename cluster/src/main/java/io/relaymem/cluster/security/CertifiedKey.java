@@ -4,6 +4,7 @@ import io.netty.util.NetUtil;
 import io.relaymem.cluster.ClusterException;
 import io.relaymem.server.config.PrivateFiles;
 import java.io.IOException;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -17,6 +18,7 @@ import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.UUID;
@@ -31,6 +33,7 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.CertException;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
@@ -41,6 +44,7 @@ import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentVerifierProviderBuilder;
 
 /** A private key and its X.509 certificate, of a certificate authority or of a node. Bouncy Castle builds both. */
 record CertifiedKey(X509CertificateHolder certificate, PrivateKey key) {
@@ -71,11 +75,23 @@ record CertifiedKey(X509CertificateHolder certificate, PrivateKey key) {
 
     static CertifiedKey readFiles(Path certificateFile, Path keyFile) {
         try {
-            return new CertifiedKey(
-                    readPem(certificateFile, X509CertificateHolder.class, "certificate"),
-                    new JcaPEMKeyConverter().getPrivateKey(readPem(keyFile, PrivateKeyInfo.class, "PKCS #8 key")));
+            PrivateKey key = new JcaPEMKeyConverter().getPrivateKey(readPem(keyFile, PrivateKeyInfo.class, "PKCS #8 key").getFirst());
+            // During a rotation, the file lists two authorities.
+            return readCertificates(certificateFile).stream()
+                    .map(certificate -> new CertifiedKey(certificate, key))
+                    .filter(CertifiedKey::hasMatchingKey)
+                    .findFirst()
+                    .orElseThrow(() -> new ClusterException("no certificate in " + certificateFile + " matches " + keyFile));
         } catch (IOException e) {
             throw ClusterException.fromIoFailure("read " + certificateFile + " and its key", e);
+        }
+    }
+
+    static List<X509CertificateHolder> readCertificates(Path file) {
+        try {
+            return readPem(file, X509CertificateHolder.class, "certificate");
+        } catch (IOException e) {
+            throw ClusterException.fromIoFailure("read " + file, e);
         }
     }
 
@@ -104,19 +120,28 @@ record CertifiedKey(X509CertificateHolder certificate, PrivateKey key) {
     /** Writes the key first, so that a certificate never exists without it. */
     void writeFiles(Path certificateFile, Path keyFile) {
         try {
-            writePem(keyFile, new JcaPKCS8Generator(key, null));
+            writePem(keyFile, List.of(new JcaPKCS8Generator(key, null)));
         } catch (IOException e) {
             throw ClusterException.fromIoFailure("write " + keyFile, e);
         }
-        writeCertificate(certificateFile);
+        writeCertificates(certificateFile, List.of(certificate));
     }
 
-    void writeCertificate(Path file) {
+    static void writeCertificates(Path file, List<X509CertificateHolder> certificates) {
         try {
-            writePem(file, certificate);
+            writePem(file, certificates);
             Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
         } catch (IOException e) {
             throw ClusterException.fromIoFailure("write " + file, e);
+        }
+    }
+
+    private boolean hasMatchingKey() {
+        try {
+            return signCertificate(new X509v3CertificateBuilder(certificate), key).isSignatureValid(new JcaContentVerifierProviderBuilder().build(certificate));
+        } catch (CertException | GeneralSecurityException | OperatorCreationException _) {
+            // The certificate or the key is of another algorithm.
+            return false;
         }
     }
 
@@ -154,20 +179,27 @@ record CertifiedKey(X509CertificateHolder certificate, PrivateKey key) {
         return new GeneralName(GeneralName.dNSName, host);
     }
 
-    private static <T> T readPem(Path file, Class<T> type, String description) throws IOException {
-        try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
-            Object value = parser.readObject();
-            if (!type.isInstance(value)) {
+    private static <T> List<T> readPem(Path file, Class<T> type, String description) throws IOException {
+        try (PEMParser parser = new PEMParser(new StringReader(Files.readString(file).replace("\uFEFF", "")))) {
+            List<T> values = new ArrayList<>();
+            for (Object value = parser.readObject(); value != null; value = parser.readObject()) {
+                if (type.isInstance(value)) {
+                    values.add(type.cast(value));
+                }
+            }
+            if (values.isEmpty()) {
                 throw new ClusterException(file + " must hold a " + description + " in PEM format");
             }
-            return type.cast(value);
+            return values;
         }
     }
 
-    private static void writePem(Path file, Object value) throws IOException {
+    private static void writePem(Path file, List<?> values) throws IOException {
         StringWriter text = new StringWriter();
         try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
-            writer.writeObject(value);
+            for (Object value : values) {
+writer.writeObject(value);
+}
         }
         PrivateFiles.writeText(file, text.toString());
     }

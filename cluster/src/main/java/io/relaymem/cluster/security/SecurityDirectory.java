@@ -12,6 +12,7 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import org.bouncycastle.cert.X509CertificateHolder;
 
 /** The tokens and the certificate authority of a cluster or a fleet. Existing files are kept. */
 public record SecurityDirectory(Path root) {
@@ -61,7 +62,8 @@ public record SecurityDirectory(Path root) {
 
     /**
      * Writes a new key, its certificate for {@code hosts}, and the authority's certificate to {@code outputDirectory},
-     * and returns their relative paths. Creates the authority if it is absent.
+     * and returns their relative paths. Creates the authority if it is absent. An existing {@code ca.pem} that lists the
+     * authority is kept, because during a rotation it also lists another.
      */
     public TlsConfig issueCertificate(List<String> hosts, Path outputDirectory) {
         return issueCertificate(hosts, outputDirectory, Instant.now().plus(CertifiedKey.NODE_VALIDITY));
@@ -71,12 +73,20 @@ public record SecurityDirectory(Path root) {
     public TlsConfig issueCertificate(List<String> hosts, Path outputDirectory, Instant expiry) {
         requireNoOtherAuthority(outputDirectory);
         CertifiedKey authority = openAuthority();
+        Path outputCaFile = outputDirectory.resolve(NODE_FILES.caFile());
+        List<X509CertificateHolder> trusted = Files.exists(outputCaFile) ? CertifiedKey.readCertificates(outputCaFile) : List.of();
+        boolean isTrusted = trusted.contains(authority.certificate());
+        if (!isTrusted && trusted.size() > 1) {
+            throw new ClusterException("%s lists %d authorities, but not that of %s; add it on every node first".formatted(outputCaFile, trusted.size(), root));
+        }
         authority
                 .issueCertificate(hosts, expiry)
                 .writeFiles(
                         outputDirectory.resolve(NODE_FILES.certificateFile()),
                         outputDirectory.resolve(NODE_FILES.keyFile()));
-        authority.writeCertificate(outputDirectory.resolve(NODE_FILES.caFile()));
+        if (!isTrusted) {
+CertifiedKey.writeCertificates(outputCaFile, CertifiedKey.readCertificates(getCaFile()));
+}
         return NODE_FILES;
     }
 

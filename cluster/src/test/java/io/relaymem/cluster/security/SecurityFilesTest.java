@@ -116,6 +116,23 @@ class SecurityFilesTest {
     }
 
     @Test
+    void newCertificatesKeepBothAuthoritiesOfARotation(@TempDir Path root) throws IOException {
+        SecurityDirectory authority = new SecurityDirectory(root.resolve("authority"));
+        List<String> hosts = List.of("192.0.2.1");
+        authority.issueCertificate(hosts, root.resolve("node"));
+        String bundle = Files.readString(directory.resolve("ca.pem")) + Files.readString(authority.getCaFile());
+        Files.writeString(root.resolve("node/ca.pem"), bundle);
+
+        authority.issueCertificate(hosts, root.resolve("node"));
+        assertThat(root.resolve("node/ca.pem")).hasContent(bundle);
+
+        Files.writeString(authority.getCaFile(), bundle);
+        authority.issueCertificate(hosts, root.resolve("replacement"));
+        assertThat(root.resolve("replacement/ca.pem")).hasContent(bundle);
+        assertThatCode(() -> loadSecurity(CONFIG.replace("own/", root + "/replacement/"))).doesNotThrowAnyException();
+    }
+
+    @Test
     void enablesTokensForHostsBeyondLoopback() {
         assertThat(ClusterOptions.builder().hosts(List.of("192.0.2.1")).build().tokens())
                 .isTrue();
