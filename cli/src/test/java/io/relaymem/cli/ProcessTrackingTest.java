@@ -44,7 +44,8 @@ class ProcessTrackingTest {
     void startClusterThroughLink(@TempDir Path root) throws IOException {
         directory = Files.createDirectory(root.resolve("cluster"));
         link = Files.createSymbolicLink(root.resolve("link"), directory);
-        runCommand("cluster", "up", "--dir", link, "--nodes=3", "--base-port", FreePorts.findBasePort()).requireOutput();
+        runCommand("cluster", "up", "--dir", link, "--nodes=3", "--base-port", FreePorts.findBasePort())
+                .requireOutput();
         cluster = LocalCluster.open(directory);
     }
 
@@ -83,15 +84,19 @@ class ProcessTrackingTest {
         Thread secondThread = new Thread(secondRestart);
 
         assertThatThrownBy(() -> RollingRestart.restartAllNodes(linked, _ -> {
-            List<ClusterNode> nodes = cluster.getNodes();
-            secondThread.start();
-            Polling.waitUntil("the second restart to wait or to restart a node", ClusterFixture.TIMEOUT,
-                    () -> isWaitingForFileLock(secondThread) || !cluster.getNodes().equals(nodes));
-            assertThat(cluster.getNodes()).isEqualTo(nodes);
-            // Ends both restarts.
-            cluster.killNodes(1, 2, 3);
-            throw new ClusterException("interrupted by the test");
-        })).hasMessage("interrupted by the test");
+                    List<ClusterNode> nodes = cluster.getNodes();
+                    secondThread.start();
+                    Polling.waitUntil(
+                            "the second restart to wait or to restart a node",
+                            ClusterFixture.TIMEOUT,
+                            () -> isWaitingForFileLock(secondThread)
+                                    || !cluster.getNodes().equals(nodes));
+                    assertThat(cluster.getNodes()).isEqualTo(nodes);
+                    // Ends both restarts.
+                    cluster.killNodes(1, 2, 3);
+                    throw new ClusterException("interrupted by the test");
+                }))
+                .hasMessage("interrupted by the test");
         assertThatThrownBy(secondRestart::get).hasMessageContaining("needs all nodes");
     }
 
@@ -102,20 +107,26 @@ class ProcessTrackingTest {
         LocalCluster.open(link).startNode(1);
         String manifest = Files.readString(directory.resolve("cluster.json"));
         cluster.startNode(2);
-        List<ProcessHandle> processes = Stream.of(1, 2).map(nodeId -> ProcessHandle.of(cluster.getNode(nodeId).pid()).orElseThrow()).toList();
+        List<ProcessHandle> processes = Stream.of(1, 2)
+                .map(nodeId -> ProcessHandle.of(cluster.getNode(nodeId).pid()).orElseThrow())
+                .toList();
         Files.writeString(directory.resolve("cluster.json"), manifest);
         Files.delete(link);
 
         try {
             runCommand("cluster", "down", "--dir", directory).requireOutput();
-            assertThat(List.of(1, 2)).allMatch(nodeId -> cluster.getAdmin(nodeId).findStatus().isEmpty());
+            assertThat(List.of(1, 2))
+                    .allMatch(nodeId -> cluster.getAdmin(nodeId).findStatus().isEmpty());
         } finally {
             processes.forEach(ProcessHandle::destroyForcibly);
         }
     }
 
     private static boolean isWaitingForFileLock(Thread thread) {
-        List<String> classNames = Stream.of(thread.getStackTrace()).map(StackTraceElement::getClassName).toList();
-        return Collections.indexOfSubList(classNames, List.of(ReentrantLock.class.getName(), FileLocks.class.getName())) >= 0;
+        List<String> classNames = Stream.of(thread.getStackTrace())
+                .map(StackTraceElement::getClassName)
+                .toList();
+        return Collections.indexOfSubList(classNames, List.of(ReentrantLock.class.getName(), FileLocks.class.getName()))
+                >= 0;
     }
 }

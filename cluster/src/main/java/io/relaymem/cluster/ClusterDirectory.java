@@ -108,10 +108,14 @@ record ClusterDirectory(Path root) {
 
     /** Returns a client that refuses any other node at the address of {@code node}. */
     AdminClient createAdmin(ClusterNode node, Credentials credentials) {
-        return new AdminClient(node.host(), node.httpPort(), credentials, () -> findConfig(List.of(node.id()))
-                .or(() -> findConfig(readOptions().listNodeIds()))
-                .map(config -> NodeIdentity.fromConfig(config, node.id()))
-                .orElseThrow(() -> new ClusterException("no node in " + root + " has a readable config.json")));
+        return new AdminClient(
+                node.host(),
+                node.httpPort(),
+                credentials,
+                () -> findConfig(List.of(node.id()))
+                        .or(() -> findConfig(readOptions().listNodeIds()))
+                        .map(config -> NodeIdentity.fromConfig(config, node.id()))
+                        .orElseThrow(() -> new ClusterException("no node in " + root + " has a readable config.json")));
     }
 
     /** Returns what the creation of a cluster adds to the directory, which may also hold other files. */

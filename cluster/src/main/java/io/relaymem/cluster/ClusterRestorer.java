@@ -14,7 +14,9 @@ public final class ClusterRestorer {
      * they have its slots and addresses, and the security of the fleet.
      */
     public static ClusterOptions.Builder createDefaultOptions(Path path, BackupHeader header) {
-        return LocalFleet.createDefaultOptions(path).dimension(header.dimension()).maxMemoryBytes(header.maxMemoryBytes());
+        return LocalFleet.createDefaultOptions(path)
+                .dimension(header.dimension())
+                .maxMemoryBytes(header.maxMemoryBytes());
     }
 
     public static void restoreCluster(Path path, ClusterOptions options, BackupFile backup) {
@@ -30,7 +32,9 @@ public final class ClusterRestorer {
             }
             backup.verifyBackup().requireDimension(options.dimension());
             new ClusterFormatter(directory, options)
-                    .formatCluster(config -> NodeRestorer.restoreBackup(config, backup), backup.readHeader().maxMemoryBytes());
+                    .formatCluster(
+                            config -> NodeRestorer.restoreBackup(config, backup),
+                            backup.readHeader().maxMemoryBytes());
         });
     }
 }

@@ -28,7 +28,8 @@ record FleetDirectory(Path root) {
         }
         FleetDirectory fleet = ofCluster(cluster);
         return fleet.readMap().clusters().stream()
-                .filter(entry -> entry.getNode(1).dataDir() != null && fleet.getCluster(entry.name()).equals(cluster))
+                .filter(entry -> entry.getNode(1).dataDir() != null
+                        && fleet.getCluster(entry.name()).equals(cluster))
                 .findFirst();
     }
 
@@ -36,9 +37,16 @@ record FleetDirectory(Path root) {
     static void requireListedShare(ClusterDirectory cluster, ClusterOptions options) {
         FleetShare share = options.fleet();
         findEntry(cluster).ifPresent(entry -> {
-            if (share == null || !share.clusterName().equals(entry.name()) || !share.slots().equals(entry.slots())) {
-                throw new ClusterException("%s lists %s as cluster %s with the slots %s, but it holds another cluster; move that one out of the fleet"
-                        .formatted(ofCluster(cluster).getFleetFile(), cluster.root(), entry.name(), SlotRange.formatSlots(entry.slots())));
+            if (share == null
+                    || !share.clusterName().equals(entry.name())
+                    || !share.slots().equals(entry.slots())) {
+                throw new ClusterException(
+                        "%s lists %s as cluster %s with the slots %s, but it holds another cluster; move that one out of the fleet"
+                                .formatted(
+                                        ofCluster(cluster).getFleetFile(),
+                                        cluster.root(),
+                                        entry.name(),
+                                        SlotRange.formatSlots(entry.slots())));
             }
         });
     }

@@ -62,7 +62,8 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
     public static LocalCluster start(Path path, ClusterOptions creationOptions, LaunchOptions launch) {
         ClusterDirectory directory = new ClusterDirectory(path);
         directory.runLocked(() -> {
-            FleetDirectory.requireListedShare(directory, directory.hasCluster() ? directory.readOptions() : creationOptions);
+            FleetDirectory.requireListedShare(
+                    directory, directory.hasCluster() ? directory.readOptions() : creationOptions);
             if (!directory.hasCluster()) {
                 new ClusterFormatter(directory, creationOptions).formatCluster();
             }
@@ -70,7 +71,7 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
         LocalCluster cluster = new LocalCluster(directory, true, Credentials.NONE, launch);
         boolean wasStopped = cluster.getNodeIds().stream().noneMatch(cluster::isRunning);
         try {
- cluster.startAllNodes(creationOptions.phase());
+            cluster.startAllNodes(creationOptions.phase());
             return cluster;
         } catch (RuntimeException e) {
             cluster.close();
@@ -313,7 +314,7 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
             return;
         }
         if (directory.isMaxMemoryOfBackup(maxMemoryBytes)) {
- changeSettings(new SettingsChange(options.maxMemoryBytes(), null));
+            changeSettings(new SettingsChange(options.maxMemoryBytes(), null));
         } else {
             new SettingsFiles(directory).storeMaxMemory(maxMemoryBytes);
         }
@@ -325,7 +326,8 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
      */
     private List<MigrationStep> listInitialSteps(Phase requestedPhase) {
         NodeStatus status = callAnyNode(AdminClient::getStatus);
-        return requestedPhase == options.phase() || status.json().at("/memory/memories").asLong() == 0
+        return requestedPhase == options.phase()
+                        || status.json().at("/memory/memories").asLong() == 0
                 ? MigrationTarget.listSteps(status.phase(), options.phase())
                 : List.of();
     }

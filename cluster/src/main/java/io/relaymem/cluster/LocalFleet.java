@@ -115,16 +115,23 @@ public final class LocalFleet {
             startCluster(cluster, requestedOptions);
             progress.accept(cluster.getOptions().getClusterName() + " is serving");
         });
- fleet.requireAllDirectories();
- return fleet;
+        fleet.requireAllDirectories();
+        return fleet;
     }
 
     /** Throws, with their names, if the directories of any clusters are absent. */
     public void requireAllDirectories() {
-        List<String> names = readMap().clusters().stream().map(FleetCluster::name).filter(name -> !directory.getCluster(name).hasCluster()).toList();
+        List<String> names = readMap().clusters().stream()
+                .map(FleetCluster::name)
+                .filter(name -> !directory.getCluster(name).hasCluster())
+                .toList();
         if (!names.isEmpty()) {
             throw new ClusterException(("%s lacks the directory or options.json of %s; put it back or, if it is lost,"
-                    + " run `relaymem cluster up --dir %s --restore BACKUP`").formatted(directory.root(), String.join(", ", names), directory.getCluster(names.getFirst()).root()));
+                            + " run `relaymem cluster up --dir %s --restore BACKUP`")
+                    .formatted(
+                            directory.root(),
+                            String.join(", ", names),
+                            directory.getCluster(names.getFirst()).root()));
         }
     }
 
@@ -166,12 +173,14 @@ public final class LocalFleet {
 
     private static List<ClusterAdmin> createAdmins(FleetDirectory directory, FleetMap map, Credentials credentials) {
         return map.clusters().stream()
-                .map(cluster -> new ClusterAdmin(cluster, findClusterId(directory, cluster).orElse(UNREADABLE_CLUSTER_ID), credentials))
+                .map(cluster -> new ClusterAdmin(
+                        cluster, findClusterId(directory, cluster).orElse(UNREADABLE_CLUSTER_ID), credentials))
                 .toList();
     }
 
     private static Optional<String> findClusterId(FleetDirectory directory, FleetCluster cluster) {
-        return directory.getCluster(cluster.name())
+        return directory
+                .getCluster(cluster.name())
                 .findConfig(cluster.nodes().stream().map(FleetNode::id).toList())
                 .map(config -> config.clusterId().toString());
     }
@@ -182,9 +191,11 @@ public final class LocalFleet {
         Path file = fleetFile.toAbsolutePath().normalize();
         return findDataDirectory(map).stream()
                 .flatMap(dataDirectory -> Stream.concat(
-                        Stream.of(new FleetDirectory(file.resolveSibling(""))).filter(directory -> directory.getFleetFile().equals(file)),
+                        Stream.of(new FleetDirectory(file.resolveSibling("")))
+                                .filter(directory -> directory.getFleetFile().equals(file)),
                         Stream.of(new FleetDirectory(dataDirectory.resolve("../../..")))))
-                .filter(directory -> map.clusters().stream().anyMatch(cluster -> findClusterId(directory, cluster).isPresent()))
+                .filter(directory -> map.clusters().stream()
+                        .anyMatch(cluster -> findClusterId(directory, cluster).isPresent()))
                 .findFirst();
     }
 

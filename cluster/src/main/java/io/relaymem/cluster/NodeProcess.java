@@ -35,7 +35,10 @@ final class NodeProcess {
 
     /** Searches all processes for a node's JVM that uses {@code configFile}. */
     static Optional<NodeProcess> findUnrecordedProcess(Path configFile) {
-        return ProcessHandle.allProcesses().map(NodeProcess::new).filter(process -> process.isNodeWithConfig(configFile)).findFirst();
+        return ProcessHandle.allProcesses()
+                .map(NodeProcess::new)
+                .filter(process -> process.isNodeWithConfig(configFile))
+                .findFirst();
     }
 
     boolean isPaused() {
@@ -81,7 +84,8 @@ final class NodeProcess {
         return !arguments.isEmpty()
                 && (isSameFile(Path.of(arguments.getLast()), configFile)
                         || (NODE_ENTRY_POINTS.contains(arguments.getFirst())
-                                && isSameFile(procDirectory.resolve("cwd").resolve(configFile.getFileName()), configFile)));
+                                && isSameFile(
+                                        procDirectory.resolve("cwd").resolve(configFile.getFileName()), configFile)));
     }
 
     /** Resolves the argument as the process does, because a process in another container may use an equal path. */
@@ -104,9 +108,12 @@ final class NodeProcess {
     /** Returns the last three arguments if the second of them is {@code --config}, and otherwise none. */
     private List<String> readLastArguments() {
         // ProcessHandle.Info truncates a command line at 4 KiB, which a class path can exceed.
-        List<String> arguments = List.of(readProcFile(procDirectory.resolve("cmdline")).split("\0"));
+        List<String> arguments =
+                List.of(readProcFile(procDirectory.resolve("cmdline")).split("\0"));
         int count = arguments.size();
-        return count > 2 && arguments.get(count - 2).equals("--config") ? arguments.subList(count - 3, count) : List.of();
+        return count > 2 && arguments.get(count - 2).equals("--config")
+                ? arguments.subList(count - 3, count)
+                : List.of();
     }
 
     private static boolean isSameFile(Path first, Path second) {

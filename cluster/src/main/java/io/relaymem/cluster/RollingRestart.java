@@ -12,7 +12,8 @@ public final class RollingRestart {
 
     /** The leader is last, so that the write authority moves only once. {@code progress} receives a line for each node. */
     public static void restartAllNodes(LocalCluster cluster, Consumer<String> progress) {
-        new ClusterDirectory(cluster.getDirectory()).runExclusiveRestart(() -> restartNodesSequentially(cluster, progress));
+        new ClusterDirectory(cluster.getDirectory())
+                .runExclusiveRestart(() -> restartNodesSequentially(cluster, progress));
     }
 
     private static void restartNodesSequentially(LocalCluster cluster, Consumer<String> progress) {

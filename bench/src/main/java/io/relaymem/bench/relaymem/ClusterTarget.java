@@ -82,7 +82,8 @@ public final class ClusterTarget implements Target {
     }
 
     /** After a failed start or the exit of this JVM, neither a node, {@code directory} nor a witness remains. */
-    static ClusterTarget startCluster(Path directory, ClusterOptions options, LaunchOptions launch, ClientProtocol protocol) {
+    static ClusterTarget startCluster(
+            Path directory, ClusterOptions options, LaunchOptions launch, ClientProtocol protocol) {
         CompletableFuture<Optional<ClusterTarget>> startResult = new CompletableFuture<>();
         // The hook waits for the start, which would otherwise spawn further nodes after it.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> startResult.join().ifPresent(ClusterTarget::close)));
@@ -95,7 +96,8 @@ public final class ClusterTarget implements Target {
         }
     }
 
-    private static ClusterTarget startNodes(Path directory, ClusterOptions options, LaunchOptions launch, ClientProtocol protocol) {
+    private static ClusterTarget startNodes(
+            Path directory, ClusterOptions options, LaunchOptions launch, ClientProtocol protocol) {
         try {
             if (launch.launcher() != null) {
                 ExternalBuild.createCluster(launch.launcher(), directory, options, launch.countLoops(options, 1));

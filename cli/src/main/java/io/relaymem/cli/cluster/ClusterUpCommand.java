@@ -54,7 +54,8 @@ final class ClusterUpCommand implements Runnable {
         }
         ClusterOptions options = creation.applyTo(defaults).build();
         if (options.fleet() != null) {
-            output.printWarning("without --restore, cluster " + options.getClusterName() + " of the fleet is created empty");
+            output.printWarning(
+                    "without --restore, cluster " + options.getClusterName() + " of the fleet is created empty");
         }
         try (LocalCluster cluster = LocalCluster.start(directory.getPath(), options)) {
             creation.warnAboutIgnoredOptions(cluster.getOptions(), output);

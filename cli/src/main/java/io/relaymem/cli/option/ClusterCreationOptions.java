@@ -62,7 +62,11 @@ public final class ClusterCreationOptions {
                     "Requires tokens, as any host beyond loopback does. The operator's is in DIRECTORY/security/operator.token.")
     private @Nullable Boolean tokens;
 
-    @Option(names = "--tls", negatable = true, description = "Uses TLS on all ports (default: if a host is beyond loopback). Clients must trust DIRECTORY/security/ca.pem.")
+    @Option(
+            names = "--tls",
+            negatable = true,
+            description =
+                    "Uses TLS on all ports (default: if a host is beyond loopback). Clients must trust DIRECTORY/security/ca.pem.")
     private @Nullable Boolean tls;
 
     /** An option's value, and the field of {@link ClusterOptions} that it sets. */

@@ -38,7 +38,8 @@ public final class CertificateCommand implements Runnable {
             names = "--output",
             paramLabel = "DIRECTORY",
             required = true,
-            description = "Receives node.pem, node.key and ca.pem, replacing earlier ones. A ca.pem that lists the authority is kept.")
+            description =
+                    "Receives node.pem, node.key and ca.pem, replacing earlier ones. A ca.pem that lists the authority is kept.")
     private Path outputDirectory;
 
     @Mixin

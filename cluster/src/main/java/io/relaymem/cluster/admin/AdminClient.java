@@ -59,7 +59,8 @@ public final class AdminClient implements MigrationTarget {
     }
 
     /** Creates a client that accepts the status of, and sends operators' commands to, only the node of {@code expectedIdentity}. */
-    public AdminClient(String host, int httpPort, Credentials credentials, @Nullable Supplier<NodeIdentity> expectedIdentity) {
+    public AdminClient(
+            String host, int httpPort, Credentials credentials, @Nullable Supplier<NodeIdentity> expectedIdentity) {
         this.expectedIdentity = expectedIdentity;
         this.credentials = credentials;
         try {
@@ -72,9 +73,13 @@ public final class AdminClient implements MigrationTarget {
 
     public NodeStatus getStatus() {
         NodeStatus status = NodeStatus.fromJson(get("/v1/status").requireSuccess());
-        Optional<String> mismatch = Optional.ofNullable(expectedIdentity).flatMap(identity -> identity.get().findMismatch(status));
+        Optional<String> mismatch = Optional.ofNullable(expectedIdentity)
+                .flatMap(identity -> identity.get().findMismatch(status));
         if (mismatch.isPresent()) {
-            throw new AdminException(AdminException.WRONG_NODE, "the node listed at " + baseUri.getAuthority() + " " + mismatch.get(), false);
+            throw new AdminException(
+                    AdminException.WRONG_NODE,
+                    "the node listed at " + baseUri.getAuthority() + " " + mismatch.get(),
+                    false);
         }
         return status;
     }
@@ -131,8 +136,9 @@ public final class AdminClient implements MigrationTarget {
 
     /** Moves the write authority to {@code targetId}, or to any other node if that is null. */
     public NodeStatus transferLeadership(@Nullable Integer targetId) {
-        return NodeStatus.fromJson(postCommand("/v1/leader/transfer", targetId == null ? "{}" : "{\"to\":" + targetId + "}")
-                .requireSuccess());
+        return NodeStatus.fromJson(
+                postCommand("/v1/leader/transfer", targetId == null ? "{}" : "{\"to\":" + targetId + "}")
+                        .requireSuccess());
     }
 
     /** Returns the node's confirmation once it has stored the revocation. */
@@ -198,7 +204,8 @@ public final class AdminClient implements MigrationTarget {
         }
         HttpRequest request = builder.build();
         HttpClient client = HTTP_CLIENTS.getUnchecked(Optional.ofNullable(credentials.tlsContext()));
-        CompletableFuture<HttpResponse<byte[]>> response = client.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+        CompletableFuture<HttpResponse<byte[]>> response =
+                client.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
         try {
             return waitForResponse(response, request.timeout().orElseThrow());
         } catch (ExecutionException | TimeoutException e) {
@@ -223,7 +230,8 @@ public final class AdminClient implements MigrationTarget {
                 return response.get(IDLE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
             } catch (TimeoutException _) {
                 // Throws if the node has frozen during the command.
-                var _ = sendRequest(HttpRequest.newBuilder(baseUri.resolve("/health")).timeout(IDLE_TIMEOUT));
+                var _ = sendRequest(
+                        HttpRequest.newBuilder(baseUri.resolve("/health")).timeout(IDLE_TIMEOUT));
             }
         }
         return response.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);

@@ -12,9 +12,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clusterId null if the command has only a fleet file, which records no id
  */
-public record NodeIdentity(String clusterName, @Nullable String clusterId, List<SlotRange> slots, int nodeId, int nodeCount) {
+public record NodeIdentity(
+        String clusterName, @Nullable String clusterId, List<SlotRange> slots, int nodeId, int nodeCount) {
     public static NodeIdentity fromConfig(NodeConfig config, int nodeId) {
-        return new NodeIdentity(config.clusterName(), config.clusterId().toString(), config.listSlots(), nodeId, config.nodes().size());
+        return new NodeIdentity(
+                config.clusterName(),
+                config.clusterId().toString(),
+                config.listSlots(),
+                nodeId,
+                config.nodes().size());
     }
 
     /** Returns why {@code status} is not this node's, if it is not. The text completes the sentence "node N ...". */
@@ -25,10 +31,12 @@ public record NodeIdentity(String clusterName, @Nullable String clusterId, List<
             return Optional.of("has the address of node " + status.node() + " of " + reportedName);
         }
         if (clusterId != null && !clusterId.equals(status.getClusterId())) {
-            return Optional.of("has the address of a node of another cluster (cluster_id %s, expected %s)".formatted(status.getClusterId(), clusterId));
+            return Optional.of("has the address of a node of another cluster (cluster_id %s, expected %s)"
+                    .formatted(status.getClusterId(), clusterId));
         }
         if (json.path("nodes").size() != nodeCount) {
-            return Optional.of("reports a cluster of %d nodes, but the file lists %d".formatted(json.path("nodes").size(), nodeCount));
+            return Optional.of("reports a cluster of %d nodes, but the file lists %d"
+                    .formatted(json.path("nodes").size(), nodeCount));
         }
         String expectedSlots = SlotRange.formatSlots(slots);
         // Nodes of earlier releases report no slots.

@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clusterId the id that its nodes must report; if it is null, the one that a majority of them report
  */
-public record ClusterAdmin(FleetCluster cluster, @Nullable String clusterId, Credentials credentials) implements MigrationTarget {
+public record ClusterAdmin(FleetCluster cluster, @Nullable String clusterId, Credentials credentials)
+        implements MigrationTarget {
     /** Long enough for a second attempt after a node was paused during the first. */
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(45);
 
@@ -64,8 +65,15 @@ public record ClusterAdmin(FleetCluster cluster, @Nullable String clusterId, Cre
                 node -> queryNode(node, error -> errorsByNodeId.put(node.id(), error)));
         List<NodeStatus> statuses = replies.stream().flatMap(Optional::stream).toList();
         String expectedId = findClusterId(statuses).orElse(null);
-        statuses.forEach(status -> createIdentity(status.node(), expectedId).findMismatch(status).ifPresent(error -> errorsByNodeId.put(status.node(), error)));
-        return new ClusterHealth(cluster, statuses.stream().filter(status -> !errorsByNodeId.containsKey(status.node())).toList(), errorsByNodeId);
+        statuses.forEach(status -> createIdentity(status.node(), expectedId)
+                .findMismatch(status)
+                .ifPresent(error -> errorsByNodeId.put(status.node(), error)));
+        return new ClusterHealth(
+                cluster,
+                statuses.stream()
+                        .filter(status -> !errorsByNodeId.containsKey(status.node()))
+                        .toList(),
+                errorsByNodeId);
     }
 
     @Override
@@ -87,18 +95,21 @@ public record ClusterAdmin(FleetCluster cluster, @Nullable String clusterId, Cre
 
     /** Returns every node by its name in reports. */
     public Map<String, StorageClient> openAllNodes() {
-        Supplier<String> expectedId = Suppliers.memoize(() -> clusterId != null ? clusterId : requireClusterId(queryHealth()));
+        Supplier<String> expectedId =
+                Suppliers.memoize(() -> clusterId != null ? clusterId : requireClusterId(queryHealth()))::get;
         Map<String, StorageClient> clients = new LinkedHashMap<>();
         cluster.nodes()
-                .forEach(node ->
-                        clients.put(getName() + " node " + node.id(), new StorageClient(createClient(node.id(), expectedId), false)));
+                .forEach(node -> clients.put(
+                        getName() + " node " + node.id(),
+                        new StorageClient(createClient(node.id(), expectedId), false)));
         return clients;
     }
 
     public BackupSource selectBackupSource() {
         AdminClient preferred = selectNode(health -> StorageClient.findBackupSource(health.statuses()));
         return BackupSource.withFallback(
-                new StorageClient(preferred, false), nodeId -> createClient(nodeId, () -> requireClusterId(queryHealth())));
+                new StorageClient(preferred, false),
+                nodeId -> createClient(nodeId, () -> requireClusterId(queryHealth())));
     }
 
     private Optional<NodeStatus> queryNode(FleetNode node, Consumer<String> errorHandler) {
@@ -127,21 +138,36 @@ public record ClusterAdmin(FleetCluster cluster, @Nullable String clusterId, Cre
     }
 
     private Optional<String> findClusterId(List<NodeStatus> statuses) {
-        List<String> reportedIds = statuses.stream().map(NodeStatus::getClusterId).toList();
-        return Optional.ofNullable(clusterId).or(() -> reportedIds.stream().filter(id -> Collections.frequency(reportedIds, id) > cluster.nodes().size() / 2).findFirst());
+        List<String> reportedIds =
+                statuses.stream().map(NodeStatus::getClusterId).toList();
+        return Optional.ofNullable(clusterId)
+                .or(() -> reportedIds.stream()
+                        .filter(id -> Collections.frequency(reportedIds, id)
+                                > cluster.nodes().size() / 2)
+                        .findFirst());
     }
 
     private String requireClusterId(ClusterHealth health) {
-        return findClusterId(health.statuses()).orElseThrow(() -> new AdminException(AdminException.UNREACHABLE,
-                "no majority of the listed nodes reports one cluster_id: " + String.join("; ", health.listProblems()), true));
+        return findClusterId(health.statuses())
+                .orElseThrow(() -> new AdminException(
+                        AdminException.UNREACHABLE,
+                        "no majority of the listed nodes reports one cluster_id: "
+                                + String.join("; ", health.listProblems()),
+                        true));
     }
 
     private NodeIdentity createIdentity(int nodeId, @Nullable String expectedId) {
-        return new NodeIdentity(cluster.name(), expectedId, cluster.slots(), nodeId, cluster.nodes().size());
+        return new NodeIdentity(
+                cluster.name(),
+                expectedId,
+                cluster.slots(),
+                nodeId,
+                cluster.nodes().size());
     }
 
     private AdminClient createClient(int nodeId, Supplier<String> expectedId) {
         FleetNode node = cluster.getNode(nodeId);
-        return new AdminClient(node.host(), node.httpPort(), credentials, () -> createIdentity(nodeId, expectedId.get()));
+        return new AdminClient(
+                node.host(), node.httpPort(), credentials, () -> createIdentity(nodeId, expectedId.get()));
     }
 }

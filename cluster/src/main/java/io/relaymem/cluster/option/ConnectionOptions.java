@@ -40,12 +40,14 @@ public final class ConnectionOptions {
         if (directory != null) {
             List<LocalCluster> clusters = openClusters(directory);
             clusters.forEach(LocalCluster::requireOwnAddresses);
-            return clusters.stream().flatMap(cluster -> cluster.getNodes().stream())
+            return clusters.stream()
+                    .flatMap(cluster -> cluster.getNodes().stream())
                     .map(ClusterNode::formatRespAddress)
                     .toArray(String[]::new);
         }
         if (fleetFile != null) {
-            LocalFleet.findFleet(fleetFile, credentials.readCredentials()).ifPresent(fleet -> fleet.getClusters().forEach(LocalCluster::requireOwnAddresses));
+            LocalFleet.findFleet(fleetFile, credentials.readCredentials())
+                    .ifPresent(fleet -> fleet.getClusters().forEach(LocalCluster::requireOwnAddresses));
             return FleetMap.readFile(fleetFile).clusters().stream()
                     .flatMap(cluster -> cluster.nodes().stream())
                     .map(node -> node.host() + ":" + node.respPort())

@@ -75,13 +75,16 @@ record CertifiedKey(X509CertificateHolder certificate, PrivateKey key) {
 
     static CertifiedKey readFiles(Path certificateFile, Path keyFile) {
         try {
-            PrivateKey key = new JcaPEMKeyConverter().getPrivateKey(readPem(keyFile, PrivateKeyInfo.class, "PKCS #8 key").getFirst());
+            PrivateKey key = new JcaPEMKeyConverter()
+                    .getPrivateKey(readPem(keyFile, PrivateKeyInfo.class, "PKCS #8 key")
+                            .getFirst());
             // During a rotation, the file lists two authorities.
             return readCertificates(certificateFile).stream()
                     .map(certificate -> new CertifiedKey(certificate, key))
                     .filter(CertifiedKey::hasMatchingKey)
                     .findFirst()
-                    .orElseThrow(() -> new ClusterException("no certificate in " + certificateFile + " matches " + keyFile));
+                    .orElseThrow(
+                            () -> new ClusterException("no certificate in " + certificateFile + " matches " + keyFile));
         } catch (IOException e) {
             throw ClusterException.fromIoFailure("read " + certificateFile + " and its key", e);
         }
@@ -138,7 +141,8 @@ record CertifiedKey(X509CertificateHolder certificate, PrivateKey key) {
 
     private boolean hasMatchingKey() {
         try {
-            return signCertificate(new X509v3CertificateBuilder(certificate), key).isSignatureValid(new JcaContentVerifierProviderBuilder().build(certificate));
+            return signCertificate(new X509v3CertificateBuilder(certificate), key)
+                    .isSignatureValid(new JcaContentVerifierProviderBuilder().build(certificate));
         } catch (CertException | GeneralSecurityException | OperatorCreationException _) {
             // The certificate or the key is of another algorithm.
             return false;
@@ -180,7 +184,8 @@ record CertifiedKey(X509CertificateHolder certificate, PrivateKey key) {
     }
 
     private static <T> List<T> readPem(Path file, Class<T> type, String description) throws IOException {
-        try (PEMParser parser = new PEMParser(new StringReader(Files.readString(file).replace("\uFEFF", "")))) {
+        try (PEMParser parser =
+                new PEMParser(new StringReader(Files.readString(file).replace("\uFEFF", "")))) {
             List<T> values = new ArrayList<>();
             for (Object value = parser.readObject(); value != null; value = parser.readObject()) {
                 if (type.isInstance(value)) {
@@ -198,8 +203,8 @@ record CertifiedKey(X509CertificateHolder certificate, PrivateKey key) {
         StringWriter text = new StringWriter();
         try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
             for (Object value : values) {
-writer.writeObject(value);
-}
+                writer.writeObject(value);
+            }
         }
         PrivateFiles.writeText(file, text.toString());
     }

@@ -74,10 +74,12 @@ public record SecurityDirectory(Path root) {
         requireNoOtherAuthority(outputDirectory);
         CertifiedKey authority = openAuthority();
         Path outputCaFile = outputDirectory.resolve(NODE_FILES.caFile());
-        List<X509CertificateHolder> trusted = Files.exists(outputCaFile) ? CertifiedKey.readCertificates(outputCaFile) : List.of();
+        List<X509CertificateHolder> trusted =
+                Files.exists(outputCaFile) ? CertifiedKey.readCertificates(outputCaFile) : List.of();
         boolean isTrusted = trusted.contains(authority.certificate());
         if (!isTrusted && trusted.size() > 1) {
-            throw new ClusterException("%s lists %d authorities, but not that of %s; add it on every node first".formatted(outputCaFile, trusted.size(), root));
+            throw new ClusterException("%s lists %d authorities, but not that of %s; add it on every node first"
+                    .formatted(outputCaFile, trusted.size(), root));
         }
         authority
                 .issueCertificate(hosts, expiry)
@@ -85,8 +87,8 @@ public record SecurityDirectory(Path root) {
                         outputDirectory.resolve(NODE_FILES.certificateFile()),
                         outputDirectory.resolve(NODE_FILES.keyFile()));
         if (!isTrusted) {
-CertifiedKey.writeCertificates(outputCaFile, CertifiedKey.readCertificates(getCaFile()));
-}
+            CertifiedKey.writeCertificates(outputCaFile, CertifiedKey.readCertificates(getCaFile()));
+        }
         return NODE_FILES;
     }
 

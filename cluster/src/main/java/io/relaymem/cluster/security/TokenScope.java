@@ -24,7 +24,12 @@ public record TokenScope(List<Member> nodes, Credentials credentials, boolean li
      * @param clusterName null for an entry point, which may be any node
      * @param localCluster null unless a directory on this machine holds the node
      */
-    public record Member(@Nullable String clusterName, int id, String host, int httpPort, @Nullable LocalCluster localCluster) {
+    public record Member(
+            @Nullable String clusterName,
+            int id,
+            String host,
+            int httpPort,
+            @Nullable LocalCluster localCluster) {
         String formatName() {
             return clusterName == null ? "the node at --endpoint" : clusterName + " node " + id;
         }
@@ -32,9 +37,7 @@ public record TokenScope(List<Member> nodes, Credentials credentials, boolean li
 
     public static TokenScope ofEndpoint(String host, int httpPort, Path tokensFile, CredentialOptions options) {
         return new TokenScope(
-                List.of(new Member(null, 0, host, httpPort, null)),
-                readCredentials(tokensFile, options),
-                false);
+                List.of(new Member(null, 0, host, httpPort, null)), readCredentials(tokensFile, options), false);
     }
 
     public static TokenScope ofFleetFile(Path fleetFile, Path tokensFile, CredentialOptions options) {
@@ -56,8 +59,9 @@ public record TokenScope(List<Member> nodes, Credentials credentials, boolean li
             return Optional.of(new TokenScope(listLocalMembers(cluster).toList(), cluster.getCredentials(), true));
         }
         return findFleetFile(root)
-                .map(fleetFile ->
-                        LocalFleet.findFleet(fleetFile, options.readOptions()).map(TokenScope::ofLocalFleet).orElseGet(() -> ofFleetFile(fleetFile, file, options)));
+                .map(fleetFile -> LocalFleet.findFleet(fleetFile, options.readOptions())
+                        .map(TokenScope::ofLocalFleet)
+                        .orElseGet(() -> ofFleetFile(fleetFile, file, options)));
     }
 
     private static Optional<Path> findFleetFile(Path directory) {
@@ -77,11 +81,14 @@ public record TokenScope(List<Member> nodes, Credentials credentials, boolean li
     }
 
     private static Stream<Member> listRemoteMembers(FleetCluster cluster) {
-        return cluster.nodes().stream().map(node -> new Member(cluster.name(), node.id(), node.host(), node.httpPort(), null));
+        return cluster.nodes().stream()
+                .map(node -> new Member(cluster.name(), node.id(), node.host(), node.httpPort(), null));
     }
 
     private static Stream<Member> listLocalMembers(LocalCluster cluster) {
-        return cluster.getNodes().stream().map(node -> new Member(cluster.getOptions().getClusterName(), node.id(), node.host(), node.httpPort(), cluster));
+        return cluster.getNodes().stream()
+                .map(node -> new Member(
+                        cluster.getOptions().getClusterName(), node.id(), node.host(), node.httpPort(), cluster));
     }
 
     /** Completes {@code options} with the operator's token and the authority beside {@code tokensFile}. */

@@ -25,8 +25,10 @@ final class AdminClientTest {
         });
         server.start();
         try {
-            AdminClient admin = new AdminClient(loopback.getHostAddress(), server.getAddress().getPort(), Credentials.NONE);
-            assertThatThrownBy(() -> admin.postForBytes("/v1/backup/read", "{}", Duration.ofSeconds(1))).hasMessageContaining("timed out");
+            AdminClient admin = new AdminClient(
+                    loopback.getHostAddress(), server.getAddress().getPort(), Credentials.NONE);
+            assertThatThrownBy(() -> admin.postForBytes("/v1/backup/read", "{}", Duration.ofSeconds(1)))
+                    .hasMessageContaining("timed out");
         } finally {
             server.stop(0);
         }

@@ -129,7 +129,8 @@ class SecurityFilesTest {
         Files.writeString(authority.getCaFile(), bundle);
         authority.issueCertificate(hosts, root.resolve("replacement"));
         assertThat(root.resolve("replacement/ca.pem")).hasContent(bundle);
-        assertThatCode(() -> loadSecurity(CONFIG.replace("own/", root + "/replacement/"))).doesNotThrowAnyException();
+        assertThatCode(() -> loadSecurity(CONFIG.replace("own/", root + "/replacement/")))
+                .doesNotThrowAnyException();
     }
 
     @Test

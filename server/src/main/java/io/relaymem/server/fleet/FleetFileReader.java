@@ -8,8 +8,10 @@ import io.relaymem.server.config.SlotRange;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,13 +21,14 @@ final class FleetFileReader {
 
     private final Path file;
     private final FleetMap initialMap;
-    private long modifiedAtMs;
+    private FleetMap adoptedMap;
+    private @Nullable String loggedProblem;
 
     /** Throws {@link ConfigException} unless the file gives {@code clusterName} the slots of {@code membership}. */
     FleetFileReader(String clusterName, FleetMembership membership) {
         file = membership.file();
-        modifiedAtMs = file.toFile().lastModified();
         initialMap = FleetMap.readFile(file);
+        adoptedMap = initialMap;
         List<SlotRange> listedSlots = initialMap
                 .findCluster(clusterName)
                 .orElseThrow(() -> new ConfigException(file + " has no cluster named \"" + clusterName + "\""))
@@ -42,21 +45,22 @@ final class FleetFileReader {
 
     /** Returns the file's content if it has changed and is valid. An invalid file is logged, and stops nothing. */
     Optional<FleetMap> readIfModified() {
-        long previousModifiedAtMs = modifiedAtMs;
-        modifiedAtMs = file.toFile().lastModified();
-        if (modifiedAtMs == previousModifiedAtMs) {
-            return Optional.empty();
-        }
         try {
             FleetMap map = FleetMap.readFile(file);
-            if (groupSlotsByName(map).equals(groupSlotsByName(initialMap))) {
-                return Optional.of(map);
+            if (!groupSlotsByName(map).equals(groupSlotsByName(initialMap))) {
+                throw new ConfigException(file + ": its cluster names or slots have changed");
             }
-            LOGGER.warn("Ignoring the modified fleet file {}: its cluster names or slots have changed", file);
+            boolean isModified = !map.equals(adoptedMap);
+            adoptedMap = map;
+            loggedProblem = null;
+            return isModified ? Optional.of(map) : Optional.empty();
         } catch (ConfigException e) {
-            LOGGER.warn("Ignoring the modified fleet file: {}", e.getMessage());
+            if (!Objects.equals(loggedProblem, e.getMessage())) {
+                loggedProblem = e.getMessage();
+                LOGGER.warn("Ignoring the modified fleet file: {}", loggedProblem);
+            }
+            return Optional.empty();
         }
-        return Optional.empty();
     }
 
     private static Map<String, List<SlotRange>> groupSlotsByName(FleetMap map) {

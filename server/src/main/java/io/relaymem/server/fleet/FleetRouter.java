@@ -35,7 +35,7 @@ public final class FleetRouter implements AutoCloseable {
         clusters = IntStream.range(0, map.clusters().size())
                 .mapToObj(index -> new RemoteCluster(index, map.clusters().get(index), transport))
                 .toList();
-        transport.start(viewSource, this::dispatchReply);
+        transport.start(config, viewSource, this::dispatchReply);
     }
 
     /** A request without a namespace is for the cluster that receives it. */

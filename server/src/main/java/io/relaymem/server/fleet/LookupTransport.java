@@ -5,6 +5,7 @@ import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.config.FleetNode;
 import io.relaymem.server.config.NodeAddress;
+import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.loop.Sockets;
 import io.relaymem.server.loop.WorkerPool;
 import java.net.InetSocketAddress;
@@ -41,8 +42,8 @@ final class LookupTransport implements RemoteCluster.Environment, AutoCloseable 
         receiver = new WorkerPool("fleet-receiver", 1, onFatalError);
     }
 
-    void start(Supplier<ClusterView> viewSource, Consumer<RoleDatagram> replyHandler) {
-        receiver.execute(() -> socket.receiveDatagrams(viewSource, replyHandler));
+    void start(NodeConfig config, Supplier<ClusterView> viewSource, Consumer<RoleDatagram> replyHandler) {
+        receiver.execute(() -> socket.receiveDatagrams(config, viewSource, replyHandler));
     }
 
     @Override

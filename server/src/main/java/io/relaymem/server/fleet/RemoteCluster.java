@@ -19,7 +19,7 @@ final class RemoteCluster {
     static final long ATTEMPT_INTERVAL_MS = 25;
     static final int MAX_ATTEMPT_COUNT = 8;
 
-    /** After this many attempts without the leader's reply, another node that has replied is accepted. */
+    /** If no node that replies serves, the lookup ends after this many attempts, counted from that of the first reply. */
     static final int LEADER_ATTEMPT_COUNT = 3;
 
     static final long RESULT_TTL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -50,6 +50,7 @@ final class RemoteCluster {
     private CompletableFuture<Shard> lookup;
     private long lookupId;
     private int attemptCount;
+    private int attemptLimit;
     private @Nullable Role bestRole;
 
     RemoteCluster(int clusterIndex, FleetCluster cluster, Environment environment) {
@@ -82,9 +83,11 @@ final class RemoteCluster {
             lookup = new CompletableFuture<>();
             lookupId = (ThreadLocalRandom.current().nextLong() << Character.SIZE) | clusterIndex;
             attemptCount = 0;
+            attemptLimit = MAX_ATTEMPT_COUNT;
+            boolean isMasterFollower = bestRole != null && bestRole != Role.LEADER;
             bestRole = null;
             // The leader rarely changes, so one query is usually enough.
-            startAttempt(List.of(cluster.getNode(masterId)));
+            startAttempt(isMasterFollower ? cluster.nodes() : List.of(cluster.getNode(masterId)));
         }
         return unreachable && ageNanos < UNREACHABLE_TTL_NANOS ? CompletableFuture.completedFuture(getShard()) : lookup;
     }
@@ -98,6 +101,10 @@ final class RemoteCluster {
         }
         if (bestRole == null || role.compareTo(bestRole) > 0) {
             bestRole = role;
+            // A serving node reaches a quorum, so there probably is a leader, whose reply may take longer.
+            attemptLimit = role == Role.NOT_SERVING
+                    ? Math.min(MAX_ATTEMPT_COUNT, attemptCount + LEADER_ATTEMPT_COUNT - 1)
+                    : MAX_ATTEMPT_COUNT;
             masterId = reply.nodeId();
             epoch = reply.epoch();
             unavailableNodeMask = reply.unavailableNodeMask();
@@ -112,7 +119,8 @@ final class RemoteCluster {
     private void startAttempt(List<FleetNode> nodes) {
         long currentLookupId = lookupId;
         int attemptNumber = ++attemptCount;
-        nodes.forEach(node -> environment.sendQuery(node, RoleDatagram.createQuery(currentLookupId, node.id())));
+        nodes.forEach(node ->
+                environment.sendQuery(node, RoleDatagram.createQuery(currentLookupId, cluster.name(), node.id())));
         environment.scheduleAttempt(() -> onAttemptTimeout(currentLookupId, attemptNumber));
     }
 
@@ -120,7 +128,7 @@ final class RemoteCluster {
         if (lookup.isDone() || attemptLookupId != lookupId || attemptNumber != attemptCount) {
             return;
         }
-        if (attemptCount >= (bestRole == null ? MAX_ATTEMPT_COUNT : LEADER_ATTEMPT_COUNT)) {
+        if (attemptCount >= attemptLimit) {
             finishLookup();
         } else {
             startAttempt(cluster.nodes());

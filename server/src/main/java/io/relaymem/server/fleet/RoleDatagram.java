@@ -1,7 +1,9 @@
 package io.relaymem.server.fleet;
 
+import com.google.common.hash.Hashing;
 import io.relaymem.consensus.view.ClusterView;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param role the queried node's role, or null in a query
  * @param lookupId a random number that the reply repeats
  * @param nodeId the queried node
+ * @param epoch in a query, the hash of the queried cluster's name, or 0 from a node of an earlier release
  */
 record RoleDatagram(@Nullable Role role, long lookupId, int nodeId, long epoch, int unavailableNodeMask) {
     static final int BYTE_COUNT = 4 + 2 * Long.BYTES;
@@ -27,8 +30,13 @@ record RoleDatagram(@Nullable Role role, long lookupId, int nodeId, long epoch, 
         LEADER
     }
 
-    static RoleDatagram createQuery(long lookupId, int nodeId) {
-        return new RoleDatagram(null, lookupId, nodeId, 0, 0);
+    static RoleDatagram createQuery(long lookupId, String clusterName, int nodeId) {
+        return new RoleDatagram(null, lookupId, nodeId, hashClusterName(clusterName), 0);
+    }
+
+    /** Returns false if this query is meant for another node, which had the receiver's address earlier. */
+    boolean isAddressedTo(String clusterName, int receiverId) {
+        return nodeId == receiverId && (epoch == 0 || epoch == hashClusterName(clusterName));
     }
 
     RoleDatagram createReply(ClusterView view) {
@@ -63,5 +71,11 @@ record RoleDatagram(@Nullable Role role, long lookupId, int nodeId, long epoch, 
                 .putLong(epoch)
                 .put((byte) unavailableNodeMask)
                 .flip();
+    }
+
+    private static long hashClusterName(String clusterName) {
+        return Hashing.farmHashFingerprint64()
+                .hashString(clusterName, StandardCharsets.UTF_8)
+                .asLong();
     }
 }

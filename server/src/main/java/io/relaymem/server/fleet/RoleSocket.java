@@ -3,6 +3,7 @@ package io.relaymem.server.fleet;
 import io.netty.util.NetUtil;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.server.config.ConfigException;
+import io.relaymem.server.config.NodeConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.DatagramPacket;
@@ -32,8 +33,8 @@ final class RoleSocket implements AutoCloseable {
         }
     }
 
-    /** Answers queries from {@code viewSource} and passes replies to {@code replyHandler}, until the socket closes. */
-    void receiveDatagrams(Supplier<ClusterView> viewSource, Consumer<RoleDatagram> replyHandler) {
+    /** Answers the queries for this node from {@code viewSource}, and passes replies to {@code replyHandler}, until the socket closes. */
+    void receiveDatagrams(NodeConfig config, Supplier<ClusterView> viewSource, Consumer<RoleDatagram> replyHandler) {
         // One more byte, so that a longer datagram is not truncated to a valid one.
         byte[] buffer = new byte[RoleDatagram.BYTE_COUNT + 1];
         DatagramPacket packet = new DatagramPacket(buffer, buffer.length);
@@ -42,7 +43,9 @@ final class RoleSocket implements AutoCloseable {
                 socket.receive(packet);
                 RoleDatagram datagram = RoleDatagram.decodeBytes(ByteBuffer.wrap(buffer, 0, packet.getLength()));
                 if (datagram != null && datagram.role() == null) {
-                    sendDatagram(datagram.createReply(viewSource.get()), packet.getSocketAddress());
+                    if (datagram.isAddressedTo(config.clusterName(), config.nodeId())) {
+                        sendDatagram(datagram.createReply(viewSource.get()), packet.getSocketAddress());
+                    }
                 } else if (datagram != null) {
                     replyHandler.accept(datagram);
                 }

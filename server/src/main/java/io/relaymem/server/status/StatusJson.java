@@ -38,8 +38,8 @@ public final class StatusJson {
         putFenceAndLayers(status, report.view());
         status.put("cluster_id", report.config().clusterId().toString())
                 .put("slots", SlotRange.formatSlots(report.config().listSlots()))
-.put("message_format_version", MessageCodec.VERSION)
-.put("snapshot_index", report.progress().snapshotIndex())
+                .put("message_format_version", MessageCodec.VERSION)
+                .put("snapshot_index", report.progress().snapshotIndex())
                 .put("lag_entries", report.progress().lagEntries())
                 .put("log_bytes", report.progress().logBytes());
         long differenceIndex = report.progress().digestDifferenceIndex();

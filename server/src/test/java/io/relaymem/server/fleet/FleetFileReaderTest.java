@@ -37,6 +37,17 @@ class FleetFileReaderTest {
     }
 
     @Test
+    void adoptsAFileThatBecomesReadableWithoutANewModificationTime() throws IOException {
+        FleetFileReader reader = createReader(writeFleetFile(99, "127.0.0.2"));
+        FileTime modificationTime = Files.getLastModifiedTime(writeFleetFile(99, "not a host"));
+        assertThat(reader.readIfModified()).isEmpty();
+
+        Files.setLastModifiedTime(writeFleetFile(99, "127.0.0.3"), modificationTime);
+
+        assertThat(reader.readIfModified()).isPresent();
+    }
+
+    @Test
     void refusesToStartWithMovedSlots() {
         assertThatThrownBy(() -> createReader(writeFleetFile(50, "127.0.0.2")))
                 .hasMessageContaining("gives cluster c1 the slots [0-50], but fleet.slots is [0-99]");

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs lookups against scripted replies, on a manual clock. */
 class RemoteClusterTest implements RemoteCluster.Environment {
@@ -55,6 +57,19 @@ class RemoteClusterTest implements RemoteCluster.Environment {
 
         assertMaster(lookup, 3);
         assertThat(queries).extracting(RoleDatagram::nodeId).containsExactly(1, 1, 2, 3);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SERVING", "NOT_SERVING"})
+    void waitsForTheNewLeaderOfADistantCluster(Role formerLeaderRole) {
+        CompletableFuture<Shard> lookup = cluster.findMaster();
+        timeouts.remove().run();
+        timeouts.remove().run();
+        sendReply(1, formerLeaderRole);
+        timeouts.remove().run();
+        sendReply(3, Role.LEADER);
+
+        assertMaster(lookup, 3);
     }
 
     @Test
