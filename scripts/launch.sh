@@ -20,8 +20,8 @@ launch_command() {
     shift
   fi
   jar_file=$(find_jar "$module")
-  # Containers, cron and MCP clients set no locale, and the JVM would then decode arguments and paths as ASCII.
-  [[ ${LC_ALL:-${LC_CTYPE:-${LANG:-C}}} != @(C|POSIX) ]] || export LC_ALL=C.UTF-8
+  # Arguments and paths are UTF-8. With no locale, or one that is not installed, the JVM would decode them as ASCII.
+  export LC_ALL=C.UTF-8
   case $command in
     node)
       read -ra jvm_options <<<"${RELAYMEM_NODE_JVM_OPTIONS:-}"

@@ -20,6 +20,7 @@ import io.relaymem.cli.option.PhaseConverter;
 import io.relaymem.cli.output.ErrorReporter;
 import io.relaymem.cli.security.CertificateCommand;
 import io.relaymem.cli.security.TokenCommand;
+import io.relaymem.cluster.option.ArgumentRules;
 import io.relaymem.consensus.view.Phase;
 import io.relaymem.simulator.SimulateCommand;
 import io.relaymem.verification.chaos.ChaosCommand;
@@ -87,9 +88,8 @@ public final class Main {
     }
 
     static CommandLine createCommandLine() {
-        CommandLine commandLine = new CommandLine(new Main())
+        CommandLine commandLine = ArgumentRules.applyRules(new CommandLine(new Main()))
                 .setCaseInsensitiveEnumValuesAllowed(true)
-                .setExpandAtFiles(false)
                 .registerConverter(Phase.class, new PhaseConverter())
                 .setParameterExceptionHandler(ErrorReporter::reportUsageError)
                 .setExecutionExceptionHandler(

@@ -31,6 +31,11 @@ class CommandErrorTest {
             cluster up --dir DIR --node 3                    | did you mean --nodes
             cluster up --dir DIR --phase shadwo              | expected legacy, shadow, raft or finalized
             remember --dir DIR u1 m1 -cold                   | put -- before
+            forget --dir DIR u1 -hX3kP                       | put -- before
+            remember --dir DIR u1 m1 -h                      | put -- before
+            forget --dir DIR u1 --help                       | cannot be combined with positional arguments
+            remember --dir DIR M\uFFFDller m1 tea            | argument 4 is not valid UTF-8
+            token add --dir DIR --name a --write \uFFFD/     | argument 8 is not valid UTF-8
             backup verify --file absent                      | absent (No such file or directory)
             fleet configure --hosts absent --output DIR      | absent (No such file or directory)
             migrate check --dir DIR --token-file absent      | token file: absent (No such file or directory)

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.BeforeEach;
@@ -80,14 +81,27 @@ class LauncherTest {
         assertThat(result.errorOutput()).contains("the build failed");
     }
 
+    @Test
+    void missingLocaleIsReplacedByUtf8() throws IOException {
+        writeFile(jdkDirectory.resolve("bin/java"), "#!/bin/sh\nlocale charmap\n");
+
+        assertThat(runLauncher(Map.of("LC_ALL", "xx_XX.UTF-8")).requireOutput().strip())
+                .isEqualTo("UTF-8");
+    }
+
     private Path findLaunchedJar() {
         return Path.of(runLauncher().requireOutput().lines().findFirst().orElseThrow());
     }
 
     private ProgramResult runLauncher() {
+        return runLauncher(Map.of());
+    }
+
+    private ProgramResult runLauncher(Map<String, String> environment) {
         ProcessBuilder builder = new ProcessBuilder("bash", launcherLink.toString(), "cluster", "two words");
         builder.environment().put("JAVA_HOME", temporaryDirectory.toString());
         builder.environment().put("PATH", jdkDirectory.resolve("bin") + File.pathSeparator + System.getenv("PATH"));
+        builder.environment().putAll(environment);
         return ProgramResult.runProgram(builder);
     }
 

@@ -7,6 +7,7 @@ import io.modelcontextprotocol.spec.McpSchema.ServerCapabilities;
 import io.relaymem.client.ClientOptions;
 import io.relaymem.client.Query;
 import io.relaymem.client.RelaymemClient;
+import io.relaymem.cluster.option.ArgumentRules;
 import io.relaymem.cluster.option.ConnectionOptions;
 import java.io.IOException;
 import java.time.Duration;
@@ -72,8 +73,7 @@ public final class McpMain implements Callable<Void> {
     }
 
     static CommandLine createCommandLine() {
-        return new CommandLine(new McpMain())
-                .setExpandAtFiles(false)
+        return ArgumentRules.applyRules(new CommandLine(new McpMain()))
                 .setExecutionExceptionHandler((exception, commandLine, _) -> {
                     commandLine
                             .getErr()

@@ -16,8 +16,6 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init")
 @Command(sortOptions = false, abbreviateSynopsis = true)
 abstract class DataCommand implements Callable<Void> {
-    private static final char REPLACEMENT_CHARACTER = 0xFFFD;
-
     @Spec
     CommandSpec command;
 
@@ -26,7 +24,6 @@ abstract class DataCommand implements Callable<Void> {
 
     @Override
     public final @Nullable Void call() throws IOException {
-        checkArgumentEncoding();
         String[] addresses = connection.listAddresses();
         try (RelaymemClient client = RelaymemClient.connect(
                 ClientOptions.DEFAULTS.withCredentials(connection.readCredentials()), addresses)) {
@@ -43,17 +40,6 @@ abstract class DataCommand implements Callable<Void> {
         output.println(TerminalText.escapeControls(line.toString()));
         if (output.checkError()) {
             throw new IllegalStateException("cannot write to standard output");
-        }
-    }
-
-    /** The JVM replaces the bytes that the locale cannot decode, which would silently change a text or a name. */
-    private void checkArgumentEncoding() {
-        String encoding = System.getProperty("native.encoding");
-        if (!encoding.equals("UTF-8")
-                && command.commandLine().getParseResult().originalArgs().stream()
-                        .anyMatch(argument -> argument.indexOf(REPLACEMENT_CHARACTER) >= 0)) {
-            throw new IllegalArgumentException(
-                    "an argument is not valid in the locale's encoding " + encoding + "; set LC_ALL=C.UTF-8");
         }
     }
 }
