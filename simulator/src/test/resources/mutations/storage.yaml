@@ -37,3 +37,11 @@
     - in: storage.Recovery
       from: "target.requireMatchingDimension();"
       to: ""
+
+- name: override_is_not_stored_with_the_quarantine
+  rule: No later rejoin deletes the quarantine that an override left
+  test: disk.StorageRecoveryTest#quarantineOfAnOverrideSurvivesALaterRejoin(boolean)
+  edits:
+    - in: storage.NodeStorage
+      from: "context.submitWalTask(quarantine::markRetained);"
+      to: ""

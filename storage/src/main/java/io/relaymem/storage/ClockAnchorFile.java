@@ -4,6 +4,7 @@ import io.relaymem.consensus.port.ClockAnchorStore;
 import io.relaymem.storage.file.Disk;
 import io.relaymem.storage.file.DiskFile;
 import io.relaymem.storage.file.OpenMode;
+import io.relaymem.storage.wal.Witness;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -39,8 +40,7 @@ public final class ClockAnchorFile implements ClockAnchorStore {
     public static ClockAnchorFile open(Disk disk, StorageConfig config, long uptimeMs) {
         ClockAnchorFile store = new ClockAnchorFile(disk, config);
         try {
-            boolean hasWitness = disk.listFiles(config.witnessDirectory())
-                    .contains(String.valueOf(config.getWitnessFile().getFileName()));
+            boolean hasWitness = Witness.exists(disk, config);
             Anchor stored = hasWitness ? store.decodeFile() : null;
             if (stored != null && stored.uptimeMs() <= uptimeMs) {
                 store.anchor = stored;
@@ -77,6 +77,7 @@ public final class ClockAnchorFile implements ClockAnchorStore {
 
     private @Nullable Anchor decodeFile() {
         try (DiskFile file = disk.openFile(path, OpenMode.READ)) {
+            disk.requireExclusiveWriteAccess(path);
             return codec.readFile(file, path, input -> new Anchor(input.getLong(), input.getLong()));
         } catch (NoSuchFileException absent) {
             return null;

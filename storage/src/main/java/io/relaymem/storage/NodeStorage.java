@@ -43,6 +43,7 @@ public final class NodeStorage implements AutoCloseable {
     private final GroupCommitWal wal;
     private final CompactionStore compaction;
     private final RecoveryDiagnosis diagnosis;
+    private final WitnessRestorer witnessRestorer;
     private volatile boolean deleteQuarantineWhenCurrent;
 
     private NodeStorage(
@@ -56,6 +57,8 @@ public final class NodeStorage implements AutoCloseable {
         this.resources = resources;
         DataDirectory directory = context.getDirectory();
         Witness witness = acquireLocks(directory, resources);
+        witnessRestorer = new WitnessRestorer(context, witness);
+        resources.push(witnessRestorer);
         DivergenceMarker marker = new DivergenceMarker(directory);
         marker.requireNotDiverged();
         marker.deleteIfPresent();
@@ -65,6 +68,7 @@ public final class NodeStorage implements AutoCloseable {
         Recovery.Result result = new Recovery(context, witness, snapshots, target).recoverState(quarantine);
         // Before the first write, because the parts of an interrupted snapshot may have filled the disk.
         snapshots.deleteUnreferencedPartsAtStart();
+        quarantine.completeInterruptedMoves();
 
         HardState hardState = target.lowerStatus(result.status());
         WalWriter writer = new WalWriter(directory, witness, writerId);
@@ -74,8 +78,9 @@ public final class NodeStorage implements AutoCloseable {
                 ? result.detail()
                 : result.detail() + ", but the node had not rejoined its cluster when it last stopped";
         diagnosis = new RecoveryDiagnosis(result.status(), detail, quarantine.getNewestDirectory());
+        // A node that is not stale has been current since the damage, possibly by an override.
         deleteQuarantineWhenCurrent =
-                diagnosis.quarantineDirectory() != null && hardState.getLowestStatus() != DiskStatus.CURRENT;
+                diagnosis.quarantineDirectory() != null && hardState.getLowestStatus() == DiskStatus.STALE;
         wal = new GroupCommitWal(context, writer, this::onHardStateDurable);
         compaction = new FileCompactionStore(context, wal.createEraser(), snapshots, quarantine);
         requireDirectIo(directory, writer.getLastSegmentNumber());
@@ -187,7 +192,15 @@ public final class NodeStorage implements AutoCloseable {
 
     /** Keeps the quarantined files although the node becomes current: after an override, no peer has replaced them. */
     public void retainQuarantine() {
-        deleteQuarantineWhenCurrent = false;
+        if (deleteQuarantineWhenCurrent) {
+            deleteQuarantineWhenCurrent = false;
+            context.submitWalTask(quarantine::markRetained);
+        }
+    }
+
+    /** Starts to write the witness again if its file was deleted. Any thread may call this. */
+    public void restoreWitness() {
+        witnessRestorer.submitCheck();
     }
 
     /** Makes every later start on these files fail with {@code reason}. Blocks. */
@@ -211,7 +224,7 @@ public final class NodeStorage implements AutoCloseable {
             deleteQuarantineWhenCurrent = false;
             context.submitHousekeepingTask(() -> {
                 try {
-                    quarantine.deleteAll();
+                    quarantine.deleteUnretainedSets();
                 } catch (IOException error) {
                     LOG.warn("Cannot delete the quarantined files: {}", error.toString());
                 }
@@ -254,8 +267,18 @@ public final class NodeStorage implements AutoCloseable {
         StorageConfig config = directory.config();
         disk.createDirectory(config.dataDirectory());
         openLockedFile(disk, directory.resolve(DataDirectory.LOCK), resources);
+        return new Witness(openWitnessFile(directory, resources), config);
+    }
+
+    /** Refuses a witness that another user could forge. The checks follow the creation, so no user can get in between. */
+    static DiskFile openWitnessFile(DataDirectory directory, Deque<Closeable> resources) throws IOException {
+        Disk disk = directory.disk();
+        StorageConfig config = directory.config();
         disk.createDirectory(config.witnessDirectory());
-        return new Witness(openLockedFile(disk, config.getWitnessFile(), resources), config);
+        disk.requireExclusiveWriteAccess(config.witnessDirectory());
+        DiskFile file = openLockedFile(disk, config.getWitnessFile(), resources);
+        disk.requireExclusiveWriteAccess(config.getWitnessFile());
+        return file;
     }
 
     private static DiskFile openLockedFile(Disk disk, Path path, Deque<Closeable> resources) throws IOException {
@@ -267,7 +290,7 @@ public final class NodeStorage implements AutoCloseable {
         return file;
     }
 
-    private static void closeAll(Deque<Closeable> resources) {
+    static void closeAll(Deque<Closeable> resources) {
         while (!resources.isEmpty()) {
             try {
                 resources.pop().close();

@@ -18,6 +18,9 @@ final class Quarantine {
     /** Written and deleted last, so it also marks a set as complete. An interrupted move continues into the same directory. */
     private static final String REASON_FILE = "reason.txt";
 
+    /** Marks a set that an operator's override left without a replacement from a peer. */
+    private static final String RETAINED_FILE = "retained";
+
     private final DataDirectory directory;
     private final Disk disk;
     private final Path first;
@@ -44,18 +47,50 @@ final class Quarantine {
             moveFiles(List.of(DataDirectory.WAL_MANIFEST), target);
         }
         moveFiles(directory.listDataFiles(), target);
+        writeReason(target, reason);
+    }
+
+    /** Completes each set whose process died after it had moved the last file. Must follow any {@link #moveDataFiles}. */
+    void completeInterruptedMoves() throws IOException {
+        for (Path set : List.of(first, latest)) {
+            if (!isComplete(set) && !disk.listFiles(set).isEmpty()) {
+                writeReason(set, "the data directory is damaged; the node stopped before it stored the details");
+            }
+        }
+    }
+
+    private void writeReason(Path target, String reason) throws IOException {
         try (DiskFile file = disk.openFile(target.resolve(REASON_FILE), OpenMode.READ_WRITE)) {
             file.write(StandardCharsets.UTF_8.encode(reason + "\n"), 0);
             file.sync();
         }
         disk.syncDirectory(target);
-        newestDirectory = target;
+        newestDirectory = findNewestDirectory();
     }
 
     /** Returns the directory of the newest set, or null if there is none. Any thread may call this. */
     @Nullable
     Path getNewestDirectory() {
         return newestDirectory;
+    }
+
+    /** Durably exempts the present sets from {@link #deleteUnretainedSets}. */
+    void markRetained() throws IOException {
+        for (Path set : List.of(first, latest)) {
+            if (isComplete(set)) {
+                disk.openFile(set.resolve(RETAINED_FILE), OpenMode.READ_WRITE).close();
+                disk.syncDirectory(set);
+            }
+        }
+    }
+
+    void deleteUnretainedSets() throws IOException {
+        for (Path set : List.of(latest, first)) {
+            if (!disk.listFiles(set).contains(RETAINED_FILE)) {
+                deleteDirectory(set);
+            }
+        }
+        newestDirectory = findNewestDirectory();
     }
 
     void deleteAll() throws IOException {

@@ -49,7 +49,11 @@ final class FileCompaction {
         this.context = state.getContext();
         this.store = context.ports().compaction();
         this.turns = new Turns(context.getLimits().snapshots().compactionIntervalMs(), context.config());
-        this.startMs = store.getStoredTimeMs();
+        // Without a stored time, only a disk that has received no entry is known not to have missed its turn.
+        boolean hasReceivedEntries = state.getApplied().isAtEndOfBackup()
+                ? !state.getEnd().equals(state.getApplied().getPosition())
+                : state.getEnd().index() > 0;
+        this.startMs = hasReceivedEntries ? Math.max(0, store.getStoredTimeMs()) : store.getStoredTimeMs();
     }
 
     /** Runs a compaction that starts after this call. {@code callback} receives null, or the reason of a failure. */

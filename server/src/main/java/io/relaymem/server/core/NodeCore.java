@@ -81,6 +81,11 @@ public final class NodeCore implements AutoCloseable {
         return storage.getDiagnosis();
     }
 
+    /** Starts to write the witness again if its file was deleted. Any thread may call this. */
+    public void restoreWitness() {
+        storage.restoreWitness();
+    }
+
     /** Closes the files and frees the engine. The executors and all readers of the engine must have stopped. */
     @Override
     public void close() {

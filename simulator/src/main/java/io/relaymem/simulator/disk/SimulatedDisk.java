@@ -184,6 +184,10 @@ public final class SimulatedDisk implements Disk {
         countOperation();
     }
 
+    /** A simulated host has one user. */
+    @Override
+    public void requireExclusiveWriteAccess(Path path) {}
+
     @Override
     public void renameFile(Path source, Path target) throws IOException {
         countOperation();

@@ -16,12 +16,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The simulated disk's workload on the real file system, and the guards that depend on that file system. */
@@ -124,6 +127,43 @@ class LocalDiskStorageTest {
             assertThat(disk.listFiles(config.dataDirectory())).isEqualTo(fileNames);
         }
         assertThat(openAndDiagnose(config).detectedStatus()).isEqualTo(DiskStatus.CURRENT);
+    }
+
+    @Test
+    void witnessThatAnotherUserCouldWriteIsRefused() throws IOException {
+        for (Path path : List.of(
+                config.getWitnessFile(),
+                config.witnessDirectory(),
+                config.witnessDirectory().getParent())) {
+            Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(path);
+            Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwxrwxrwx"));
+            assertThatThrownBy(() -> openAndDiagnose(config)).hasMessageContaining("another user can change " + path);
+            Files.setPosixFilePermissions(path, permissions);
+        }
+        assertThat(openAndDiagnose(config).detectedStatus()).isEqualTo(DiskStatus.CURRENT);
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "user.name", matches = "root", disabledReason = "only root can change an owner")
+    void witnessDirectoryOfAnotherUserIsRefused() throws IOException {
+        Files.setAttribute(config.witnessDirectory(), "unix:uid", 12_345);
+
+        assertThatThrownBy(() -> openAndDiagnose(config)).hasMessageContaining("uid=12345");
+    }
+
+    @Test
+    void runningNodeRestoresItsDeletedWitness() throws IOException {
+        for (int laterSyncCount = 0; laterSyncCount <= 2; laterSyncCount += 2) {
+            try (StorageProcess process = new StorageProcess(disk, config, random)) {
+                Files.delete(config.getWitnessFile());
+                Files.delete(config.witnessDirectory());
+                process.storage.restoreWitness();
+                process.runUntilIdle();
+                workload.appendBatches(process, laterSyncCount);
+            }
+
+            assertThat(openAndDiagnose(config).detectedStatus()).isEqualTo(DiskStatus.CURRENT);
+        }
     }
 
     @Test

@@ -174,6 +174,38 @@ class StorageRecoveryTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void quarantineOfAnOverrideSurvivesALaterRejoin(boolean isDamagedAgain) throws IOException {
+        StorageProcess process = restartWithDamage();
+        process.storage.retainQuarantine();
+        becomeCurrent(process);
+        fixture.disk.losePower();
+
+        becomeCurrent(isDamagedAgain ? restartWithDamage() : fixture.restartProcess());
+
+        assertThat(fixture.disk.listFiles(fixture.directory.resolve("quarantine-1")))
+                .contains(DataDirectory.SNAPSHOT_MANIFEST);
+        assertThat(fixture.disk.listFiles(fixture.directory.resolve("quarantine-2")))
+                .isEmpty();
+    }
+
+    @Test
+    void quarantineOfAnInterruptedMoveIsDeletedAtTheRejoin() throws IOException {
+        fixture.flipBit(DataDirectory.WAL_MANIFEST, 0);
+        DiskImage damaged = fixture.disk.copyImage();
+        boolean crashed = true;
+        for (int operationCount = 0; crashed; operationCount++) {
+            fixture.disk.restoreImage(damaged);
+            crashed = fixture.runUntilCrash(operationCount, _ -> {});
+
+            becomeCurrent(fixture.restartProcess());
+
+            assertThat(fixture.disk.copyImage().listFiles())
+                    .noneMatch(file -> file.toString().contains("quarantine"));
+        }
+    }
+
     @Test
     void quarantineSurvivesAnOperatorsOverride() throws IOException {
         StorageProcess process = restartWithDamage();

@@ -11,6 +11,7 @@ import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.request.CompactionOutcome;
 import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.cluster.CrashKind;
+import io.relaymem.simulator.cluster.NodeDisk;
 import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.simulator.cluster.WriteAttempt;
 import io.relaymem.simulator.event.EventQueue;
@@ -101,6 +102,23 @@ class CompactionTest extends Scenario {
         List<Path> expectedFiles = findText(C, "replaced");
         script.runFor(INTERVAL_MS * EventQueue.MILLISECOND);
         assertThat(findText(C, "replaced")).isNotEmpty().isEqualTo(expectedFiles);
+    }
+
+    @Test
+    void nodeThatLostTheTimeOfItsLastCompactionCompactsAtStart() {
+        useSettings(SETTINGS);
+        script.enterRaftPhase(A);
+        rememberText(SECRET);
+        rememberText("replaced");
+        script.replicateLogs();
+        NodeDisk disk = getNode(C).getDisk();
+        disk.restoreImage(disk.copyImage().withoutFile(Path.of("/data/compaction.manifest")));
+        script.runFor(INTERVAL_MS * EventQueue.MILLISECOND);
+
+        getNode(C).startProcess();
+        script.runFor(SECOND);
+
+        assertThat(findSecret(C)).isEmpty();
     }
 
     @Test

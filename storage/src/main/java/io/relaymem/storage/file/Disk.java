@@ -16,6 +16,9 @@ public interface Disk {
     /** Durably creates {@code directory} and its parents, accessible only to their owner, unless they exist. */
     void createDirectory(Path directory) throws IOException;
 
+    /** Throws if a user other than this process's and root can change or replace the existing {@code path}. */
+    void requireExclusiveWriteAccess(Path path) throws IOException;
+
     /** Atomically replaces {@code target} with {@code source}. */
     void renameFile(Path source, Path target) throws IOException;
 

@@ -83,6 +83,12 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
+    public void requireExclusiveWriteAccess(Path path) throws IOException {
+        WriteAccess.requireExclusive(path.toAbsolutePath());
+        WriteAccess.requireExclusive(path.toRealPath());
+    }
+
+    @Override
     public void renameFile(Path source, Path target) throws IOException {
         requireSameParent(source);
         Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);

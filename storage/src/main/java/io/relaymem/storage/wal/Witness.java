@@ -5,6 +5,7 @@ import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.storage.Buffers;
 import io.relaymem.storage.MetadataCodec;
 import io.relaymem.storage.StorageConfig;
+import io.relaymem.storage.file.Disk;
 import io.relaymem.storage.file.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,10 +17,11 @@ import org.jspecify.annotations.Nullable;
  * which is not copied with the disk, shows that it lacks acknowledged writes.
  */
 public final class Witness {
-    private final DiskFile file;
     private final Path path;
     private final MetadataCodec codec;
     private final int nodeId;
+    private DiskFile file;
+    private ByteBuffer lastContent = Buffers.allocate(0);
     private boolean truncated;
 
     /** The last witnessed batch, and the node's disk generation at that time. */
@@ -45,6 +47,18 @@ public final class Witness {
         return hardState.getHighestStatus() != DiskStatus.STALE;
     }
 
+    public static boolean exists(Disk disk, StorageConfig config) throws IOException {
+        return disk.listFiles(config.witnessDirectory())
+                .contains(String.valueOf(config.getWitnessFile().getFileName()));
+    }
+
+    /** Continues in {@code newFile}, which receives what this process last witnessed. */
+    public void replaceFile(DiskFile newFile) throws IOException {
+        newFile.write(lastContent.rewind(), 0);
+        file = newFile;
+        truncated = false;
+    }
+
     /** Returns null if no witness was written since the machine started. */
     public @Nullable Content readContent() throws IOException {
         return file.getSize() == 0 ? null : codec.readFile(file, path, Content::decode);
@@ -59,6 +73,7 @@ public final class Witness {
         payload.putLong(hardState.diskGenerations().getGeneration(nodeId));
         ByteBuffer content = codec.encode(payload.flip());
         file.write(content, 0);
+        lastContent = content;
         if (!truncated) {
             // A damaged witness may have been longer.
             file.truncate(content.limit());
