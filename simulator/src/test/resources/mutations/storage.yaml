@@ -45,3 +45,19 @@
     - in: storage.NodeStorage
       from: "context.submitWalTask(quarantine::markRetained);"
       to: ""
+
+- name: leader_ignores_its_disk
+  rule: A leader refuses writes while its WAL lags
+  test: scenario.SlowWalTest#leaderRefusesWritesUntilItsDiskCatchesUp
+  edits:
+    - in: consensus.write.WriteRouter
+      from: "|| freeWalBytes <= 0"
+      to: ""
+
+- name: fetch_ignores_the_disk
+  rule: A fetch waits for the WAL
+  test: scenario.SlowWalTest#fetchWaitsForTheCandidatesDisk
+  edits:
+    - in: consensus.election.LegacyFetch
+      from: "context.ports().wal().getUnwrittenBytes()"
+      to: "0"

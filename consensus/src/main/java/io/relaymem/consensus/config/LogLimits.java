@@ -5,8 +5,8 @@ package io.relaymem.consensus.config;
  *
  * @param chunkBytes the allocation unit of the in-memory log
  * @param batchBytes the size of the entries or snapshot bytes in one message; one larger entry is sent alone
- * @param inFlightBytes the unacknowledged entries that a leader sends to one follower
- * @param unappliedBytes the unapplied entries above which a leader refuses writes
+ * @param inFlightBytes the unacknowledged entries that a leader sends to one follower, and the unwritten ones of a fetch
+ * @param unappliedBytes the unapplied or unwritten entries above which a leader refuses writes
  * @param applyBatchCount the entries applied in one poll
  */
 public record LogLimits(

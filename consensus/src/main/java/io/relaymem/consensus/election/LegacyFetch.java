@@ -98,6 +98,11 @@ public final class LegacyFetch {
     private void requestAfter(long index) {
         previousIndex = index;
         requestNanos = context.getNowNanos();
+        if (context.ports().wal().getUnwrittenBytes() >= context.getLimits().inFlightBytes()) {
+            // The request stays due, so the poll after the next fsync sends it.
+            requestNanos -= context.getTimeouts().heartbeatNanos();
+            return;
+        }
         // The source is this node if a snapshot replaced its log during the round. That round can only time out.
         if (sourceId != context.getNodeId()) {
             context.send(sourceId, new Message.Fetch(kind, roundId, index, target));

@@ -11,6 +11,9 @@ public interface WriteAheadLog extends WalRecordSink {
      */
     void requestSync(long syncId);
 
+    /** Returns the size of the appended records whose write has not started. Producers of entries must bound it. */
+    long getUnwrittenBytes();
+
     /** Returns a mark that separates the records appended so far from later ones. */
     long createMark();
 

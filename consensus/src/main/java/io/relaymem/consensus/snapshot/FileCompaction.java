@@ -44,6 +44,9 @@ final class FileCompaction {
     /** The segments before the clean ones hold no valid entry above this position. */
     private Position requiredPosition = Position.ORIGIN;
 
+    /** The log's end before the last switch of segments, while no deletion has followed that switch. */
+    private @Nullable Position switchedEnd;
+
     FileCompaction(ReplicaState state) {
         this.state = state;
         this.context = state.getContext();
@@ -111,6 +114,7 @@ final class FileCompaction {
             return;
         }
         step = Step.DELETING_FILES;
+        switchedEnd = null;
         state.getSyncQueue().runWhenDurable(() -> store.deleteObsoleteFiles(this::onFilesDeleted));
     }
 
@@ -124,7 +128,14 @@ final class FileCompaction {
         startPosition = state.getApplied().getPosition();
         runningRequests = List.copyOf(waitingRequests);
         waitingRequests.clear();
-        state.getSyncQueue().runWhenDurable(() -> store.startCleanSegments(this::onSegmentsSwitched));
+        Position end = state.getEnd();
+        if (end.equals(switchedEnd)) {
+            // The segments of the failed attempt have received no entry, so they are still clean.
+            onSegmentsSwitched(end, true);
+        } else {
+            state.getSyncQueue()
+                    .runWhenDurable(() -> store.startCleanSegments(switched -> onSegmentsSwitched(end, switched)));
+        }
     }
 
     /** Nothing can have been forgotten since the last compaction, so only the time and the quarantine need care. */
@@ -134,7 +145,8 @@ final class FileCompaction {
         store.finishCompaction(startMs, getQuarantineRetentionMs(), _ -> step = Step.IDLE);
     }
 
-    private void onSegmentsSwitched(boolean switched) {
+    private void onSegmentsSwitched(Position end, boolean switched) {
+        switchedEnd = switched ? end : null;
         if (switched) {
             step = Step.AWAITING_SNAPSHOT;
             switchNanos = context.getNowNanos();

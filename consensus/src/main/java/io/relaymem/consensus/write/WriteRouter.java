@@ -225,17 +225,22 @@ public final class WriteRouter {
     private void proposeBatch(ClusterView view, Layer layer, long nowNanos) {
         EntryLog log = state.getLog(layer);
         long unappliedBytes = log.getByteCount(state.getLayer(layer).getAppliedIndex(), log.getLastIndex());
+        // Followers commit without this node's fsync, so applied entries may still await its disk.
+        long freeWalBytes =
+                context.getLimits().unappliedBytes() - context.ports().wal().getUnwrittenBytes();
         List<WriteSubmission> batch = new ArrayList<>(held.size());
         while (!held.isEmpty()) {
             PendingWrite write = held.removeFirst();
             if (write.requiredEpoch != PendingWrite.ANY_EPOCH && write.requiredEpoch != toHistoryEpoch(view)) {
                 write.refuse(Refusal.NO_LEADER);
             } else if (unappliedBytes >= context.getLimits().unappliedBytes()
+                    || freeWalBytes <= 0
                     || state.getLogPressure().refusesWrites()) {
                 write.refuse(Refusal.OVERLOADED);
             } else {
                 batch.add(write.submission);
                 unappliedBytes += write.submission.getCommand().length;
+                freeWalBytes -= write.submission.getCommand().length;
                 write.index = log.getLastIndex() + batch.size();
                 appended.add(write);
             }

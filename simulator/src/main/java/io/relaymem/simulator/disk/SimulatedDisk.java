@@ -13,8 +13,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 
@@ -36,6 +38,7 @@ public final class SimulatedDisk implements Disk {
     private final DirectoryTree device = new DirectoryTree();
     private final Map<Integer, DirectoryTree> tmpfsByHostId = new HashMap<>();
     private final Map<Inode, OpenFile> lockOwners = new HashMap<>();
+    private final Set<Path> undeletableFiles = new HashSet<>();
     private long operationCount;
     private long lastPermittedOperation = Long.MAX_VALUE;
     private int processNumber;
@@ -93,6 +96,11 @@ public final class SimulatedDisk implements Disk {
     /** Makes the next fsync of a file or directory fail. */
     public void failNextSync() {
         nextSyncFails = true;
+    }
+
+    /** Makes every deletion of {@code file} fail. */
+    public void failDeletions(Path file) {
+        undeletableFiles.add(file);
     }
 
     public boolean isSyncFailurePending() {
@@ -195,8 +203,11 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
-    public void deleteIfExists(Path path) {
+    public void deleteIfExists(Path path) throws IOException {
         countOperation();
+        if (undeletableFiles.contains(path)) {
+            throw new IOException("Input/output error (simulated)");
+        }
         getTree(path).deleteFile(path);
     }
 

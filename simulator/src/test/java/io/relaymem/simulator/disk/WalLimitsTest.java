@@ -12,10 +12,14 @@ import io.relaymem.consensus.port.DigestVerdict;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.port.WriteAheadLog;
 import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.storage.DataDirectory;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Group commit, the conditions for releasing segments, and the bounds on disk and memory. */
 class WalLimitsTest {
@@ -86,6 +90,42 @@ class WalLimitsTest {
 
             assertThat(fixture.disk.getUsedBytes()).isLessThan(12L * SimulatedDisk.TINY_LIMITS.maxSegmentBytes());
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void undeletableFileKeepsNoLaterOne(DataDirectory.Series series) throws IOException {
+        fixture.disk.failDeletions(fixture.directory.resolve(series.getFileName(1)));
+        fixture.workload.appendBatches(process, 100);
+        fixture.workload.runRounds(process, 30);
+        process.runUntilIdle();
+
+        assertThat(fixture.directory.listNumbers(series)).contains(1L).hasSizeLessThan(12);
+    }
+
+    @Test
+    void switchesToCleanSegmentsRetainNoUnusedSpace() {
+        fixture.workload.appendBatches(process, 20);
+        process.runUntilIdle();
+        long usedBytes = fixture.disk.getUsedBytes();
+        for (int count = 0; count < 10; count++) {
+            assertThat(process.<Boolean>awaitResult(process.storage.getCompaction()::startCleanSegments))
+                    .isTrue();
+        }
+
+        assertThat(fixture.disk.getUsedBytes())
+                .isLessThan(usedBytes + 2L * SimulatedDisk.TINY_LIMITS.maxSegmentBytes());
+    }
+
+    @Test
+    void segmentThatDoesNotFitTheDiskIsDeleted() throws IOException {
+        List<String> expectedNames = fixture.listSegments();
+        fixture.disk.setFull(true);
+
+        assertThat(process.<Boolean>awaitResult(process.storage.getCompaction()::startCleanSegments))
+                .isFalse();
+
+        assertThat(fixture.listSegments()).isEqualTo(expectedNames);
     }
 
     @Test

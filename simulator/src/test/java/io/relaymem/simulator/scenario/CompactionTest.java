@@ -174,6 +174,19 @@ class CompactionTest extends Scenario {
     }
 
     @Test
+    void repeatedFailuresOfAnIdleNodeAddNoFile() {
+        useSettings(LONG_LEASE);
+        script.enterRaftPhase(A);
+        appendInIsolation(A);
+        assertThat(compactFiles(A)).isInstanceOf(CompactionOutcome.Failed.class);
+        List<Path> expectedFiles = getNode(A).getDisk().copyImage().listFiles();
+
+        assertThat(compactFiles(A)).isInstanceOf(CompactionOutcome.Failed.class);
+
+        assertThat(getNode(A).getDisk().copyImage().listFiles()).isEqualTo(expectedFiles);
+    }
+
+    @Test
     void majorityCrashesAtEveryStepOfACompaction() {
         useSettings(SETTINGS);
         script.enterShadowPhase(A, E);

@@ -25,6 +25,7 @@ final class PartDeleter {
     private final TreeSet<Long> fileNumbers = new TreeSet<>();
     private final List<Consumer<Boolean>> callbacks = new ArrayList<>();
     private boolean stepScheduled;
+    private boolean hasFailed;
 
     PartDeleter(StorageContext context) {
         this.context = context;
@@ -41,19 +42,20 @@ final class PartDeleter {
     }
 
     private void runStep() {
-        boolean succeeded = true;
         try {
             freeBytes((long) BLOCKS_PER_STEP * context.getLimits().partBlockBytes());
         } catch (IOException error) {
-            LOG.warn("Cannot delete unreferenced snapshot parts: {}", error.toString());
-            fileNumbers.clear();
-            succeeded = false;
+            LOG.warn("Cannot delete an unreferenced snapshot part: {}", error.toString());
+            fileNumbers.removeFirst();
+            hasFailed = true;
         }
         stepScheduled = !fileNumbers.isEmpty();
         if (stepScheduled) {
             context.submitSnapshotTask(this::runStep);
             return;
         }
+        boolean succeeded = !hasFailed;
+        hasFailed = false;
         while (!callbacks.isEmpty()) {
             callbacks.removeFirst().accept(succeeded);
         }

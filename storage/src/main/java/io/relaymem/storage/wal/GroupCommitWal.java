@@ -83,6 +83,15 @@ public final class GroupCommitWal implements WriteAheadLog {
     }
 
     @Override
+    public synchronized long getUnwrittenBytes() {
+        long byteCount = 0;
+        for (PendingBatch batch : pending) {
+            byteCount += batch.bytes.position() - BatchHeader.BYTES;
+        }
+        return byteCount;
+    }
+
+    @Override
     public synchronized long createMark() {
         return recordCount;
     }

@@ -92,6 +92,11 @@ final class SegmentAppender implements Closeable {
         bufferOffset += lastPageStart;
     }
 
+    /** Frees the rest of a segment that is left before it is full. */
+    void truncateUnusedPages() throws IOException {
+        Objects.requireNonNull(file).truncate(bufferOffset + limits.roundUpToPage(buffer.position()));
+    }
+
     long getOffset() {
         return bufferOffset + buffer.position();
     }

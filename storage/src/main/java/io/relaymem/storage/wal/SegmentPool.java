@@ -83,17 +83,18 @@ final class SegmentPool {
         context.submitHousekeepingTask(() -> continueDeletion(tryTask(() -> storeManifest(manifest)), callback));
     }
 
-    private void continueDeletion(boolean succeeded, Consumer<Boolean> callback) throws IOException {
+    private void continueDeletion(boolean isManifestStored, Consumer<Boolean> callback) throws IOException {
         List<Long> unused = directory.listNumbers(DataDirectory.Series.WAL_SEGMENT).stream()
                 .filter(number -> number < firstRetainedNumber || number > preparedNumber)
                 .toList();
-        if (succeeded && !unused.isEmpty()) {
-            boolean deleted = tryTask(() -> directory.deleteFile(Segment.getFileName(unused.getFirst())));
-            context.submitHousekeepingTask(() -> continueDeletion(deleted, callback));
-        } else {
-            recyclingSuspended = false;
-            callback.accept(succeeded);
+        for (long number : unused) {
+            if (isManifestStored && tryTask(() -> directory.deleteFile(Segment.getFileName(number)))) {
+                context.submitHousekeepingTask(() -> continueDeletion(isManifestStored, callback));
+                return;
+            }
         }
+        recyclingSuspended = false;
+        callback.accept(isManifestStored && unused.isEmpty());
     }
 
     private void storeManifest(WalManifest manifest) throws IOException {
@@ -113,7 +114,13 @@ final class SegmentPool {
             if (zeros == null) {
                 zeros = context.getDisk().allocateBuffer(limits.blockBytes());
             }
-            SegmentAppender.prewriteSegment(directory, number, byteCount, zeros);
+            try {
+                SegmentAppender.prewriteSegment(directory, number, byteCount, zeros);
+            } catch (IOException error) {
+                // The partial file may hold the last free blocks, which a start needs for its manifest.
+                directory.deleteFile(Segment.getFileName(number));
+                throw error;
+            }
         }
         directory.sync();
         preparedNumber = number;
@@ -123,8 +130,7 @@ final class SegmentPool {
     private void deleteSurplusSegments(int keptCount) throws IOException {
         List<String> released = listReleasedSegments();
         for (String name : released) {
-            if (released.size() > keptCount || !isReusable(name)) {
-                directory.deleteFile(name);
+            if ((released.size() > keptCount || !isReusable(name)) && tryTask(() -> directory.deleteFile(name))) {
                 submitOptionalTask(() -> deleteSurplusSegments(keptCount));
                 return;
             }

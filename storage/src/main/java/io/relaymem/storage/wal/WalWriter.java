@@ -102,6 +102,7 @@ public final class WalWriter implements Closeable {
 
     /** Moves to the next segment, which is prepared. It gets a batch at once, because the chain cannot skip a file. */
     void rotateWithEmptyBatch() throws IOException {
+        appender.truncateUnusedPages();
         openNextSegment();
         writeBatch(Buffers.allocate(BatchHeader.BYTES), RecordBounds.EMPTY, null);
     }
