@@ -34,6 +34,8 @@ class ScriptedCluster:
 
     def __init__(self, node_count=3):
         self.token = None
+        self.cluster_id = f"cluster-{id(self)}"
+        self.slots = "0-16383"
         self.host = b"127.0.0.1"
         self.replies = []
         self.node_indexes = []
@@ -47,6 +49,10 @@ class ScriptedCluster:
     def create_reply(self, receiver, command):
         if command[0] == b"AUTH" and command[1] != self.token:
             return encode_error("ERR UNAUTHENTICATED the token is not valid")
+        if command == [b"CLUSTER", b"INFO"]:
+            addresses = ",".join(f"{self.host.decode()}:{node.server_address[1]}" for node in self.nodes)
+            fields = {"cluster_id": self.cluster_id, "slots": self.slots, "addresses": addresses}
+            return encode_bulk("".join(f"relaymem_{name}:{value}\r\n" for name, value in fields.items()).encode())
         if command[0] == b"CLUSTER":
             rows = [b"*2\r\n%b:%d\r\n" % (encode_bulk(self.host), node.server_address[1]) for node in self.nodes]
             return b"*1\r\n*%d\r\n:0\r\n:16383\r\n" % (2 + len(rows)) + b"".join(rows)

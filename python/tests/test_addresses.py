@@ -4,15 +4,15 @@ import socket
 
 import pytest
 
-from relaymem import Client, _refresher
-from scripted_cluster import ACKNOWLEDGEMENT, ScriptedCluster, ScriptedNode, encode_error, wait_until
+from relaymem import Client, RequestError, _refresher
+from scripted_cluster import ACKNOWLEDGEMENT, EMPTY_RECALL, ScriptedCluster, ScriptedNode, encode_error, wait_until
 
 
 class CountingCluster(ScriptedCluster):
     listing_count = 0
 
     def create_reply(self, receiver, command):
-        self.listing_count += command[0] == b"CLUSTER"
+        self.listing_count += command == [b"CLUSTER", b"SLOTS"]
         return super().create_reply(receiver, command)
 
     def replace_node(self, index, address=("127.0.0.1", 0)):
@@ -67,6 +67,53 @@ def test_outdated_list_does_not_remove_a_working_leader(cluster, monkeypatch):
 
         assert client.forget("u1", "m1").count == 1
     unlisted.stop()
+
+
+def test_other_cluster_at_a_reused_address_gets_no_request(cluster):
+    foreign = CountingCluster()
+    foreign.replies = [ACKNOWLEDGEMENT]
+    with Client(cluster.nodes[0].address, timeout_s=0.5) as client:
+        cluster.nodes[0].cluster = foreign
+        foreign.nodes.append(cluster.nodes[0])
+        for node in cluster.nodes[1:]:
+            node.stop()
+
+        with pytest.raises(RequestError):
+            client.forget("u1", "m1")
+    foreign.stop()
+    assert foreign.commands == []
+
+
+def test_listing_is_not_sent_to_the_owner_of_other_slots(cluster):
+    cluster.replies = [EMPTY_RECALL]
+    with Client(cluster.nodes[0].address, timeout_s=0.3) as client:
+        cluster.slots = "0-99"
+
+        with pytest.raises(RequestError):
+            list(client.list_namespaces())
+
+
+def test_client_follows_a_restore_at_the_same_addresses(cluster):
+    with Client(cluster.nodes[0].address) as client:
+        cluster.cluster_id = "restored"
+
+        assert client.forget("u1", "m1").count == 1
+
+
+def test_client_uses_the_nodes_that_an_isolated_seed_omits(cluster):
+    seed = cluster.nodes[0]
+    create_majority_reply = cluster.create_reply
+
+    def create_reply(receiver, command):
+        if receiver is seed and command == [b"CLUSTER", b"SLOTS"]:
+            return b"*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$9\r\n127.0.0.1\r\n:%d\r\n" % seed.server_address[1]
+        if receiver is seed and command[0] == b"MEM.FORGET":
+            return encode_error("CLUSTERDOWN NO_QUORUM isolated")
+        return create_majority_reply(receiver, command)
+
+    cluster.create_reply = create_reply
+    with Client(seed.address) as client:
+        assert client.forget("u1", "m1").count == 1
 
 
 def test_names_are_resolved_again(cluster, monkeypatch):

@@ -2,6 +2,8 @@
 
 import threading
 
+from ._fork import register_fork_reset
+
 
 class RetryBudget:
     """A token bucket that limits retries to a fraction of the requests, so that they cannot multiply the load."""
@@ -12,6 +14,10 @@ class RetryBudget:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._token_count = float(self.CAPACITY)
+        register_fork_reset(self)
+
+    def reset_after_fork(self) -> None:
+        self._lock = threading.Lock()
 
     def record_request(self) -> None:
         with self._lock:

@@ -1,6 +1,6 @@
 """The changes that a write applies."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import KW_ONLY, dataclass
 from typing import TypeAlias
@@ -22,7 +22,7 @@ class _Content:
         fields = vars(self)
         # Encoding reports an invalid value, such as a zero-dimensional array or circular metadata.
         for name in ("tags", "vector"):
-            if isinstance(fields[name], Collection) and not isinstance(fields[name], str):
+            if isinstance(fields[name], Iterable) and not isinstance(fields[name], str):
                 with suppress(TypeError):
                     fields[name] = list(fields[name])
         with suppress(RecursionError):

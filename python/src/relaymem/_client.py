@@ -8,7 +8,7 @@ from redis.crc import key_slot
 
 from ._changes import Change, Forget, Metadata, Remember, Tags, Update, Vector
 from ._credentials import FilePath, read_credentials
-from ._encoding import Arguments, encode_batch, encode_change, encode_options
+from ._encoding import Arguments, convert_scalar, encode_batch, encode_change, encode_options
 from ._errors import ErrorCode, RequestError
 from ._filters import Filter
 from ._node import Address
@@ -244,6 +244,7 @@ class Client:
         uses_probes: bool = False,
     ) -> Any:
         """Send `arguments` to `cluster`, by default the owner of the namespace in `arguments[1]`."""
+        arguments = [convert_scalar(argument) for argument in arguments]
         slot = key_slot(str(arguments[1]).encode(errors="replace"))
         cluster = cluster or self._topology.get_cluster(slot)
         call = Call(arguments, request_id, slot, cluster, self._topology, uses_probes)

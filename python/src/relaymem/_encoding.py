@@ -3,7 +3,9 @@
 import json
 import struct
 from collections.abc import Callable, Iterable, Mapping
+from numbers import Integral, Real
 from typing import Any, TypeAlias
+from uuid import UUID
 
 from ._changes import Change, Update, Vector, list_tags
 from ._errors import ErrorCode, RequestError
@@ -26,6 +28,21 @@ _KEYWORDS = {
     "k": "K",
     "where": "FILTER",
 }
+
+_INTEGER_FIELDS = {"ttl_ms", "if_version", "created_at_ms", "updated_at_ms", "expires_at_ms", "min_index", "limit", "k"}
+
+_MAX_EXACT_FLOAT = 2**53
+
+
+def convert_scalar(value: Any) -> Any:
+    """Return a UUID as its text, a number of another library as a built-in one, and anything else unchanged."""
+    if isinstance(value, str | bytes | bool):
+        return value
+    if isinstance(value, UUID):
+        return str(value)
+    if isinstance(value, Integral):
+        return int(value)
+    return float(value) if isinstance(value, Real) else value
 
 
 def encode_options(**fields: Any) -> Arguments:
@@ -61,6 +78,10 @@ def _create_operation(change: Change) -> dict[str, object]:
 
 def _convert_field(name: str, value: Any, convert: Callable[[str, Any], Any]) -> Any:
     try:
+        if name in _INTEGER_FIELDS:
+            value = convert_scalar(value)
+            if isinstance(value, float) and value.is_integer() and abs(value) < _MAX_EXACT_FLOAT:
+                value = int(value)
         return convert(name, value)
     except (TypeError, ValueError, OverflowError, struct.error) as error:
         raise RequestError(ErrorCode.INVALID_ARGUMENT, f"{name} cannot be encoded: {error}") from error
@@ -97,4 +118,13 @@ def _pack_vector(vector: Vector) -> bytes:
 
 
 def _format_json(value: object) -> bytes:
-    return json.dumps(value, separators=(",", ":"), ensure_ascii=False, allow_nan=False).encode()
+    return json.dumps(
+        value, separators=(",", ":"), ensure_ascii=False, allow_nan=False, default=_convert_json_scalar
+    ).encode()
+
+
+def _convert_json_scalar(value: object) -> object:
+    converted = convert_scalar(value)
+    if converted is value:
+        raise TypeError(f"a value of type {type(value).__name__} is not JSON serializable")
+    return converted

@@ -2,13 +2,17 @@
 
 import re
 import time
+from collections.abc import Callable
+from functools import partial
 from typing import Any, NamedTuple, Self
 
 import redis
 
 from ._encoding import Arguments
 from ._errors import ErrorCode
+from ._fork import register_fork_reset
 from ._probe_pool import ProbePool
+from ._transport import request_deadline
 
 _SOCKET_TIMEOUT_S = 1.0
 """Bounds each step of connecting, and each stall within a command or a reply."""
@@ -77,9 +81,13 @@ class Node:
     Threads update that time without a lock, because a lost update only changes which node is tried first.
     """
 
-    def __init__(self, address: Address, credentials: dict[str, Any]) -> None:
+    def __init__(self, address: Address, credentials: dict[str, Any], admit_node: Callable[[str], bool]) -> None:
+        """`admit_node` decides from the reply to `CLUSTER INFO` whether a new connection may be used."""
         self.address = address
-        self._pool = pool = redis.ConnectionPool(
+        self.rereads_token = "credential_provider" in credentials
+        self._create_pool = partial(
+            redis.ConnectionPool,
+            redis_connect_func=partial(_perform_handshake, admit_node),
             host=address.host,
             port=address.port,
             protocol=2,
@@ -88,14 +96,26 @@ class Node:
             max_connections=_MAX_CONNECTION_COUNT,
             **credentials,
         )
-        self.probe_pool = ProbePool(lambda: pool.connection_class(**pool.connection_kwargs))
+        self.reset_after_fork()
         self._failure_time = 0.0
         self._exclusion_s = 0.0
+        register_fork_reset(self)
+
+    def reset_after_fork(self) -> None:
+        self._pool = pool = self._create_pool()
+        self.probe_pool = ProbePool(partial(pool.connection_class, **pool.connection_kwargs))
+
+    def replace_connections(self) -> None:
+        """Make later attempts use new connections, without disturbing those in progress."""
+        old_pool, self._pool = self._pool, self._create_pool()
+        old_pool.disconnect(inuse_connections=False)
+        self.probe_pool.close_connections()
 
     def execute_command(self, arguments: Arguments, timeout_s: float) -> Any:
         """Return the reply, or raise `AttemptError`."""
+        pool = self._pool
         try:
-            connection = self._pool.get_connection()
+            connection = pool.get_connection()
         except redis.RedisError as error:
             raise self.translate_error(error, may_commit=False) from None
         try:
@@ -103,7 +123,7 @@ class Node:
         except (redis.RedisError, UnicodeEncodeError) as error:
             raise self.translate_error(error, may_commit=True) from None
         finally:
-            self._pool.release(connection)
+            pool.release(connection)
 
     def is_excluded(self, *, is_write: bool) -> bool:
         """Writes return to a node sooner than recalls, because only the leader can serve them."""
@@ -129,7 +149,11 @@ class Node:
 
     def _exchange_messages(self, connection: redis.Connection, arguments: Arguments, timeout_s: float) -> Any:
         try:
+            start_time = time.monotonic()
             connection.send_command(*arguments)
+            # On a slow link, the end of a large command is still in transit.
+            sent_time = time.monotonic()
+            timeout_s = max(0.001, min(timeout_s + sent_time - start_time, request_deadline.get() - sent_time))
             if not connection.can_read(timeout_s):
                 raise AttemptTimeoutError(f"{self.address} did not answer in {timeout_s:.3f} s", may_commit=True)
             return connection.read_response()
@@ -153,3 +177,17 @@ class Node:
             return RefusalError(ErrorCode.INVALID_ARGUMENT, f"{self.address} answered: {error}")
         retryable = isinstance(error, redis.exceptions.ClusterDownError)
         return RefusalError(ErrorCode(first_word), remainder, retryable=retryable)
+
+
+def _perform_handshake(admit_node: Callable[[str], bool], connection: redis.Connection) -> None:
+    is_admitted = False
+    try:
+        connection.on_connect()
+        connection.send_command("CLUSTER", "INFO")
+        is_admitted = admit_node(connection.read_response().decode())
+    finally:
+        # Also on KeyboardInterrupt: the pool would reuse the unchecked connection.
+        if not is_admitted:
+            connection.disconnect()
+    if not is_admitted:
+        raise redis.ConnectionError("the node belongs to another cluster")

@@ -2,7 +2,7 @@
 
 import random
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from ._encoding import Arguments
@@ -10,6 +10,7 @@ from ._errors import ErrorCode, RequestError
 from ._node import AttemptError, AttemptTimeoutError, DisconnectedError, Node, RedirectError, RefusalError
 from ._probed_recall import UnconfirmedError, execute_probed_recall
 from ._routing import Cluster, Topology
+from ._transport import request_deadline
 
 _IMMEDIATE_RETRY_COUNT = 3
 _BASE_BACKOFF_S = 0.001
@@ -38,6 +39,7 @@ class Call:
     _retry_count: int = 0
     _may_commit: bool = False
     _last_refusal_code: ErrorCode | None = None
+    _reauthenticated_nodes: set[Node] = field(default_factory=set)
 
     @property
     def is_write(self) -> bool:
@@ -48,6 +50,13 @@ class Call:
         self.topology.refresher.start_thread()
         self.cluster.budget.record_request()
         deadline = time.monotonic() + timeout_s
+        context_token = request_deadline.set(deadline)
+        try:
+            return self._repeat_attempts(deadline, timeout_s)
+        finally:
+            request_deadline.reset(context_token)
+
+    def _repeat_attempts(self, deadline: float, timeout_s: float) -> Any:
         remaining_s = timeout_s
         node = self.cluster.select_node(self.slot, None, is_write=self.is_write)
         while True:
@@ -97,6 +106,12 @@ class Call:
                 # Excluding an overloaded node would move a hot namespace's load from node to node.
                 if error.retryable and error.code is not ErrorCode.OVERLOADED:
                     node.record_failure()
+                    self.topology.refresher.request_refresh()
+                elif error.code is ErrorCode.UNAUTHENTICATED and node.rereads_token:
+                    # The connection may have presented a token that the file no longer holds.
+                    error.retryable = node not in self._reauthenticated_nodes
+                    self._reauthenticated_nodes.add(node)
+                    node.replace_connections()
             case AttemptTimeoutError() | DisconnectedError():
                 self._timeout_count += isinstance(error, AttemptTimeoutError)
                 node.record_failure()

@@ -2,24 +2,25 @@
 
 import random
 from collections.abc import Sequence
+from functools import partial
 from typing import Any
 
 from redis.crc import REDIS_CLUSTER_HASH_SLOTS
 
 from ._budget import RetryBudget
 from ._errors import ErrorCode, RequestError
+from ._identity import KnownClusters, SlotRanges
 from ._node import Address, AttemptError, Node, RefusalError
 from ._refresher import Refresher
 
 _DISCOVERY_TIMEOUT_S = 3.0
 
-_SlotRanges = tuple[tuple[int, int], ...]
-
 
 class Cluster:
     """The nodes that replicate a set of slots, and their presumed leader."""
 
-    def __init__(self, leader: Node, nodes: list[Node]) -> None:
+    def __init__(self, slots: SlotRanges, leader: Node, nodes: list[Node]) -> None:
+        self.slots = slots
         self.leader = leader
         self.nodes = nodes
         # Not shared, so that a failed cluster cannot use up the retries of the others.
@@ -47,8 +48,9 @@ class Topology:
     def __init__(self, seeds: Sequence[Address], credentials: dict[str, Any]) -> None:
         self._credentials = credentials
         self._seeds = seeds
+        self._known_clusters = KnownClusters()
         self._clusters_by_ranges = {
-            ranges: self._create_cluster(addresses) for ranges, addresses in self._fetch_layout(seeds).items()
+            ranges: self._create_cluster(ranges, addresses) for ranges, addresses in self._fetch_layout(seeds).items()
         }
         self.clusters = list(self._clusters_by_ranges.values())
         # The owner of an unlisted slot is learnt from the first cluster's redirect.
@@ -67,7 +69,8 @@ class Topology:
         """Return the cluster of `target`. An unknown address is a replacement machine in `source`."""
         members = self._members
         if target not in members:
-            node = Node(target, self._credentials)
+            self.refresher.request_refresh()
+            node = self._create_node(target, source.slots)
             source.nodes = [*source.nodes, node]
             members[target] = source, node
         cluster, leader = members[target]
@@ -81,11 +84,14 @@ class Topology:
             for node in cluster.nodes:
                 node.close()
 
-    def _create_cluster(self, addresses: Sequence[Address]) -> Cluster:
+    def _create_node(self, address: Address, slots: SlotRanges | None) -> Node:
+        return Node(address, self._credentials, partial(self._known_clusters.admit_node, slots))
+
+    def _create_cluster(self, slots: SlotRanges, addresses: Sequence[Address]) -> Cluster:
         """`addresses` starts with the leader."""
-        nodes = [Node(address, self._credentials) for address in addresses]
+        nodes = [self._create_node(address, slots) for address in addresses]
         # All clients then prefer the same node for a slot, whichever node led when they started.
-        return Cluster(nodes[0], sorted(nodes, key=lambda node: node.address))
+        return Cluster(slots, nodes[0], sorted(nodes, key=lambda node: node.address))
 
     def _index_members(self) -> None:
         self._members = {node.address: (cluster, node) for cluster in self.clusters for node in cluster.nodes}
@@ -99,22 +105,35 @@ class Topology:
         except RequestError:
             # The requests themselves report that no node answers.
             return
+        listed_addresses = {address for addresses in layout.values() for address in addresses}
         for ranges, addresses in layout.items():
             if cluster := self._clusters_by_ranges.get(ranges):
                 old_nodes = {node.address: node for node in cluster.nodes}
-                nodes = {address: old_nodes.get(address) or Node(address, self._credentials) for address in addresses}
+                nodes = {address: old_nodes.get(address) or self._create_node(address, ranges) for address in addresses}
                 # The list may be old, so an unlisted node stays until it fails.
-                nodes |= {address: node for address, node in old_nodes.items() if not node.has_failed()}
+                nodes |= {
+                    address: node
+                    for address, node in old_nodes.items()
+                    if address not in listed_addresses and not node.has_failed()
+                }
                 cluster.nodes = [nodes[address] for address in sorted(nodes)]
                 cluster.leader = nodes.get(cluster.leader.address, nodes[addresses[0]])
         self._index_members()
 
-    def _fetch_layout(self, seeds: Sequence[Address]) -> dict[_SlotRanges, Sequence[Address]]:
+    def _record_layout(self, reply: Any) -> dict[SlotRanges, Sequence[Address]]:
+        """Add the nodes that the `reply` to `CLUSTER SLOTS` omits because its sender does not reach them."""
+        layout = _group_slot_ranges(reply)
+        for ranges, addresses in layout.items():
+            layout[ranges] = list(dict.fromkeys([*addresses, *self._known_clusters.list_members(ranges)]))
+        self._known_clusters.layout = layout
+        return layout
+
+    def _fetch_layout(self, seeds: Sequence[Address]) -> dict[SlotRanges, Sequence[Address]]:
         failures = []
         for seed in seeds:
-            node = Node(seed, self._credentials)
+            node = self._create_node(seed, None)
             try:
-                return _group_slot_ranges(node.execute_command(["CLUSTER", "SLOTS"], _DISCOVERY_TIMEOUT_S))
+                return self._record_layout(node.execute_command(["CLUSTER", "SLOTS"], _DISCOVERY_TIMEOUT_S))
             except AttemptError as error:
                 if isinstance(error, RefusalError) and error.code is ErrorCode.UNAUTHENTICATED:
                     raise RequestError(error.code, str(error)) from None
@@ -125,7 +144,7 @@ class Topology:
         raise RequestError(ErrorCode.NO_QUORUM, f"no relaymem RESP port answered: {'; '.join(failures)} ({hint})")
 
 
-def _group_slot_ranges(reply: Any) -> dict[_SlotRanges, Sequence[Address]]:
+def _group_slot_ranges(reply: Any) -> dict[SlotRanges, Sequence[Address]]:
     """Return the addresses of each cluster, the leader first, from the `reply` to `CLUSTER SLOTS`."""
     ranges_by_addresses: dict[Sequence[Address], list[tuple[int, int]]] = {}
     for first_slot, last_slot, *nodes in reply:

@@ -3,6 +3,7 @@ package io.relaymem.client;
 import io.relaymem.api.RequestException;
 import io.relaymem.client.core.ClusterLayout;
 import io.relaymem.client.core.Discovery;
+import io.relaymem.client.core.KnownClusters;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,6 +23,7 @@ final class LayoutRefresher {
 
     private final List<InetSocketAddress> seeds;
     private final ClientOptions options;
+    private final KnownClusters knownClusters;
     private final Consumer<List<ClusterLayout>> listener;
     private final Semaphore requests = new Semaphore(0);
     private final Thread thread = Thread.ofVirtual().name("relaymem-discovery").unstarted(this::runLoop);
@@ -31,10 +33,12 @@ final class LayoutRefresher {
             List<InetSocketAddress> seeds,
             List<ClusterLayout> clusters,
             ClientOptions options,
+            KnownClusters knownClusters,
             Consumer<List<ClusterLayout>> listener) {
         this.seeds = seeds;
         this.clusters = clusters;
         this.options = options;
+        this.knownClusters = knownClusters;
         this.listener = listener;
     }
 
@@ -77,7 +81,7 @@ final class LayoutRefresher {
 
     private boolean tryRefreshLayout() {
         try {
-            clusters = Discovery.discoverClusters(listAddresses(), options);
+            clusters = Discovery.discoverClusters(listAddresses(), options, knownClusters);
             listener.accept(clusters);
             return true;
         } catch (RequestException _) {

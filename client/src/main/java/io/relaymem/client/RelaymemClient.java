@@ -1,5 +1,6 @@
 package io.relaymem.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -22,10 +23,13 @@ import io.relaymem.client.core.Callback;
 import io.relaymem.client.core.ClientCore;
 import io.relaymem.client.core.ClusterLayout;
 import io.relaymem.client.core.Discovery;
+import io.relaymem.client.core.KnownClusters;
 import io.relaymem.client.core.RecallReply;
 import io.relaymem.client.core.RespProtocol;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -51,13 +55,20 @@ public final class RelaymemClient implements AutoCloseable {
     private final List<ClusterLayout> clusters;
     private final LayoutRefresher refresher;
     private final ClientOptions options;
+    private final KnownClusters knownClusters;
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    private RelaymemClient(List<InetSocketAddress> seeds, List<ClusterLayout> clusters, ClientOptions options) {
+    private RelaymemClient(
+            List<InetSocketAddress> seeds,
+            List<ClusterLayout> clusters,
+            ClientOptions options,
+            KnownClusters knownClusters) {
+        this.knownClusters = knownClusters;
         this.clusters = clusters;
         this.options = options;
         core = new ClientCore(loop, NioSocketChannel::new, new RespProtocol(options), clusters, options);
-        refresher = new LayoutRefresher(seeds, clusters, options, this::updateNodes);
+        refresher = new LayoutRefresher(seeds, clusters, options, knownClusters, this::updateNodes);
+        core.setKnownClusters(knownClusters);
         core.setDisconnectListener(refresher::requestRefresh);
         refresher.startThread();
     }
@@ -78,12 +89,35 @@ public final class RelaymemClient implements AutoCloseable {
     public static RelaymemClient connect(ClientOptions options, String... addresses) {
         List<InetSocketAddress> seeds =
                 Stream.of(addresses).map(Addresses::parseAddress).toList();
-        return new RelaymemClient(seeds, Discovery.discoverClusters(seeds, options), options);
+        KnownClusters knownClusters = new KnownClusters();
+        return new RelaymemClient(
+                seeds, Discovery.discoverClusters(seeds, options, knownClusters), options, knownClusters);
     }
 
     /** Asks a node for the length that vectors must have. */
     public int fetchDimension() {
-        return Discovery.fetchDimension(refresher.listAddresses(), options);
+        return fetchStatus().required("dimension").intValue();
+    }
+
+    /** Returns the status of any one node. */
+    public JsonNode fetchStatus() {
+        return Discovery.fetchStatus(refresher.listAddresses(), options, knownClusters);
+    }
+
+    /** Returns the id of each cluster that answers, by the cluster's name. */
+    public Map<String, String> fetchClusterIds() {
+        Map<String, String> clusterIds = new HashMap<>();
+        for (ClusterLayout cluster : clusters) {
+            try {
+                JsonNode status = Discovery.fetchStatus(cluster.nodes(), options, knownClusters);
+                clusterIds.put(
+                        status.path("cluster").asText(),
+                        status.path("cluster_id").asText());
+            } catch (RequestException _) {
+                // The other clusters of a fleet remain usable.
+            }
+        }
+        return clusterIds;
     }
 
     /** Applies {@code changes} atomically, exactly once, under a new UUIDv7 request id. */

@@ -1,12 +1,19 @@
 package io.relaymem.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.relaymem.api.RequestException;
+import io.relaymem.api.WriteResult;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -32,6 +39,100 @@ class AddressChangeTest {
 
     private static long writeMemory(RelaymemClient client) {
         return client.write("u1", Change.forget("m1")).index();
+    }
+
+    private static String formatInfo(String clusterId, String slots, String... addresses) {
+        return "relaymem_cluster_id:%s\r\nrelaymem_slots:%s\r\nrelaymem_addresses:%s\r\n"
+                .formatted(clusterId, slots, String.join(",", addresses));
+    }
+
+    @Test
+    void refusesAnotherClusterAtOneAddressButFollowsARestore() throws IOException, InterruptedException {
+        try (ScriptedNode reused = startNode("127.0.0.1", 0, 1);
+                ScriptedNode stopped = startNode("127.0.0.1", 0, 2);
+                ScriptedNode foreign = startNode("127.0.0.1", 0, 3)) {
+            reused.nodeTable = formatTable(reused.getAddress(), stopped.getAddress());
+            reused.clusterInfo = formatInfo("own", "0-16383", reused.getAddress(), stopped.getAddress());
+            stopped.stopServer();
+            try (RelaymemClient client = RelaymemClient.connect(OPTIONS, reused.getAddress())) {
+                foreign.clusterInfo = formatInfo("foreign", "0-16383", reused.getAddress(), foreign.getAddress());
+                reused.clusterInfo = foreign.clusterInfo;
+                reused.nodeTable = formatTable(foreign.getAddress(), reused.getAddress());
+                reused.discoveries.drainPermits();
+
+                CompletableFuture<WriteResult> write = client.writeAsync("u1", Change.forget("m1"));
+                reused.discoveries.acquire();
+
+                assertThat(write).isNotDone();
+                reused.nodeTable = formatTable(reused.getAddress(), stopped.getAddress());
+                reused.clusterInfo = formatInfo("restored", "0-16383", reused.getAddress(), stopped.getAddress());
+                assertThat(write.join().index()).isEqualTo(1);
+                assertThat(foreign.dataCommands).isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void listingFailsInsteadOfAskingOneClusterTwice() throws IOException {
+        try (ScriptedNode first = new ScriptedNode();
+                ScriptedNode second = new ScriptedNode()) {
+            first.nodeTable = "a %s@0 master - 0 0 1 connected 0-99\nb %s@0 master - 0 0 1 connected 100-16383\n"
+                    .formatted(first.getAddress(), second.getAddress());
+            for (ScriptedNode node : List.of(first, second)) {
+                node.clusterInfo = formatInfo("c1", "0-99", first.getAddress());
+                node.setReply("*3\r\n:1\r\n$-1\r\n*1\r\n$2\r\nu1\r\n");
+            }
+            try (RelaymemClient client =
+                    RelaymemClient.connect(OPTIONS.withTimeout(Duration.ofSeconds(1)), first.getAddress())) {
+                assertThatThrownBy(() -> client.listNamespaces("", 10, null)).isInstanceOf(RequestException.class);
+                assertThat(second.dataCommands).isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void redirectToAKnownNameNeedsNoLookup() throws IOException {
+        writeHostsFile("127.0.0.1 leader.test\n");
+        try (ScriptedNode follower = startNode("127.0.0.1", 0, 1);
+                ScriptedNode leader = startNode("127.0.0.1", 0, 2)) {
+            String leaderAddress = "leader.test:" + leader.getPort();
+            follower.nodeTable = formatTable(follower.getAddress(), leaderAddress);
+            follower.setReply("-MOVED 1 " + leaderAddress + "\r\n");
+            try (RelaymemClient client = RelaymemClient.connect(OPTIONS, follower.getAddress());
+                    SilentResolver _ = new SilentResolver()) {
+                for (int i = 0; i < 2 || follower.dataCommands.isEmpty(); i++) {
+                    // The first reply of each round sends the client back to the follower.
+                    AtomicBoolean redirected = new AtomicBoolean();
+                    leader.replies = () -> redirected.getAndSet(true)
+                            ? "*3\r\n:1\r\n:2\r\n:1\r\n"
+                            : "-MOVED 1 " + follower.getAddress() + "\r\n";
+                    assertThat(client.writeAsync("u1", Change.forget("m1"))).succeedsWithin(OPTIONS.timeout());
+                }
+            }
+        }
+    }
+
+    /** Replaces the hosts file by a named pipe, so that each lookup blocks until {@link #close}. */
+    private static final class SilentResolver implements AutoCloseable {
+        private final Path hostsFile = Path.of(System.getProperty("jdk.net.hosts.file"));
+        private final RandomAccessFile pipe;
+
+        SilentResolver() throws IOException {
+            Files.delete(hostsFile);
+            assertThat(new ProcessBuilder("mkfifo", hostsFile.toString())
+                            .start()
+                            .onExit()
+                            .join()
+                            .exitValue())
+                    .isZero();
+            pipe = new RandomAccessFile(hostsFile.toFile(), "rw");
+        }
+
+        @Override
+        public void close() throws IOException {
+            Files.delete(hostsFile);
+            pipe.close();
+        }
     }
 
     @Test

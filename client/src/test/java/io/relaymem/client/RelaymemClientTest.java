@@ -6,13 +6,23 @@ import static io.relaymem.client.ScriptedNode.formatBulk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.channel.ChannelException;
+import io.netty.channel.DefaultEventLoop;
+import io.netty.channel.EventLoop;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.HashSlots;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.WriteResult;
+import io.relaymem.client.core.Addresses;
+import io.relaymem.client.core.Callback;
+import io.relaymem.client.core.ClientCore;
+import io.relaymem.client.core.ClusterLayout;
+import io.relaymem.client.core.RecallReply;
+import io.relaymem.client.core.RespProtocol;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -73,6 +83,61 @@ class RelaymemClientTest {
         assertThatThrownBy(request)
                 .isInstanceOfSatisfying(
                         RequestException.class, e -> assertThat(e.getCode()).isEqualTo(expected));
+    }
+
+    @Test
+    void transfersOfOverThreeSecondsSucceed() {
+        String text = "x".repeat(60_000);
+        for (ScriptedNode node : List.of(first, second)) {
+            node.nodeTable = "a " + node.getAddress() + "@0 master - 0 0 1 connected 0-16383\n";
+            node.chunkDelay = Duration.ofMillis(55);
+        }
+        first.setReply(WRITTEN);
+        second.setReply(
+                "*3\r\n:1\r\n$-1\r\n*60\r\n" + ScriptedNode.formatBulk(text).repeat(60));
+        reconnectClient(OPTIONS.withTimeout(Duration.ofSeconds(20)));
+
+        try (RelaymemClient writer = RelaymemClient.connect(OPTIONS, first.getAddress())) {
+            CompletableFuture<WriteResult> write = writer.writeAsync(
+                    "u1", Collections.nCopies(60, Change.remember("m1", text)).toArray(Change[]::new));
+
+            assertThat(client.listNamespaces("", 100, null).names()).contains(text);
+            assertThat(write.join()).isEqualTo(WRITE_RESULT);
+        }
+    }
+
+    @Test
+    void requestTimesOutWithoutAFreeFileDescriptor() {
+        EventLoop loop = new DefaultEventLoop();
+        ClientOptions options = OPTIONS.withTimeout(Duration.ofMillis(100));
+        ClientCore core = new ClientCore(
+                loop,
+                () -> {
+                    throw new ChannelException("Too many open files");
+                },
+                new RespProtocol(options),
+                List.of(ClusterLayout.ofAllSlots(List.of(Addresses.parseAddress(first.getAddress())))),
+                options);
+        CompletableFuture<ErrorCode> failure = new CompletableFuture<>();
+
+        loop.execute(() -> core.submitRequest(Query.list().toRequest(new byte[] {'u'}), new Callback() {
+            @Override
+            public void onWritten(WriteResult result) {}
+
+            @Override
+            public void onRecalled(RecallReply reply) {}
+
+            @Override
+            public void onFailed(ErrorCode code, String message) {
+                failure.complete(code);
+            }
+        }));
+
+        try {
+            assertThat(failure).succeedsWithin(Duration.ofSeconds(20)).isEqualTo(ErrorCode.NO_QUORUM);
+        } finally {
+            var _ = loop.shutdownGracefully();
+        }
     }
 
     @Test

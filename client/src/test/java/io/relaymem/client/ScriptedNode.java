@@ -8,15 +8,20 @@ import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** A RESP server on loopback whose reply to data commands a test chooses. */
 final class ScriptedNode implements AutoCloseable {
+    private static final int CHUNK_BYTES = 50_000;
+
     static final String NO_REPLY = "no reply";
     static final String DISCONNECT = "disconnect";
 
@@ -29,6 +34,12 @@ final class ScriptedNode implements AutoCloseable {
     final Deque<List<String>> probeCommands = new ConcurrentLinkedDeque<>();
     volatile Function<List<String>, String> probeReplies = _ -> "-ERR INVALID_ARGUMENT unknown command\r\n";
     volatile String nodeTable = "";
+    volatile String clusterInfo = "";
+
+    /** The delay for each {@link #CHUNK_BYTES} of a command or a reply. */
+    volatile Duration chunkDelay = Duration.ZERO;
+
+    final Semaphore discoveries = new Semaphore(0);
 
     private final ServerSocket listener;
     private final Deque<Socket> sockets = new ConcurrentLinkedDeque<>();
@@ -74,7 +85,7 @@ final class ScriptedNode implements AutoCloseable {
                 if (reply.equals(DISCONNECT)) {
                     return;
                 } else if (!reply.equals(NO_REPLY)) {
-                    socket.getOutputStream().write((prefix + reply.replace(NEXT_REPLY, prefix)).getBytes(ISO_8859_1));
+                    writeReply(socket, (prefix + reply.replace(NEXT_REPLY, prefix)).getBytes(ISO_8859_1));
                 }
             }
         } catch (IOException _) {
@@ -84,9 +95,12 @@ final class ScriptedNode implements AutoCloseable {
 
     private String createReply(List<String> command, Socket socket) {
         return switch (command.getFirst()) {
-            case "CLUSTER" -> formatBulk(nodeTable);
+            case "CLUSTER" -> formatBulk(command.contains("INFO") ? clusterInfo : nodeTable);
             case "CLIENT", "PING" -> "+OK\r\n";
-            case "QUIT" -> DISCONNECT;
+            case "QUIT" -> {
+                discoveries.release();
+                yield DISCONNECT;
+            }
             case "MEM.PROBE", "MEM.PROBED" -> {
                 probeCommands.add(command);
                 yield probeReplies.apply(command);
@@ -99,12 +113,22 @@ final class ScriptedNode implements AutoCloseable {
         };
     }
 
-    private static List<String> readCommand(BufferedReader input, int argumentCount) throws IOException {
+    private void writeReply(Socket socket, byte[] reply) throws IOException {
+        for (int offset = 0; offset < reply.length; offset += CHUNK_BYTES) {
+            LockSupport.parkNanos(offset == 0 ? 0 : chunkDelay.toNanos());
+            socket.getOutputStream().write(reply, offset, Math.min(CHUNK_BYTES, reply.length - offset));
+        }
+    }
+
+    private List<String> readCommand(BufferedReader input, int argumentCount) throws IOException {
         List<String> command = new ArrayList<>();
         while (command.size() < argumentCount) {
             StringBuilder argument = new StringBuilder();
             for (int remaining = Integer.parseInt(input.readLine().substring(1)); remaining > 0; remaining--) {
                 argument.append((char) input.read());
+                if (remaining % CHUNK_BYTES == 0) {
+                    LockSupport.parkNanos(chunkDelay.toNanos());
+                }
             }
             input.readLine();
             command.add(argument.toString());
@@ -119,6 +143,10 @@ final class ScriptedNode implements AutoCloseable {
 
     void stopServer() throws IOException {
         listener.close();
+        closeConnections();
+    }
+
+    void closeConnections() throws IOException {
         for (Socket socket : sockets) {
             socket.close();
         }

@@ -8,16 +8,20 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.HashSlots;
+import io.relaymem.api.RecallRequest;
 import io.relaymem.api.Request;
 import io.relaymem.client.ClientOptions;
 import io.relaymem.client.core.ClusterLayout.SlotRange;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +51,7 @@ public final class ClientCore {
     private final Map<List<SlotRange>, ClusterRouter> routersByRanges = new HashMap<>();
 
     /** A former leader redirects all its held writes at once, and parsing an address may need DNS. */
-    private final Map<String, InetSocketAddress> redirectAddresses = new HashMap<>();
+    private final Map<String, CompletableFuture<InetSocketAddress>> redirectAddresses = new HashMap<>();
 
     /** The clusters that have had a request. The client connects to no others. */
     private final Set<ClusterRouter> activeRouters = new LinkedHashSet<>();
@@ -55,6 +59,7 @@ public final class ClientCore {
     private final PendingCalls pendingCalls = new PendingCalls();
     private final RetryScheduler retries = new RetryScheduler(this::routeCall);
     private @Nullable ClusterRouter lastRouter;
+    private @Nullable KnownClusters knownClusters;
     private Runnable disconnectListener = () -> {};
     private long nowNanos;
     private boolean flushScheduled;
@@ -99,11 +104,29 @@ public final class ClientCore {
         disconnectListener = listener;
     }
 
+    /** Makes each new RESP connection check its node's cluster. Must be called before the first request. */
+    public void setKnownClusters(KnownClusters knownClusters) {
+        this.knownClusters = knownClusters;
+    }
+
+    boolean checksIdentity() {
+        return knownClusters != null;
+    }
+
+    boolean admitNode(Node node, ClusterIdentity identity) {
+        return node.getRouter().equals(routersByRanges.get(identity.slots()))
+                && Objects.requireNonNull(knownClusters).admitCluster(identity);
+    }
+
     /** Adopts the current addresses of the known {@code clusters}. A node that still answers stays: the list may be old. */
     public void updateNodes(List<ClusterLayout> clusters) {
         Map<ClusterRouter, List<InetSocketAddress>> addressesByRouter = clusters.stream()
                 .filter(cluster -> routersByRanges.containsKey(cluster.slots()))
-                .collect(Collectors.toMap(cluster -> routersByRanges.get(cluster.slots()), ClusterLayout::nodes));
+                .collect(Collectors.toMap(
+                        cluster -> routersByRanges.get(cluster.slots()),
+                        cluster -> cluster.nodes().stream()
+                                .map(this::resolveFromNodes)
+                                .toList()));
         for (Node node : List.copyOf(nodesByAddress.values())) {
             List<InetSocketAddress> addresses = addressesByRouter.get(node.getRouter());
             if (addresses != null && !addresses.contains(node.getAddress()) && !node.isResponsive()) {
@@ -145,12 +168,23 @@ public final class ClientCore {
     }
 
     private void routeCall(Call call) {
-        ClusterRouter router = routersBySlot[call.routingSlot];
+        ClusterRouter router = call.request instanceof RecallRequest.ListNamespaces
+                ? findListedOwner(call.routingSlot)
+                : routersBySlot[call.routingSlot];
         if (!router.equals(lastRouter)) {
             activeRouters.add(router);
             lastRouter = router;
         }
         router.enqueueCall(call);
+    }
+
+    /** Any cluster answers a listing, so it must not follow what redirects to an outdated address have suggested. */
+    private ClusterRouter findListedOwner(int firstSlot) {
+        return routersByRanges.entrySet().stream()
+                .filter(entry -> entry.getKey().getFirst().first() == firstSlot)
+                .map(Map.Entry::getValue)
+                .findAny()
+                .orElse(routersBySlot[firstSlot]);
     }
 
     /** Returns the time of the first event of this event-loop iteration, and schedules the iteration's flush. */
@@ -212,18 +246,50 @@ public final class ClientCore {
         return pendingCalls.finishCall(call);
     }
 
+    /** Returns null until the name in {@code target} is resolved, which happens on another thread. */
+    @Nullable
     InetSocketAddress resolveRedirect(String target) {
-        return redirectAddresses.computeIfAbsent(target, Addresses::parseAddress);
+        InetSocketAddress address =
+                redirectAddresses.computeIfAbsent(target, this::startLookup).getNow(null);
+        if (address != null && address.isUnresolved()) {
+            redirectAddresses.remove(target);
+            return null;
+        }
+        return address;
+    }
+
+    private CompletableFuture<InetSocketAddress> startLookup(String target) {
+        InetSocketAddress address = resolveFromNodes(Addresses.parseWithoutLookup(target));
+        return address.isUnresolved()
+                ? CompletableFuture.supplyAsync(
+                        () -> Addresses.parseAddress(target),
+                        Thread.ofPlatform().daemon().name("relaymem-lookup")::start)
+                : CompletableFuture.completedFuture(address);
+    }
+
+    /** Replaces an unresolved {@code address} by that of a known node of the same name, if there is one. */
+    private InetSocketAddress resolveFromNodes(InetSocketAddress address) {
+        if (!address.isUnresolved()) {
+            return address;
+        }
+        String name = Addresses.formatAddress(address);
+        return nodesByAddress.values().stream()
+                .filter(node -> Addresses.formatAddress(node.getAddress()).equals(name))
+                .max(Comparator.comparing(Node::isResponsive))
+                .map(Node::getAddress)
+                .orElse(address);
     }
 
     void onDisconnected() {
         disconnectListener.run();
     }
 
-    void onRedirected(Call call, Node source, InetSocketAddress address) {
-        Node target = findOrAddNode(address, source.getRouter());
-        routersBySlot[call.routingSlot] = target.getRouter();
-        target.getRouter().onRedirected(source, target);
+    void onRedirected(Call call, Node source, @Nullable InetSocketAddress address) {
+        if (address != null) {
+            Node target = findOrAddNode(address, source.getRouter());
+            routersBySlot[call.routingSlot] = target.getRouter();
+            target.getRouter().onRedirected(source, target);
+        }
         retryLatestAttempt(call, source);
     }
 

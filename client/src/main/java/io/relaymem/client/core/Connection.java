@@ -4,6 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelProgressiveFuture;
+import io.netty.channel.ChannelProgressiveFutureListener;
+import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.DecoderException;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.WriteResult;
@@ -17,15 +20,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One TCP connection: matches replies to attempts and reports each outcome to the core. It is never reopened. */
 final class Connection extends ChannelInboundHandlerAdapter implements Protocol.ReplyListener {
-    /** Nodes answer within 2 s, so a connection with an older unanswered request or handshake is broken. */
+    /** Nodes answer within 2 s, so a connection with an older unanswered request or handshake is broken, unless bytes flow. */
     private static final long REPLY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private final ClientCore core;
     private final Node node;
     private final Channel channel;
     private final CommandWindow window = new CommandWindow();
-    private final long openedNanos;
+    private final TransferTracker transfers;
     private final @Nullable String token;
+    private long lastTransferNanos;
     private long nextHedgeSequence;
     private int attemptCount;
     private boolean ready;
@@ -35,7 +39,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
         this.core = core;
         this.node = node;
         this.channel = channel;
-        openedNanos = nowNanos;
+        transfers = new TransferTracker(nowNanos);
+        lastTransferNanos = nowNanos;
         token = core.getOptions().credentials().readCurrentToken();
     }
 
@@ -60,7 +65,29 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     void writeBytes(OutputBuffer output) {
         ByteBuf buffer = channel.alloc().ioBuffer(output.getLength());
         var _ = channel.writeAndFlush(
-                buffer.writeBytes(output.getArray(), 0, output.getLength()), channel.voidPromise());
+                buffer.writeBytes(output.getArray(), 0, output.getLength()),
+                output.getLength() < TransferTracker.MIN_UPLOAD_BYTES ? channel.voidPromise() : createUploadPromise());
+    }
+
+    private ChannelPromise createUploadPromise() {
+        long endSequence = window.getNextSequence();
+        return channel.newProgressivePromise().addListener(new ChannelProgressiveFutureListener() {
+            @Override
+            public void operationProgressed(ChannelProgressiveFuture future, long progress, long total) {
+                transfers.recordUpload(endSequence, total, System.nanoTime());
+            }
+
+            @Override
+            public void operationComplete(ChannelProgressiveFuture future) {
+                if (!future.isSuccess() && channel.isOpen()) {
+                    close("failed: " + future.cause());
+                }
+            }
+        });
+    }
+
+    boolean isTransferring(long nowNanos) {
+        return transfers.isActive(window.getOldestSequence(), nowNanos);
     }
 
     Optional<Call> findOldestCall() {
@@ -77,7 +104,13 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
         if (ready && oldest == null) {
             return;
         }
-        if (nowNanos - (oldest == null ? openedNanos : oldest.sentNanos()) > REPLY_TIMEOUT_NANOS) {
+        if (ready && isTransferring(nowNanos)) {
+            lastTransferNanos = nowNanos;
+        }
+        long idleNanos = nowNanos - lastTransferNanos;
+        long ageNanos = oldest == null ? idleNanos : nowNanos - oldest.sentNanos();
+        if (Math.min(idleNanos, ageNanos) > REPLY_TIMEOUT_NANOS
+                || ageNanos > REPLY_TIMEOUT_NANOS + core.getOptions().timeout().toNanos()) {
             close("timed out");
         }
     }
@@ -126,6 +159,23 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         close("failed: " + cause);
+    }
+
+    @Override
+    public boolean checksIdentity() {
+        return core.checksIdentity();
+    }
+
+    @Override
+    public void onClusterInfo(String clusterInfo) {
+        if (!ClusterIdentity.parseIdentity(clusterInfo).stream().allMatch(identity -> core.admitNode(node, identity))) {
+            throw new DecoderException("the node belongs to another cluster");
+        }
+    }
+
+    @Override
+    public void onInput(int partialBytes) {
+        transfers.recordDownload(partialBytes, core.getNowNanos());
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.relaymem.client.core;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.relaymem.api.Credentials;
 import io.relaymem.api.ErrorCode;
@@ -14,9 +15,10 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Learns all clusters and their nodes, or the vector dimension, from any one node. */
+/** Learns all clusters and their nodes, or a status, from any one node. */
 public final class Discovery {
     private static final int SOCKET_TIMEOUT_MS = 3_000;
     private static final int MAX_REPLY_BYTES = 4 << 20;
@@ -29,20 +31,38 @@ public final class Discovery {
 
     /** Asks each of {@code seeds} in turn, blocking, and throws {@link RequestException} if none answers. */
     public static List<ClusterLayout> discoverClusters(List<InetSocketAddress> seeds, ClientOptions options) {
-        return queryAnyNode(seeds, options, Discovery::parseNodeTable, "CLUSTER", "NODES");
+        return discoverClusters(seeds, options, new KnownClusters());
     }
 
-    /** Returns the vector dimension in the status of the first of {@code nodes} that answers. */
-    public static int fetchDimension(List<InetSocketAddress> nodes, ClientOptions options) {
-        return queryAnyNode(nodes, options, Discovery::parseDimension, "MEM.STATUS");
+    /** Skips the nodes that {@code knownClusters} does not admit, and records the result there. */
+    public static List<ClusterLayout> discoverClusters(
+            List<InetSocketAddress> seeds, ClientOptions options, KnownClusters knownClusters) {
+        List<ClusterLayout> clusters = queryAnyNode(
+                seeds, options, knownClusters::admitCluster, Discovery::parseNodeTable, "CLUSTER", "NODES");
+        knownClusters.recordLayout(clusters);
+        return clusters;
+    }
+
+    /** Returns the status of the first of {@code nodes} that answers and that {@code knownClusters} admits. */
+    public static JsonNode fetchStatus(
+            List<InetSocketAddress> nodes, ClientOptions options, KnownClusters knownClusters) {
+        return queryAnyNode(nodes, options, knownClusters::admitCluster, Discovery::parseStatus, "MEM.STATUS");
     }
 
     private static <T> T queryAnyNode(
-            List<InetSocketAddress> seeds, ClientOptions options, ReplyParser<T> parser, String... command) {
+            List<InetSocketAddress> seeds,
+            ClientOptions options,
+            Predicate<ClusterIdentity> isAdmitted,
+            ReplyParser<T> parser,
+            String... command) {
         List<String> failures = new ArrayList<>();
         for (InetSocketAddress seed : seeds) {
             try {
-                return parser.parseReplies(fetchReplies(seed, options.credentials(), command));
+                String replies = fetchReplies(seed, options.credentials(), command);
+                if (!ClusterIdentity.parseIdentity(replies).stream().allMatch(isAdmitted)) {
+                    throw new IOException("the node belongs to another cluster");
+                }
+                return parser.parseReplies(replies);
             } catch (IOException | IllegalArgumentException e) {
                 failures.add(Addresses.formatAddress(seed) + " (" + e.getMessage() + ")");
             }
@@ -57,6 +77,7 @@ public final class Discovery {
         if (token != null) {
             RespEncoder.encodeCommand(commands, "AUTH", token);
         }
+        RespEncoder.encodeCommand(commands, "CLUSTER", "INFO");
         RespEncoder.encodeCommand(commands, command);
         RespEncoder.encodeCommand(commands, "QUIT");
         try (Socket socket = new Socket()) {
@@ -70,12 +91,12 @@ public final class Discovery {
         }
     }
 
-    private static int parseDimension(String replies) throws IOException {
+    private static JsonNode parseStatus(String replies) throws IOException {
         String status = replies.lines()
                 .filter(line -> line.startsWith("{"))
                 .findFirst()
                 .orElseThrow(() -> new IOException("the reply to MEM.STATUS is not a JSON object"));
-        return new ObjectMapper().readTree(status).required("dimension").intValue();
+        return new ObjectMapper().readTree(status);
     }
 
     static List<ClusterLayout> parseNodeTable(String replies) throws IOException {
@@ -115,7 +136,7 @@ public final class Discovery {
                         .toList());
     }
 
-    private static SlotRange parseSlotRange(String range) {
+    static SlotRange parseSlotRange(String range) {
         String[] bounds = range.split("-", 2);
         return new SlotRange(Integer.parseInt(bounds[0]), Integer.parseInt(bounds[bounds.length - 1]));
     }

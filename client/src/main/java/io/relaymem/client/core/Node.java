@@ -1,5 +1,6 @@
 package io.relaymem.client.core;
 
+import io.netty.channel.ChannelException;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.Limits;
 import io.relaymem.api.RecallRequest;
@@ -169,6 +170,11 @@ final class Node {
     void runTimers(long nowNanos, long hedgeDelayNanos) {
         openConnections(nowNanos);
         health.decayRefusals(nowNanos);
+        for (Connection connection : connections) {
+            if (connection.isTransferring(nowNanos)) {
+                lastProgressNanos = nowNanos;
+            }
+        }
         long silenceNanos = inFlightCount > 0 ? nowNanos - lastProgressNanos : 0;
         long maxSilenceNanos = Math.max(MIN_SILENCE_NANOS, 2 * hedgeDelayNanos);
         if (silenceNanos > maxSilenceNanos / LIVENESS_CHECK_DELAY_DIVISOR && !livenessCheckSent) {
@@ -181,7 +187,9 @@ final class Node {
             if (becameSilent) {
                 connection.resetHedging();
             }
-            connection.visitOverdueCalls(nowNanos - hedgeDelayNanos, hedger);
+            if (!connection.isTransferring(nowNanos)) {
+                connection.visitOverdueCalls(nowNanos - hedgeDelayNanos, hedger);
+            }
             connection.checkTimeout(nowNanos);
         }
     }
@@ -200,7 +208,12 @@ final class Node {
     private void openConnections(long nowNanos) {
         int targetCount = down ? 1 : core.getOptions().connectionsPerNode();
         if (connections.size() < targetCount && nowNanos - nextConnectNanos >= 0) {
-            connections.add(core.openConnection(this));
+            try {
+                connections.add(core.openConnection(this));
+            } catch (ChannelException _) {
+                // The process has no free file descriptor. The pending calls must still reach their timeouts.
+                nextConnectNanos = nowNanos + RECONNECT_DELAY_NANOS;
+            }
         }
     }
 

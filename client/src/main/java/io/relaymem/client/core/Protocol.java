@@ -26,6 +26,17 @@ public interface Protocol {
 
     /** Receives the replies of one connection. {@code sequence} counts its requests from 0. */
     interface ReplyListener {
+        /** Returns true if the handshake must ask for the node's cluster, and pass the reply to {@link #onClusterInfo}. */
+        default boolean checksIdentity() {
+            return false;
+        }
+
+        /** Throws to refuse the connection. */
+        default void onClusterInfo(String clusterInfo) {}
+
+        /** Input has arrived, of which {@code partialBytes} belong to a reply that is not complete. */
+        default void onInput(int partialBytes) {}
+
         /** The node has answered the handshake. */
         void onReady();
 

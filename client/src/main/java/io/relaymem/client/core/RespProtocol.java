@@ -12,6 +12,7 @@ import io.relaymem.client.ClientOptions;
 import io.relaymem.client.core.RespReader.IncompleteInputException;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
+import java.util.Objects;
 
 /** RESP2. Pipelined connections use CLIENT UNORDERED, so that a write's fsync does not delay the recalls behind it. */
 public final class RespProtocol implements Protocol {
@@ -82,6 +83,10 @@ public final class RespProtocol implements Protocol {
                 RespEncoder.encodeCommand(handshake, "AUTH", token);
                 pendingHandshakeCount++;
             }
+            if (listener.checksIdentity()) {
+                RespEncoder.encodeCommand(handshake, "CLUSTER", "INFO");
+                pendingHandshakeCount++;
+            }
             RespEncoder.encodeCommand(
                     handshake, unordered ? new String[] {"CLIENT", "UNORDERED", "ON"} : new String[] {"PING"});
             pendingHandshakeCount++;
@@ -100,6 +105,7 @@ public final class RespProtocol implements Protocol {
             received.readBytes(input, partialLength, received.readableBytes());
             int consumed = decodeReplies(new RespReader(input, length), length);
             partialLength = length - consumed;
+            listener.onInput(partialLength);
             if (partialLength == 0) {
                 partialReply = EMPTY;
             } else if (consumed > 0 || length <= SHARED_INPUT_BYTES) {
@@ -140,7 +146,11 @@ public final class RespProtocol implements Protocol {
             if (reader.peekType() == '-' && (unordered || pendingHandshakeCount > 0)) {
                 throw new DecoderException("the node refused the connection: " + reader.readLine());
             } else if (pendingHandshakeCount > 0) {
-                reader.readLine();
+                if (reader.peekType() == '$') {
+                    listener.onClusterInfo(Objects.requireNonNull(reader.readBulkText()));
+                } else {
+                    reader.readLine();
+                }
                 if (--pendingHandshakeCount == 0) {
                     listener.onReady();
                 }

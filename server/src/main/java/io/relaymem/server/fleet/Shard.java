@@ -12,9 +12,14 @@ import java.util.List;
  */
 public record Shard(
         String name, List<SlotRange> slots, List<FleetNode> nodes, int masterId, long epoch, int unavailableNodeMask) {
-    /** Clients fail if a slot has no master, so that node always counts as available. */
+    /**
+     * Clients fail if a slot has no master, so that node always counts as available. All nodes do if the mask leaves no
+     * majority: its source may be the one that is cut off, and clients forget the addresses that a reply omits.
+     */
     public boolean isAvailable(FleetNode node) {
-        return node.id() == masterId || (unavailableNodeMask & (1 << node.id())) == 0;
+        return node.id() == masterId
+                || (unavailableNodeMask & (1 << node.id())) == 0
+                || 2 * Integer.bitCount(unavailableNodeMask) > nodes.size();
     }
 
     public FleetNode getMaster() {

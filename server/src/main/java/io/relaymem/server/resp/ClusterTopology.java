@@ -64,7 +64,14 @@ record ClusterTopology(
                 "cluster_size:" + shards.size(),
                 "cluster_current_epoch:" + view.epoch(),
                 "cluster_my_epoch:" + view.epoch(),
-                "view_version:" + view.version());
+                "view_version:" + view.version(),
+                "relaymem_cluster_id:" + config.clusterId(),
+                "relaymem_slots:"
+                        + listOwnSlots().stream().map(SlotRange::toString).collect(Collectors.joining(",")),
+                "relaymem_addresses:"
+                        + config.nodes().stream()
+                                .map(node -> node.host() + ":" + node.respPort())
+                                .collect(Collectors.joining(",")));
     }
 
     /** {@code loading} is always 0: clients would wait for this node instead of using the others. */
@@ -95,11 +102,15 @@ record ClusterTopology(
                 + HexFormat.of().toHexDigits(nodeId);
     }
 
+    private List<SlotRange> listOwnSlots() {
+        return config.fleet() == null ? List.of(SlotRange.ALL) : config.fleet().slots();
+    }
+
     private List<Shard> listShards() {
         List<Shard> shards = new ArrayList<>(fleet == null ? List.of() : fleet.listOtherShards());
         shards.add(new Shard(
                 config.clusterName(),
-                config.fleet() == null ? List.of(SlotRange.ALL) : config.fleet().slots(),
+                listOwnSlots(),
                 config.nodes().stream().map(FleetNode::fromAddress).toList(),
                 getMasterId(),
                 view.epoch(),

@@ -1,0 +1,31 @@
+package io.relaymem.client.core;
+
+import io.relaymem.client.core.ClusterLayout.SlotRange;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** What a node states about its own cluster in {@code CLUSTER INFO}. */
+record ClusterIdentity(String clusterId, List<SlotRange> slots, List<String> addresses) {
+    private static final Pattern FIELDS =
+            Pattern.compile("relaymem_cluster_id:(\\S+)\r\nrelaymem_slots:(\\S+)\r\nrelaymem_addresses:(\\S+)");
+
+    /** Returns nothing for a node of a release without these fields. */
+    static Optional<ClusterIdentity> parseIdentity(String clusterInfo) {
+        Matcher fields = FIELDS.matcher(clusterInfo);
+        if (!fields.find()) {
+            return Optional.empty();
+        }
+        return Optional.of(new ClusterIdentity(
+                fields.group(1),
+                Stream.of(fields.group(2).split(","))
+                        .map(Discovery::parseSlotRange)
+                        .toList(),
+                Stream.of(fields.group(3).split(","))
+                        .map(Addresses::parseWithoutLookup)
+                        .map(Addresses::formatAddress)
+                        .toList()));
+    }
+}

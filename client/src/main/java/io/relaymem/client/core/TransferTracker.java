@@ -1,0 +1,39 @@
+package io.relaymem.client.core;
+
+import java.util.concurrent.TimeUnit;
+
+/** Tells a connection that is moving a large request or reply over a slow link from one whose node is silent. */
+final class TransferTracker {
+    static final int MIN_UPLOAD_BYTES = 64 << 10;
+
+    /** After each progress, a transfer counts as active for the time that its size takes at 4 Mbit/s, up to a limit. */
+    private static final long NANOS_PER_BYTE = 2_000;
+
+    /** The socket's buffer hides the progress of an upload for this long. */
+    private static final long MAX_UPLOAD_GAP_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long MAX_DOWNLOAD_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private long uploadEndSequence;
+    private long uploadDeadlineNanos;
+    private long downloadDeadlineNanos;
+
+    TransferTracker(long nowNanos) {
+        downloadDeadlineNanos = nowNanos;
+    }
+
+    /** The socket has accepted a part of {@code totalBytes}, which hold the commands before {@code endSequence}. */
+    void recordUpload(long endSequence, long totalBytes, long nowNanos) {
+        uploadEndSequence = endSequence;
+        uploadDeadlineNanos = nowNanos + Math.min(totalBytes * NANOS_PER_BYTE, MAX_UPLOAD_GAP_NANOS);
+    }
+
+    void recordDownload(int partialBytes, long nowNanos) {
+        downloadDeadlineNanos = nowNanos + Math.min(partialBytes * NANOS_PER_BYTE, MAX_DOWNLOAD_GAP_NANOS);
+    }
+
+    boolean isActive(long oldestSequence, long nowNanos) {
+        return nowNanos - downloadDeadlineNanos < 0
+                || (oldestSequence < uploadEndSequence && nowNanos - uploadDeadlineNanos < 0);
+    }
+}

@@ -1,0 +1,61 @@
+"""Decides whether a node belongs to a client's cluster or fleet, since an address can pass to another."""
+
+import re
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple, Self, TypeAlias
+
+from ._node import Address
+
+SlotRanges: TypeAlias = tuple[tuple[int, int], ...]
+
+_FIELDS = re.compile(r"relaymem_cluster_id:(\S+)\r\nrelaymem_slots:(\S+)\r\nrelaymem_addresses:(\S+)")
+
+
+class ClusterIdentity(NamedTuple):
+    """What a node states about its own cluster in `CLUSTER INFO`."""
+
+    cluster_id: str
+    slots: SlotRanges
+    addresses: list[Address]
+
+    @classmethod
+    def parse(cls, cluster_info: str) -> Self | None:
+        """Return None for a node of a release without these fields."""
+        fields = _FIELDS.search(cluster_info)
+        if fields is None:
+            return None
+        ranges = (text.split("-") for text in fields[2].split(","))
+        slots = tuple((int(bounds[0]), int(bounds[-1])) for bounds in ranges)
+        return cls(fields[1], slots, [Address.parse(text) for text in fields[3].split(",")])
+
+
+class KnownClusters:
+    """The latest identity of each cluster, and the latest `layout` from an admitted node."""
+
+    def __init__(self) -> None:
+        self.layout: Mapping[SlotRanges, Sequence[Address]] = {}
+        self._identities: dict[SlotRanges, ClusterIdentity] = {}
+
+    def list_members(self, slots: SlotRanges) -> list[Address]:
+        """Return the addresses that the cluster itself last stated. They include nodes that are down."""
+        identity = self._identities.get(slots)
+        return identity.addresses if identity else []
+
+    def admit_node(self, expected_slots: SlotRanges | None, cluster_info: str) -> bool:
+        """Admit any cluster before the first layout, and then the known id of the same slots.
+
+        A new id needs a majority of its nodes at the known addresses: that is a restored cluster, or the first contact
+        with a cluster of the fleet. `expected_slots` is None if any cluster of the fleet may answer.
+        """
+        identity = ClusterIdentity.parse(cluster_info)
+        if identity is None:
+            return True
+        if expected_slots not in (None, identity.slots):
+            return False
+        known = self._identities.get(identity.slots)
+        known_count = sum(address in self.layout.get(identity.slots, ()) for address in identity.addresses)
+        has_known_id = known is not None and known.cluster_id == identity.cluster_id
+        is_admitted = not self.layout or has_known_id or 2 * known_count > len(identity.addresses)
+        if is_admitted:
+            self._identities[identity.slots] = identity
+        return is_admitted

@@ -1,0 +1,68 @@
+"""Connections whose socket timeout bounds a stall, while the request's deadline bounds a whole transfer."""
+
+import math
+import socket
+import time
+from contextlib import suppress
+from contextvars import ContextVar
+from typing import Any
+
+import redis
+
+request_deadline: ContextVar[float] = ContextVar("request_deadline", default=math.inf)
+"""The monotonic time at which the calling thread's request ends."""
+
+_CHUNK_BYTES = 64 << 10
+
+_TCP_NOTSENT_LOWAT = getattr(socket, "TCP_NOTSENT_LOWAT", 25)
+"""Some builds of Python for Linux lack the constant."""
+
+_GRACE_PERIOD_S = 0.1
+"""A reply that begins just before the deadline is still read."""
+
+
+class _DeadlineSocket:
+    """Delegates to `connected_socket`, and raises `TimeoutError` once `request_deadline` has passed."""
+
+    def __init__(self, connected_socket: socket.socket) -> None:
+        self._socket = connected_socket
+        # Without this option, which some systems lack, the wait for the reply begins with megabytes still unsent.
+        with suppress(OSError):
+            connected_socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _CHUNK_BYTES)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._socket, name)
+
+    def sendall(self, data: bytes) -> None:
+        view = memoryview(data)
+        for offset in range(0, len(view), _CHUNK_BYTES):
+            if offset > 0:
+                _check_deadline()
+            self._socket.sendall(view[offset : offset + _CHUNK_BYTES])
+
+    def recv(self, *arguments: Any) -> bytes:
+        _check_deadline()
+        return self._socket.recv(*arguments)
+
+    def recv_into(self, *arguments: Any) -> int:
+        _check_deadline()
+        return self._socket.recv_into(*arguments)
+
+
+class PlainConnection(redis.Connection):
+    """A TCP connection that obeys `request_deadline`."""
+
+    def _connect(self) -> _DeadlineSocket:
+        return _DeadlineSocket(super()._connect())  # type: ignore[no-untyped-call]
+
+
+class TlsConnection(redis.SSLConnection):
+    """A TLS connection that obeys `request_deadline`."""
+
+    def _connect(self) -> _DeadlineSocket:
+        return _DeadlineSocket(super()._connect())  # type: ignore[no-untyped-call]
+
+
+def _check_deadline() -> None:
+    if time.monotonic() > request_deadline.get() + _GRACE_PERIOD_S:
+        raise TimeoutError
