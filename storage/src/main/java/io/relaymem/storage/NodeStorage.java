@@ -92,28 +92,28 @@ public final class NodeStorage implements AutoCloseable {
      * @throws StorageException if the node has data or a witness already, or on an I/O error
      */
     public static void format(Disk disk, StorageConfig config) {
-        formatDirectory(disk, config, _ -> {});
+        formatDirectory(disk, config, HardState.INITIAL, _ -> {});
     }
 
     /**
-     * Like {@link #format}, with the state of {@code backup}. Every node of the new cluster needs the same backup.
+     * Like {@link #formatDirectory}, with the state of {@code backup}. Every node of the new cluster needs the same backup.
      *
      * @param preparation runs once the directory is locked, before it holds any data
      */
-    public static void restoreBackup(Disk disk, StorageConfig config, BackupFile backup, Runnable preparation) {
+    public static void restoreBackup(Disk disk, StorageConfig config, HardState hardState, BackupFile backup, Runnable preparation) {
         if (backup.readHeader().clusterId().toString().equals(config.clusterId())) {
             throw new StorageException(
                     "cannot restore %s under its own cluster id %s; replace that id by one new UUID in the configuration of every node"
                             .formatted(backup.path(), config.clusterId()));
         }
-        formatDirectory(disk, config, directory -> {
+        formatDirectory(disk, config, hardState, directory -> {
             preparation.run();
             backup.installSnapshot(directory);
         });
     }
 
-    /** Like {@link #format}, with the snapshot that {@code installer} writes. */
-    public static void formatDirectory(Disk disk, StorageConfig config, SnapshotInstaller installer) {
+    /** Like {@link #format}, with {@code hardState} and the snapshot that {@code installer} writes. */
+    public static void formatDirectory(Disk disk, StorageConfig config, HardState hardState, SnapshotInstaller installer) {
         DataDirectory directory = new DataDirectory(disk, config);
         Deque<Closeable> resources = new ArrayDeque<>();
         try {
@@ -133,7 +133,7 @@ public final class NodeStorage implements AutoCloseable {
                     ? null
                     : snapshot.getDescriptor().metadata().position();
             try (WalWriter writer = new WalWriter(directory, witness, FORMAT_WRITER_ID)) {
-                writer.startWriting(null, HardState.INITIAL, logBase);
+                writer.startWriting(null, hardState, logBase);
             }
         } catch (IOException error) {
             throw new StorageException("cannot format " + config.dataDirectory(), error);

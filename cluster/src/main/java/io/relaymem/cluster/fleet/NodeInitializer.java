@@ -6,9 +6,10 @@ import io.relaymem.cluster.RestoreTarget;
 import io.relaymem.cluster.admin.AdminClient;
 import io.relaymem.cluster.admin.AdminException;
 import io.relaymem.cluster.support.ParallelTasks;
+import io.relaymem.consensus.port.HardState;
+import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
-import io.relaymem.server.config.TlsConfig;
 import io.relaymem.server.security.NodeRestorer;
 import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.WitnessDirectory;
@@ -17,8 +18,9 @@ import io.relaymem.storage.snapshot.BackupFile;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Formats the disk of one node of a new cluster, on that node's own machine. A formatted disk counts in quorums, so
- * formatting the empty disk of an existing cluster's node could lose acknowledged writes.
+ * Formats the disk of one node of a new cluster, on that node's own machine. Peers that are stopped or unreachable
+ * cannot be told from those of a new cluster, so the disk may replace one with acknowledged writes. It is therefore
+ * unverified, like any disk that may be old.
  */
 public final class NodeInitializer {
     private NodeInitializer() {}
@@ -29,27 +31,29 @@ public final class NodeInitializer {
      */
     public static void formatNode(NodeConfig config, @Nullable BackupFile backup) {
         WitnessDirectory.requireVolatile(config.witnessDir());
-        TlsConfig tls = config.security().tls();
-        Credentials credentials = tls == null ? Credentials.NONE : Credentials.NONE.withCaFile(tls.caFile());
         ParallelTasks.runAll(config.nodes(), config.nodes().size(), node -> {
-            if (isRunning(node, credentials)) {
+            if (isRunning(node)) {
                 throw new ClusterException(("node %d of cluster %s is running, so this disk must not be formatted;"
                                 + " start this node as it is, and it copies the data of its peers")
                         .formatted(node.id(), config.clusterName()));
             }
         });
+        // Below three nodes, no quorum could verify a disk.
+        DiskStatus status = config.nodes().size() < 3 ? DiskStatus.CURRENT : DiskStatus.UNVERIFIED;
+        HardState hardState = HardState.INITIAL.withStatusAtMost(status).withGenerations(NodeAddress.collectGenerations(config.nodes()));
         if (backup == null) {
-            NodeStorage.format(new LocalDisk(), config.toStorageConfig());
+            NodeStorage.formatDirectory(new LocalDisk(), config.toStorageConfig(), hardState, _ -> {});
         } else {
             new RestoreTarget(config.clusterName(), config.listSlots()).requireOwnBackup(backup);
             backup.readHeader().requireDimension(config.settings().dimension());
-            NodeRestorer.restoreBackup(config.toStorageConfig(), backup);
+            NodeRestorer.restoreBackup(config.toStorageConfig(), hardState, backup);
         }
     }
 
-    private static boolean isRunning(NodeAddress node, Credentials credentials) {
+    /** Uses no TLS, because a TLS port answers that with an HTTP error, whichever authority signed its certificate. */
+    private static boolean isRunning(NodeAddress node) {
         try {
-            var _ = new AdminClient(node.host(), node.httpPort(), credentials).get("/health");
+            var _ = new AdminClient(node.host(), node.httpPort(), Credentials.NONE).get("/health");
             return true;
         } catch (AdminException e) {
             return false;

@@ -1,5 +1,6 @@
 package io.relaymem.server.security;
 
+import io.relaymem.consensus.port.HardState;
 import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.StorageConfig;
 import io.relaymem.storage.file.LocalDisk;
@@ -10,9 +11,13 @@ public final class NodeRestorer {
     private NodeRestorer() {}
 
     public static void restoreBackup(StorageConfig config, BackupFile backup) {
+        restoreBackup(config, HardState.INITIAL, backup);
+    }
+
+    public static void restoreBackup(StorageConfig config, HardState hardState, BackupFile backup) {
         RevocationFile file = new RevocationFile(config.dataDirectory());
         Revocations restored = Revocations.ofFingerprints(backup.readHeader().revokedTokens().stream());
         NodeStorage.restoreBackup(
-                new LocalDisk(), config, backup, () -> file.writeRevocations(restored.merge(file.readRevocations())));
+                new LocalDisk(), config, hardState, backup, () -> file.writeRevocations(restored.merge(file.readRevocations())));
     }
 }

@@ -1,5 +1,6 @@
 package io.relaymem.simulator.cluster;
 
+import io.relaymem.consensus.port.HardState;
 import io.relaymem.simulator.disk.DiskImage;
 import io.relaymem.simulator.disk.SimulatedDisk;
 import io.relaymem.storage.NodeStorage;
@@ -102,7 +103,7 @@ public final class NodeDisk {
     public void reformat(@Nullable SimulatedBackup backup) {
         device.wipe();
         device.removeWitness();
-        NodeStorage.formatDirectory(device, node.getStorageConfig(), directory -> {
+        NodeStorage.formatDirectory(device, node.getStorageConfig(), HardState.INITIAL, directory -> {
             if (backup != null) {
                 BackupInstaller.installSnapshot(directory, backup.snapshot(), sink -> {
                     for (byte[] chunk : backup.chunks()) {
