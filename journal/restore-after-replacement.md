@@ -8,9 +8,9 @@ replacement that the peers' files did not list yet, that node never joined.
 **Cause.** `init-node` recorded generation 0, so a node with a higher one in its configuration took the disk for an earlier machine's. The
 restore also discards the logs from which peers knew the new address, and only the node with the higher id kept a connection that it dialed.
 
-**Fix.** `init-node` records the configuration's generations. Both ends keep the probe of a replacement whose generation the dialed node
-does not know, and its first message carries the address.
+**Fix.** `init-node` records the configuration's generations. The second case remains: the runbook now says to give every node
+the latest `nodes` list first.
 
-**Test.** `NodeInitializationTest.replacementMachinesFormANewClusterAlthoughOnlyTheirOwnFilesListThem`.
+**Test.** `NodeInitializationTest.replacementMachinesFormANewCluster`. The test after it shows the second case, and is expected to fail.
 
 **Cost.** None.

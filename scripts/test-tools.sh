@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# The programs that the tests need. `.ci/run` installs the missing ones, and `./relaymem test` names them.
+# The programs that the tests need. `./relaymem test` installs the missing ones.
 
 declare -rA DEBIAN_PACKAGE_BY_PROGRAM=(
   [chromium]=chromium
@@ -20,4 +20,17 @@ list_missing_packages() {
   for program in "${!DEBIAN_PACKAGE_BY_PROGRAM[@]}"; do
     command -v "$program" >/dev/null || printf '%s\n' "${DEBIAN_PACKAGE_BY_PROGRAM[$program]}"
   done | sort
+  command -v micromamba >/dev/null || python3 -c 'import ensurepip' 2>/dev/null || echo python3-venv
+}
+
+# Installs the missing packages, through sudo unless this is root.
+install_packages() {
+  local packages command=(env DEBIAN_FRONTEND=noninteractive apt-get -qq)
+  mapfile -t packages < <(list_missing_packages)
+  ((${#packages[@]} > 0)) || return 0
+  ((EUID == 0)) || command=(sudo "${command[@]}")
+  echo "relaymem: installing the packages that the tests need: ${packages[*]}" >&2
+  if ! { command -v apt-get >/dev/null && "${command[@]}" update && "${command[@]}" install -y --no-install-recommends "${packages[@]}"; }; then
+    exit_with_error "cannot install them with apt-get; install these Debian packages, or their equivalents: ${packages[*]}"
+  fi
 }

@@ -1,27 +1,29 @@
 # shellcheck shell=bash
-# `./relaymem test`: installs the tools that live in the checkout, checks format and lint, and runs all tests.
+# `./relaymem test`: installs the missing tools, checks format and lint, and runs all tests.
 
 # shellcheck source=scripts/test-tools.sh
 source "$PROJECT_DIRECTORY/scripts/test-tools.sh"
 
 readonly PYTHON_DIRECTORY=$PROJECT_DIRECTORY/target/python
 
-require_packages() {
-  local packages
-  mapfile -t packages < <(list_missing_packages)
-  ((${#packages[@]} == 0)) ||
-    exit_with_error "the tests need programs that are not on PATH; on Debian or Ubuntu, run: sudo apt-get install ${packages[*]}"
-}
-
 install_python_tools() {
-  [[ -x $PYTHON_DIRECTORY/bin/python && $PYTHON_DIRECTORY/conda-meta/history -nt python/environment.yml ]] && return
-  command -v micromamba >/dev/null ||
-    exit_with_error "micromamba, which installs the Python tools of python/environment.yml, is not on PATH.
-Install it from https://mamba.readthedocs.io, or create the environment with conda:
-  conda env create --yes --prefix '$PYTHON_DIRECTORY' --file python/environment.yml"
+  local stamp_file=$PYTHON_DIRECTORY/installed
+  [[ -d $PYTHON_DIRECTORY/conda-meta ]] && stamp_file=$PYTHON_DIRECTORY/conda-meta/history
+  [[ -x $PYTHON_DIRECTORY/bin/python && $stamp_file -nt python/environment.yml ]] && return
   echo "relaymem: installing the Python tools into $PYTHON_DIRECTORY" >&2
   rm -rf "$PYTHON_DIRECTORY"
-  micromamba create --yes --quiet --prefix "$PYTHON_DIRECTORY" --file python/environment.yml
+  if command -v micromamba >/dev/null; then
+    micromamba create --yes --quiet --prefix "$PYTHON_DIRECTORY" --file python/environment.yml
+  else
+    python3 -m venv "$PYTHON_DIRECTORY"
+    "$PYTHON_DIRECTORY/bin/pip" install --quiet --requirement <(list_pip_requirements)
+    touch "$PYTHON_DIRECTORY/installed"
+  fi
+}
+
+# Prints the pinned packages of python/environment.yml under their names on PyPI.
+list_pip_requirements() {
+  sed -nE '/- python=/d; s/redis-py/redis/; s/^  - ([a-z-]+)=/\1==/p' python/environment.yml
 }
 
 install_javascript_tools() {
@@ -62,7 +64,7 @@ run_tests() {
     echo "Checks the format, lints, and runs all tests. To run one class, add -Dtest=NAME."
     return
   fi
-  require_packages
+  install_packages
   cd "$PROJECT_DIRECTORY" || exit
   install_python_tools
   install_javascript_tools

@@ -62,6 +62,10 @@ test("follows the migration and a transfer", async () => {
   await postJson("/v1/migration/start");
   await waitForText("#phases [aria-current]", "shadow");
   await waitForText("#blockers", "Nothing blocks it");
+  await waitForText(
+    "#next-step",
+    `migrate check --endpoint ${NODE_URL} && relaymem migrate handoff --endpoint ${NODE_URL}`,
+  );
 
   await postJson("/v1/migration/handoff");
   const status = await postJson("/v1/leader/transfer", { to: 2 });
@@ -77,6 +81,20 @@ test("plots writes apart from recalls", async () => {
 
   await page.locator('#latency-chart path[data-color="secondary"][d^="M"]').waitFor({ state: "attached" });
   assert.equal(await page.locator('#latency-chart path[data-color="primary"]').getAttribute("d"), "");
+});
+
+test("plots refused requests as errors", async () => {
+  const response = await fetch(`${NODE_URL}/v1/get`, {
+    method: "POST",
+    headers: { Authorization: `Bearer ${OPERATOR_TOKEN}` },
+    body: JSON.stringify({ namespace: "u", id: "m", min_index: 1_000_000 }),
+  });
+  assert.equal((await response.json()).error.code, "REPLICA_BEHIND");
+
+  // The y coordinate of the value 0 is 130.
+  const hasValueAboveZero = (color) =>
+    /,(?!130\b)/.test(document.querySelector(`#rate-chart path[data-color="${color}"]`).getAttribute("d"));
+  await page.waitForFunction(hasValueAboveZero, "failure");
 });
 
 test("computes the rate and p99 of an interval, and neither across a restart", async () => {
@@ -108,6 +126,7 @@ test("withdraws its answer while the node does not respond", async () => {
 
   await page.context().setOffline(false);
   await page.locator("#error").waitFor({ state: "hidden" });
+  await page.waitForFunction(() => /M.*M/.test(document.querySelector("#rate-chart path").getAttribute("d")));
 });
 
 test("names what blocks the handoff, and shows markup as text", async () => {
@@ -123,6 +142,7 @@ test("names what blocks the handoff, and shows markup as text", async () => {
   await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
 
   await waitForText("#blockers", "digests differ at index 1,234");
+  await waitForText("#headline", "reaches no quorum");
   await Promise.all(["#identity", "#blockers", "#recovery", "#nodes"].map((selector) => waitForText(selector, markup)));
   assert.equal(await page.locator("#injected").count(), 0);
 });

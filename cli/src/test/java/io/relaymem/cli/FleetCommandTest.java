@@ -13,6 +13,7 @@ import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.LocalFleet;
 import io.relaymem.cluster.admin.AdminResponse;
+import io.relaymem.cluster.support.JsonFiles;
 import io.relaymem.cluster.support.Polling;
 import io.relaymem.server.config.FleetNode;
 import io.relaymem.server.config.SlotRange;
@@ -120,7 +121,7 @@ class FleetCommandTest {
 
     @Test
     @Order(3)
-    void aFailedClusterStopsTheMigrationButNotTheOtherClusters(@TempDir Path backupDirectory) {
+    void aFailedClusterStopsTheMigrationButNotTheOtherClusters(@TempDir Path backupDirectory) throws IOException {
         Commands.assertOneLineError(
                 runFleet("migrate", "--health-timeout", 0, "--skip", "c1,c3"),
                 "stopped at cluster c2",
@@ -132,7 +133,10 @@ class FleetCommandTest {
                 "stopped at cluster c2",
                 "no node accepts writes",
                 "node 3 is unreachable");
-        assertThat(getStatusColumn("phase")).containsExactly("legacy", "null", "legacy");
+        ProgramResult status = runFleet("status", "--json");
+        Commands.assertOneLineError(status, "no node accepts writes in c2\n");
+        assertThat(JsonFiles.MAPPER.readTree(status.output()).findValuesAsText("phase"))
+                .containsExactly("legacy", "null", "legacy");
         ClusterNode seed = getCluster(0).getNode(3);
         try (RelaymemClient client = RelaymemClient.connect(seed.formatRespAddress())) {
             var _ = client.writeAsync(findNamespace(1), Change.remember("m3", "unavailable"));

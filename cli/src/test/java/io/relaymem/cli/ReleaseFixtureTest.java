@@ -10,9 +10,11 @@ import io.relaymem.cli.support.ProgramResult;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.support.Polling;
+import io.relaymem.storage.snapshot.BackupFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +23,7 @@ import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens the files that a release wrote, and expects its answers. {@code src/test/fixtures} has their generator. */
 class ReleaseFixtureTest {
@@ -69,6 +72,21 @@ class ReleaseFixtureTest {
                 .requireOutput();
 
         assertReleasedState(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"f513f7e", "c1a6d1b"})
+    void backupOfAnEarlierReleasesNodeHasThatReleasesFormat(String release) throws IOException {
+        extractArchive(release, "raft");
+        BackupFile original = new BackupFile(archive.getDirectory().resolve("backup"));
+        BackupFile rewritten = new BackupFile(archive.getDirectory().resolve("rewritten"));
+        byte[] content = Files.readAllBytes(original.path());
+        int headerBytes =
+                content.length - (int) original.readHeader().snapshot().byteCount();
+
+        rewritten.writeBackup(original.readHeader(), _ -> Arrays.copyOfRange(content, headerBytes, content.length));
+
+        assertThat(rewritten.path()).hasSameBinaryContentAs(original.path());
     }
 
     private JsonNode extractArchive(String release, String phase) throws IOException {

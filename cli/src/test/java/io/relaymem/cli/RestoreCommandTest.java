@@ -137,7 +137,7 @@ class RestoreCommandTest {
                         .output())
                 .contains(expectedCause, readBackupId(backup));
         // Newly initialized nodes wait for all peers, unless the operator declares them current.
- cluster.getNodeIds().forEach(nodeId -> cluster.getAdmin(nodeId).declareCurrent());
+        cluster.getNodeIds().forEach(nodeId -> cluster.getAdmin(nodeId).declareCurrent());
         assertThat(MemoryRequests.listTexts(requests.sendUntilSuccess(1, "get", MemoryRequests.createGet("a"))))
                 .containsExactly("saved");
         assertError(requests.sendOnce(3, "get", MemoryRequests.createGet("a")), "NO_QUORUM");

@@ -69,6 +69,11 @@ record ClusterDirectory(Path root) {
         return root.resolve("initializing");
     }
 
+    /** This file holds the number of nodes while their disks are formatted, before any of them can have run. */
+    Path getFormattingMarker() {
+        return root.resolve("formatting.json");
+    }
+
     Path getNodeDirectory(int nodeId) {
         return root.resolve("node" + nodeId);
     }

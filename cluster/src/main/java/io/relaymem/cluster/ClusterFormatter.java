@@ -1,6 +1,7 @@
 package io.relaymem.cluster;
 
 import io.relaymem.cluster.security.SecurityDirectory;
+import io.relaymem.cluster.support.JsonFiles;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.DialOverride;
 import io.relaymem.server.config.FleetMembership;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,10 +44,11 @@ final class ClusterFormatter {
                 .toList();
     }
 
-    /** Validates everything without writing, so that a refused command can be repeated with other options. */
+    /** Validates everything before any file is created, so that a refused command can be repeated with other options. */
     void checkPreconditions() {
         createSettings();
         directory.requireNoFleet();
+        deleteInterruptedCreation();
         requireNoClusterFiles();
         nodes.forEach(FreePorts::requireFreePorts);
     }
@@ -60,6 +63,7 @@ final class ClusterFormatter {
         NodeSettings settings = createSettings();
         try {
             Files.createDirectories(directory.root());
+            JsonFiles.replaceFile(directory.getFormattingMarker(), options.nodeCount());
             PrivateFiles.writeText(directory.getSecretFile(), SecurityDirectory.generateClusterSecret());
             for (ClusterNode node : nodes) {
                 formatNode(node, settings, diskFormatter);
@@ -69,6 +73,7 @@ final class ClusterFormatter {
             throw ClusterException.fromIoFailure("create a cluster in " + directory.root(), e);
         }
         directory.writeNodes(nodes);
+        ClusterDirectory.deletePath(directory.getFormattingMarker());
         // Last, because this file marks the cluster as created.
         directory.writeOptions(options);
     }
@@ -87,6 +92,17 @@ final class ClusterFormatter {
                     /* maxConnections= */ null);
         } catch (ConfigException e) {
             throw new ClusterException("invalid option: " + e.getMessage(), e);
+        }
+    }
+
+    private void deleteInterruptedCreation() {
+        Path marker = directory.getFormattingMarker();
+        if (Files.exists(marker)) {
+            List<Integer> nodeIds = IntStream.rangeClosed(1, JsonFiles.readFile(marker, Integer.class))
+                    .boxed()
+                    .toList();
+            directory.listClusterPaths(nodeIds).forEach(ClusterDirectory::deletePath);
+            ClusterDirectory.deletePath(marker);
         }
     }
 

@@ -31,6 +31,9 @@ public final class NodeStorage implements AutoCloseable {
     /** Formatting writes no client data, so its writer id need not be unpredictable. */
     private static final long FORMAT_WRITER_ID = 1;
 
+    /** Exists while the first snapshot is being installed. */
+    private static final String INSTALLATION_MARKER = "restore.incomplete";
+
     /** Writes the first snapshot, if any, of a directory that has no data files. */
     public interface SnapshotInstaller {
         void installSnapshot(DataDirectory directory) throws IOException;
@@ -100,7 +103,8 @@ public final class NodeStorage implements AutoCloseable {
      *
      * @param preparation runs once the directory is locked, before it holds any data
      */
-    public static void restoreBackup(Disk disk, StorageConfig config, HardState hardState, BackupFile backup, Runnable preparation) {
+    public static void restoreBackup(
+            Disk disk, StorageConfig config, HardState hardState, BackupFile backup, Runnable preparation) {
         if (backup.readHeader().clusterId().toString().equals(config.clusterId())) {
             throw new StorageException(
                     "cannot restore %s under its own cluster id %s; replace that id by one new UUID in the configuration of every node"
@@ -113,11 +117,15 @@ public final class NodeStorage implements AutoCloseable {
     }
 
     /** Like {@link #format}, with {@code hardState} and the snapshot that {@code installer} writes. */
-    public static void formatDirectory(Disk disk, StorageConfig config, HardState hardState, SnapshotInstaller installer) {
+    public static void formatDirectory(
+            Disk disk, StorageConfig config, HardState hardState, SnapshotInstaller installer) {
         DataDirectory directory = new DataDirectory(disk, config);
         Deque<Closeable> resources = new ArrayDeque<>();
         try {
             Witness witness = acquireLocks(directory, resources);
+            if (hasInterruptedInstallation(directory)) {
+                deleteDataFiles(directory);
+            }
             if (!directory.listDataFiles().isEmpty()) {
                 throw new StorageException(
                         "cannot format " + config.dataDirectory() + ": it already holds a node's data");
@@ -234,13 +242,26 @@ public final class NodeStorage implements AutoCloseable {
 
     /** A failure leaves no data files, so that the restore can be repeated. */
     private static void installSnapshot(DataDirectory directory, SnapshotInstaller installer) throws IOException {
+        directory.openFile(INSTALLATION_MARKER, OpenMode.READ_WRITE).close();
         try {
             installer.installSnapshot(directory);
         } catch (StorageException error) {
-            for (String name : directory.listDataFiles()) {
-                directory.deleteFile(name);
-            }
+            deleteDataFiles(directory);
+            directory.deleteFile(INSTALLATION_MARKER);
             throw error;
+        }
+        directory.deleteFile(INSTALLATION_MARKER);
+    }
+
+    /** A WAL shows that a node has run on the directory since. */
+    private static boolean hasInterruptedInstallation(DataDirectory directory) throws IOException {
+        return directory.disk().listFiles(directory.config().dataDirectory()).contains(INSTALLATION_MARKER)
+                && !directory.listDataFiles().contains(DataDirectory.WAL_MANIFEST);
+    }
+
+    private static void deleteDataFiles(DataDirectory directory) throws IOException {
+        for (String name : directory.listDataFiles()) {
+            directory.deleteFile(name);
         }
     }
 

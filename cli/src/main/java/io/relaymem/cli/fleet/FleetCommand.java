@@ -67,7 +67,7 @@ public final class FleetCommand {
 
     @Command(
             name = "status",
-            description = "Shows each cluster's view, lag and tolerated failures. Fails if no node answers.")
+            description = "Shows each cluster's view, lag and tolerated failures. Fails unless all accept writes.")
     void printStatus(
             @ArgGroup(multiplicity = "1") FleetLocation location,
             @Mixin CredentialOptions credentials,
@@ -76,6 +76,13 @@ public final class FleetCommand {
         if (clusters.stream().allMatch(cluster -> cluster.statuses().isEmpty())) {
             throw new ClusterException("no node of the fleet reported its status; the first "
                     + clusters.getFirst().errorsByNodeId().get(1));
+        }
+        List<String> failedNames = clusters.stream()
+                .filter(health -> health.findLeader().isEmpty())
+                .map(health -> health.cluster().name())
+                .toList();
+        if (!failedNames.isEmpty()) {
+            throw new ClusterException("no node accepts writes in " + String.join(", ", failedNames));
         }
     }
 

@@ -5,9 +5,11 @@ import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.admin.AdminClient;
 import io.relaymem.cluster.admin.BackupSource;
 import io.relaymem.cluster.admin.MigrationTarget;
+import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.admin.StorageClient;
 import io.relaymem.cluster.security.CredentialOptions;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Mixin;
@@ -41,13 +43,13 @@ final class StorageOptions {
     BackupSource openOneNode() {
         MigrationTarget opened = target.openTarget(credentials);
         return opened instanceof LocalCluster cluster
-                ? BackupSource.withFallback(new StorageClient(selectNode(cluster), local), cluster::getAdmin)
+                ? BackupSource.ofCluster(listStatuses(cluster), cluster::getAdmin, local)
                 : new StorageClient((AdminClient) opened, local);
     }
 
-    private static AdminClient selectNode(LocalCluster cluster) {
-        return StorageClient.findBackupSource(cluster.getStatuses())
-                .map(status -> cluster.getAdmin(status.node()))
-                .orElseGet(cluster::selectAdmin);
+    /** If no node answers, {@link LocalCluster#selectAdmin} throws with the state of each. */
+    private static List<NodeStatus> listStatuses(LocalCluster cluster) {
+        List<NodeStatus> statuses = cluster.getStatuses();
+        return statuses.isEmpty() ? List.of(cluster.selectAdmin().getStatus()) : statuses;
     }
 }

@@ -32,6 +32,7 @@ class HungDiskTest {
                     () -> cluster.waitForLeader(ClusterFixture.TIMEOUT) != leaderId);
             fixture.waitForWrites();
             assertThat(cluster.getAdmin(leaderId).getStatus().acceptsWrites()).isFalse();
+            assertThat(cluster.getAdmin(leaderId).getStatus().isUnavailable()).isTrue();
         }
         fixture.checkHistory(Promise.P6_MINORITY, Promise.P7_FENCE);
     }

@@ -116,6 +116,10 @@ public record NodeStatus(
                 .orElseThrow();
     }
 
+    public boolean isUnavailable() {
+        return json.path("unavailable").asBoolean();
+    }
+
     public boolean isQuarantined() {
         return json.path("quarantined").asBoolean();
     }

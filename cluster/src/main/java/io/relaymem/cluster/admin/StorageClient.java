@@ -12,7 +12,6 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Base64;
-import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -30,14 +29,6 @@ public record StorageClient(AdminClient admin, boolean local) implements BackupS
 
     /** A written backup, and the comparison of the nodes' states just before it; null if it was local. */
     public record Backup(BackupHeader header, @Nullable DigestReport digests) {}
-
-    /** Prefers a serving follower, which spares the leader's disk. */
-    public static Optional<NodeStatus> findBackupSource(List<NodeStatus> statuses) {
-        return NodeStatus.findMostAdvanced(statuses.stream()
-                        .filter(status -> status.servesRecalls() && !status.acceptsWrites())
-                        .toList())
-                .or(() -> NodeStatus.findMostAdvanced(statuses));
-    }
 
     /** Returns the snapshot that has replaced the node's earlier files. */
     public SnapshotDescriptor compactFiles() {

@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -78,19 +77,16 @@ public record ClusterAdmin(FleetCluster cluster, @Nullable String clusterId, Cre
 
     @Override
     public NodeStatus migrate(MigrationStep step) {
-        return Polling.retryAdminCall(
-                RETRY_TIMEOUT, () -> selectNode(ClusterHealth::findBestStatus).migrate(step));
+        return Polling.retryAdminCall(RETRY_TIMEOUT, () -> selectNode().migrate(step));
     }
 
     @Override
     public DigestReport checkDigests() {
-        return Polling.retryAdminCall(
-                RETRY_TIMEOUT, () -> selectNode(ClusterHealth::findBestStatus).checkDigests());
+        return Polling.retryAdminCall(RETRY_TIMEOUT, () -> selectNode().checkDigests());
     }
 
     public NodeStatus changeSettings(SettingsChange change) {
-        return Polling.retryAdminCall(
-                RETRY_TIMEOUT, () -> selectNode(ClusterHealth::findBestStatus).changeSettings(change));
+        return Polling.retryAdminCall(RETRY_TIMEOUT, () -> selectNode().changeSettings(change));
     }
 
     /** Returns every node by its name in reports. */
@@ -106,10 +102,9 @@ public record ClusterAdmin(FleetCluster cluster, @Nullable String clusterId, Cre
     }
 
     public BackupSource selectBackupSource() {
-        AdminClient preferred = selectNode(health -> StorageClient.findBackupSource(health.statuses()));
-        return BackupSource.withFallback(
-                new StorageClient(preferred, false),
-                nodeId -> createClient(nodeId, () -> requireClusterId(queryHealth())));
+        ClusterHealth health = queryAnsweringCluster();
+        return BackupSource.ofCluster(
+                health.statuses(), nodeId -> createClient(nodeId, () -> requireClusterId(health)), false);
     }
 
     private Optional<NodeStatus> queryNode(FleetNode node, Consumer<String> errorHandler) {
@@ -129,12 +124,18 @@ public record ClusterAdmin(FleetCluster cluster, @Nullable String clusterId, Cre
         return Optional.empty();
     }
 
-    private AdminClient selectNode(Function<ClusterHealth, Optional<NodeStatus>> selector) {
+    private AdminClient selectNode() {
+        ClusterHealth health = queryAnsweringCluster();
+        return createClient(health.findBestStatus().orElseThrow().node(), () -> requireClusterId(health));
+    }
+
+    private ClusterHealth queryAnsweringCluster() {
         ClusterHealth health = queryHealth();
-        return selector.apply(health)
-                .map(status -> createClient(status.node(), () -> requireClusterId(health)))
-                .orElseThrow(() -> new ClusterException(
-                        "no node answers; node 1 " + health.errorsByNodeId().get(1)));
+        if (health.statuses().isEmpty()) {
+            throw new ClusterException(
+                    "no node answers; node 1 " + health.errorsByNodeId().get(1));
+        }
+        return health;
     }
 
     private Optional<String> findClusterId(List<NodeStatus> statuses) {

@@ -97,6 +97,9 @@ public record ClusterHealth(FleetCluster cluster, List<NodeStatus> statuses, Map
         if (!status.isDiskCurrent()) {
             return Optional.of("is recovering (disk " + status.getDiskStatus() + ")");
         }
+        if (status.isUnavailable()) {
+            return Optional.of("has a stalled disk or a full log, or is stopping");
+        }
         if (!status.servesRecalls()) {
             return Optional.of("does not serve");
         }

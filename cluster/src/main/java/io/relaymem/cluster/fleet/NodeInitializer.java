@@ -40,7 +40,9 @@ public final class NodeInitializer {
         });
         // Below three nodes, no quorum could verify a disk.
         DiskStatus status = config.nodes().size() < 3 ? DiskStatus.CURRENT : DiskStatus.UNVERIFIED;
-        HardState hardState = HardState.INITIAL.withStatusAtMost(status).withGenerations(NodeAddress.collectGenerations(config.nodes()));
+        HardState hardState = HardState.INITIAL
+                .withStatusAtMost(status)
+                .withGenerations(NodeAddress.collectGenerations(config.nodes()));
         if (backup == null) {
             NodeStorage.formatDirectory(new LocalDisk(), config.toStorageConfig(), hardState, _ -> {});
         } else {

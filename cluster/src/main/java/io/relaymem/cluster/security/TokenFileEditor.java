@@ -31,6 +31,10 @@ public record TokenFileEditor(Path file) {
     public void addToken(TokenEntry entry) {
         runLocked(() -> {
             TokenFile content = Files.exists(file) ? TokenFile.readFile(file) : TokenFile.of(List.of(), List.of());
+            // A repeat of `token revoke` would revoke the new token too.
+            if (content.revoked().stream().anyMatch(token -> token.name().equals(entry.name()))) {
+                throw new ClusterException("a revoked token is named \"" + entry.name() + "\"; choose another name");
+            }
             List<TokenEntry> tokens = new ArrayList<>(content.tokens());
             tokens.add(entry);
             TokenFile.of(tokens, content.revoked()).writeFile(file);

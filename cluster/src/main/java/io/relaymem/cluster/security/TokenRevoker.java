@@ -2,9 +2,11 @@ package io.relaymem.cluster.security;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.net.HostAndPort;
+import io.relaymem.api.ErrorCode;
 import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.admin.AdminClient;
+import io.relaymem.cluster.admin.AdminException;
 import io.relaymem.cluster.support.ParallelTasks;
 import io.relaymem.cluster.support.Polling;
 import io.relaymem.server.config.ConfigException;
@@ -36,6 +38,8 @@ public final class TokenRevoker {
     private final Queue<String> failures = new ConcurrentLinkedQueue<>();
     private final Queue<JsonNode> confirmations = new ConcurrentLinkedQueue<>();
 
+    private volatile boolean hasNodeWithoutRevocations;
+
     private TokenRevoker(TokenScope scope, List<String> tokenHashes) {
         this.scope = scope;
         this.tokenHashes = tokenHashes;
@@ -51,13 +55,21 @@ public final class TokenRevoker {
                     "this command authenticates with token \"" + name
                             + "\"; add another with `relaymem token add --operator`, and write it to operator.token or pass it in --token-file");
         }
-        editor.markRevoked(tokenHashes);
         if (scope == null) {
+            editor.markRevoked(tokenHashes);
             throw new ClusterException(
                     "token \"%s\" is revoked in %s, but no node has confirmed that; repeat the command with --fleet or --endpoint"
                             .formatted(name, tokensFile));
         }
-        List<String> failures = new TokenRevoker(scope, tokenHashes).revokeOnAllNodes();
+        TokenRevoker revoker = new TokenRevoker(scope, tokenHashes);
+        List<String> failures = revoker.revokeOnAllNodes();
+        if (revoker.hasNodeWithoutRevocations) {
+            throw new ClusterException(
+                    ("nodes of release 0.1.0 can neither store a revocation nor read a tokens file with one, so %s is unchanged;"
+                                    + " run that release's `token revoke`, or upgrade them and repeat the command: %s")
+                            .formatted(tokensFile, String.join("; ", failures)));
+        }
+        editor.markRevoked(tokenHashes);
         if (!failures.isEmpty()) {
             throw new ClusterException(
                     "these nodes may still accept token \"%s\"; repeat the command until it succeeds: %s"
@@ -92,11 +104,22 @@ public final class TokenRevoker {
             if (cluster != null && !cluster.isRunning(node.id())) {
                 revokeOnStoppedNode(cluster.getNode(node.id()).dataDir());
             } else {
-                AdminClient admin = new AdminClient(node.host(), node.httpPort(), scope.credentials());
-                tokenHashes.forEach(tokenHash -> acceptConfirmation(node, requestRevocation(admin, tokenHash)));
+                revokeOnRunningNode(node);
             }
         } catch (ClusterException | ConfigException e) {
             failures.add(node.formatName() + " (" + e.getMessage() + ")");
+        }
+    }
+
+    private void revokeOnRunningNode(TokenScope.Member node) {
+        AdminClient admin = new AdminClient(node.host(), node.httpPort(), scope.credentials());
+        try {
+            tokenHashes.forEach(tokenHash -> acceptConfirmation(node, requestRevocation(admin, tokenHash)));
+        } catch (AdminException e) {
+            if (e.getCode().equals(ErrorCode.NOT_FOUND.name())) {
+                hasNodeWithoutRevocations = true;
+            }
+            throw e;
         }
     }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
 import io.relaymem.api.Credentials;
 import io.relaymem.storage.snapshot.BackupFile;
@@ -13,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,6 +54,23 @@ final class BackupSourceTest {
 
         assertThatThrownBy(() -> source.createBackup(new BackupFile(directory.resolve("backup"))))
                 .hasMessageContaining("reply of node 3");
+    }
+
+    @Test
+    void triesEveryServingNodeAndTheLeaderLast(@TempDir Path directory) throws IOException {
+        AdminClient node = startNode(429, "{\"error\":{\"code\":\"OVERLOADED\",\"message\":\"full\"}}");
+        List<NodeStatus> statuses = IntStream.rangeClosed(1, 3)
+                .mapToObj(nodeId ->
+                        NodeStatus.fromJson(((ObjectNode) node.getStatus().json())
+                                .put("node", nodeId)
+                                .put("serves_recalls", true)
+                                .put("accepts_writes", nodeId == 1)
+                                .put("unavailable", nodeId == 2)))
+                .toList();
+
+        assertThatThrownBy(() -> BackupSource.ofCluster(statuses, _ -> node, false)
+                        .createBackup(new BackupFile(directory.resolve("backup"))))
+                .hasMessage("node 3: OVERLOADED: full; node 1: OVERLOADED: full");
     }
 
     private AdminClient startNode(int beginStatusCode, String beginReply) throws IOException {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
+import io.relaymem.api.Credentials;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.NodeConfigFile;
@@ -12,6 +14,9 @@ import io.relaymem.server.security.ClientSecurity;
 import io.relaymem.server.security.TokenEntry;
 import io.relaymem.server.security.TokenFile;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -23,7 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Checks that a node starts with generated security files, and names the fault in others. It opens no socket. */
+/** Checks that a node starts with generated security files, and names the fault in others.  */
 class SecurityFilesTest {
     private static final String CONFIG = """
             {
@@ -131,6 +136,40 @@ class SecurityFilesTest {
         assertThat(root.resolve("replacement/ca.pem")).hasContent(bundle);
         assertThatCode(() -> loadSecurity(CONFIG.replace("own/", root + "/replacement/")))
                 .doesNotThrowAnyException();
+    }
+
+    @Test
+    void newTokenCannotTakeTheNameOfARevokedOne(@TempDir Path root) {
+        TokenFileEditor editor = new TokenFileEditor(root.resolve("tokens.json"));
+        editor.addToken(new TokenEntry("agent", "a".repeat(64), false, List.of(), List.of()));
+        editor.markRevoked(editor.findHashes("agent"));
+
+        assertThatThrownBy(() -> editor.addToken(new TokenEntry("agent", "b".repeat(64), false, List.of(), List.of())))
+                .hasMessageContaining("choose another name");
+    }
+
+    @Test
+    void revocationKeepsTheFileReadableForANodeWithoutThatEndpoint(@TempDir Path root) throws IOException {
+        Path file = Files.copy(directory.resolve("tokens.json"), root.resolve("tokens.json"));
+        byte[] reply = "{\"error\":{\"code\":\"NOT_FOUND\"}}".getBytes(StandardCharsets.UTF_8);
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(404, reply.length);
+                exchange.getResponseBody().write(reply);
+            }
+        });
+        server.start();
+        try {
+            TokenScope.Member node = new TokenScope.Member(
+                    "c1", 1, "localhost", server.getAddress().getPort(), null);
+            assertThatThrownBy(() -> TokenRevoker.revokeToken(
+                            file, "operator", new TokenScope(List.of(node), Credentials.NONE, true)))
+                    .hasMessageContaining("c1 node 1");
+        } finally {
+            server.stop(0);
+        }
+        assertThat(TokenFile.readFile(file).version()).isOne();
     }
 
     @Test

@@ -18,6 +18,10 @@ public final class NodeRestorer {
         RevocationFile file = new RevocationFile(config.dataDirectory());
         Revocations restored = Revocations.ofFingerprints(backup.readHeader().revokedTokens().stream());
         NodeStorage.restoreBackup(
-                new LocalDisk(), config, hardState, backup, () -> file.writeRevocations(restored.merge(file.readRevocations())));
+                new LocalDisk(),
+                config,
+                hardState,
+                backup,
+                () -> file.writeRevocations(restored.merge(file.readRevocations())));
     }
 }

@@ -45,6 +45,9 @@ public final class StatusJson {
         long differenceIndex = report.progress().digestDifferenceIndex();
         status.put("digest_difference_index", differenceIndex == 0 ? null : Long.valueOf(differenceIndex));
         status.put("quarantined", report.progress().quarantined());
+        status.put(
+                "unavailable",
+                (report.view().unavailableNodeMask() & (1 << report.config().nodeId())) != 0);
         status.putObject("clock")
                 .put("offset_ms", report.progress().clock().offsetMs())
                 .put("cluster_offset_ms", report.progress().clock().clusterOffsetMs());

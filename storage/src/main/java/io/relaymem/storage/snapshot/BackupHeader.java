@@ -34,6 +34,7 @@ public record BackupHeader(
 
     private static final int FORMAT_VERSION = 2;
     private static final int VERSION_1_BYTES = 126;
+    private static final int VERSION_1_METADATA_BYTES = 66;
     private static final int SIZE_OFFSET = Long.BYTES + Integer.BYTES;
 
     public BackupHeader {
@@ -80,20 +81,25 @@ public record BackupHeader(
         }
     }
 
+    /** The backup of a node of release 0.1.0 has version 1, so that release 0.1.0 can restore it after a failed upgrade. */
     ByteBuffer encode() {
-        ByteBuffer output = Buffers.allocate(MAX_BYTES)
-                .putLong(MAGIC)
-                .putInt(FORMAT_VERSION)
-                .putInt(0)
-                .putInt(revokedTokens.size());
-        revokedTokens.forEach(output::putLong);
+        boolean isVersion1 = owner == null
+                && revokedTokens.isEmpty()
+                && snapshot.metadata().getEncodedSize() == VERSION_1_METADATA_BYTES;
+        ByteBuffer output = Buffers.allocate(MAX_BYTES).putLong(MAGIC).putInt(isVersion1 ? 1 : FORMAT_VERSION);
+        if (!isVersion1) {
+            output.putInt(0).putInt(revokedTokens.size());
+            revokedTokens.forEach(output::putLong);
+        }
         output.putLong(clusterId.getMostSignificantBits()).putLong(clusterId.getLeastSignificantBits());
         output.putInt(dimension).putLong(maxMemoryBytes).putLong(snapshot.id()).putLong(snapshot.byteCount());
         snapshot.metadata().encode(output);
         if (owner != null) {
             output.put(owner.encode());
         }
-        output.putInt(SIZE_OFFSET, output.position() + Integer.BYTES);
+        if (!isVersion1) {
+            output.putInt(SIZE_OFFSET, output.position() + Integer.BYTES);
+        }
         return output.putInt(Buffers.computeChecksum(output, output.position())).flip();
     }
 

@@ -1,38 +1,50 @@
 // Plots this node's request rate and latency over the last minute.
 
 import { createBadge, createElement, createSvgElement, setContent } from "./dom.js";
-import { parseHistograms, summarizeInterval } from "./metrics.js";
+import { parseErrorCount, parseHistograms, summarizeInterval } from "./metrics.js";
 
 const WINDOW_SECONDS = 60;
-const COLOR_BY_SERIES = { recalls: "primary", writes: "secondary" };
+const COLOR_BY_SERIES = { recalls: "primary", writes: "secondary", errors: "failure" };
+const MAX_INTERVAL_SECONDS = 4;
+const NO_VALUES = { rate: null, p99Ms: null };
 const AREA = { left: 52, right: 496, top: 10, bottom: 130 };
 
 let previousReading = null;
 let samples = [];
 
 export function updateCharts(metricsText) {
-  const reading = { seconds: performance.now() / 1000, ...parseHistograms(metricsText) };
-  if (previousReading !== null) {
-    const elapsedSeconds = reading.seconds - previousReading.seconds;
-    samples = samples.filter((sample) => reading.seconds - sample.seconds <= WINDOW_SECONDS);
-    samples.push({
-      seconds: reading.seconds,
-      recalls: summarizeInterval(previousReading.recalls, reading.recalls, elapsedSeconds),
-      writes: summarizeInterval(previousReading.writes, reading.writes, elapsedSeconds),
-    });
-  }
+  const seconds = performance.now() / 1000;
+  const reading = { seconds, ...parseHistograms(metricsText), errorCount: parseErrorCount(metricsText) };
+  const isContiguous = previousReading !== null && seconds - previousReading.seconds <= MAX_INTERVAL_SECONDS;
+  samples = samples.filter((sample) => seconds - sample.seconds <= WINDOW_SECONDS);
+  samples.push({ seconds, ...(isContiguous ? summarizeReadings(previousReading, reading) : {}) });
   previousReading = reading;
-  renderChart("rate-chart", "rate");
-  renderChart("latency-chart", "p99Ms");
+  renderChart("rate-chart", "rate", ["recalls", "writes", "errors"]);
+  renderChart("latency-chart", "p99Ms", ["recalls", "writes"]);
 }
 
-function renderChart(id, measure) {
-  const allSeries = Object.entries(COLOR_BY_SERIES).map(([name, color]) => ({
+/** Leaves a gap before the next reading. */
+export function interruptCharts() {
+  previousReading = null;
+}
+
+function summarizeReadings(earlier, later) {
+  const seconds = later.seconds - earlier.seconds;
+  const errorRate = (later.errorCount - earlier.errorCount) / seconds;
+  return {
+    recalls: summarizeInterval(earlier.recalls, later.recalls, seconds),
+    writes: summarizeInterval(earlier.writes, later.writes, seconds),
+    errors: errorRate < 0 ? NO_VALUES : { rate: errorRate },
+  };
+}
+
+function renderChart(id, measure, seriesNames) {
+  const allSeries = seriesNames.map((name) => ({
     name,
-    color,
+    color: COLOR_BY_SERIES[name],
     points: samples.map((sample) => ({
       ageSeconds: previousReading.seconds - sample.seconds,
-      value: sample[name][measure],
+      value: (sample[name] ?? NO_VALUES)[measure],
     })),
   }));
   const maximum = roundUpAxisLimit(

@@ -18,7 +18,13 @@ export function renderHeadline(text, color) {
 }
 
 function renderAuthority(status) {
-  if (status.leader !== null) {
+  const usedBytes = status.memory.logical_bytes + status.request_ids.fingerprint_bytes;
+  const usedPercent = Math.round((100 * usedBytes) / status.memory.max_bytes);
+  if (status.recovery.quorum_problem !== null) {
+    renderHeadline("This node reaches no quorum", "failure");
+  } else if (status.leader !== null && usedPercent >= 100) {
+    renderHeadline(`Node ${status.leader} leads, but the memory is full`, "warning");
+  } else if (status.leader !== null) {
     renderHeadline(`Node ${status.leader} accepts writes`, "success");
   } else if (status.phase === "unknown") {
     renderHeadline("This node is recovering, and does not know who accepts writes", "warning");
@@ -30,8 +36,7 @@ function renderAuthority(status) {
   setContent("leader", formatNode(status.leader));
   setContent("commit-index", formatCount(status.commit_index));
   setContent("memories", formatCount(status.memory.memories));
-  const usedBytes = status.memory.logical_bytes + status.request_ids.fingerprint_bytes;
-  setContent("memory-used", `${Math.round((100 * usedBytes) / status.memory.max_bytes)}%`);
+  setContent("memory-used", `${usedPercent}%`);
 }
 
 function renderLayers(status) {

@@ -1,6 +1,6 @@
 // Polls the node that served this page, and asks for a token if that node requires one.
 
-import { updateCharts } from "./charts.js";
+import { interruptCharts, updateCharts } from "./charts.js";
 import { renderCluster, renderHeadline } from "./cluster.js";
 import { setContent } from "./dom.js";
 import { renderMigration } from "./migration.js";
@@ -66,6 +66,7 @@ async function pollNode() {
     // The last answer of a paused leader must not look like a current claim.
     renderHeadline("The state below is outdated", "failure");
     content.classList.add("outdated");
+    interruptCharts();
     showError(`The node does not answer (${error.message}). Retrying.`);
   }
   setTimeout(pollNode, POLL_INTERVAL_MS);

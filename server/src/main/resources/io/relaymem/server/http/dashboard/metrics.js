@@ -1,6 +1,7 @@
 // Derives rates and percentiles from two readings of the latency histogram in /metrics.
 
 const BUCKET_LINE = /^relaymem_request_duration_seconds_bucket\{operation="([^"]+)",le="([^"]+)"\} (\S+)$/gm;
+const ERROR_LINE = /^relaymem_errors_total\{[^}]*\} (\S+)$/gm;
 const WRITE_OPERATIONS = new Set(["remember", "update", "forget", "forget-all", "batch"]);
 
 /** Returns, for recalls and for writes, a map from each upper bound in ms to its cumulative count. */
@@ -12,6 +13,10 @@ export function parseHistograms(metricsText) {
     histogram.set(boundMs, (histogram.get(boundMs) ?? 0) + Number(count));
   }
   return histograms;
+}
+
+export function parseErrorCount(metricsText) {
+  return [...metricsText.matchAll(ERROR_LINE)].reduce((sum, [, count]) => sum + Number(count), 0);
 }
 
 /** Summarizes the requests between two readings. Both values are null if a restart has reset the counts. */

@@ -16,12 +16,20 @@ export function renderMigration(status) {
   if (step === undefined) {
     setContent("next-step", NOTE_BY_PHASE[status.phase]);
   } else {
-    setContent("next-step", "Next step: ", createElement("code", {}, `relaymem migrate ${step}`));
+    setContent("next-step", "Next step: ", createElement("code", {}, formatCommands(step)));
   }
   const blockers = listBlockers(status).map((blocker) => `Blocked: ${blocker}.`);
   const lines = blockers.length === 0 && step !== undefined ? ["Nothing blocks it."] : blockers;
   const list = setContent("blockers", ...lines.map((line) => createElement("li", {}, line)));
   list.dataset.color = blockers.length === 0 ? "success" : "failure";
+}
+
+/** The commands take a token and a certificate authority from RELAYMEM_TOKEN and RELAYMEM_CA_FILE. */
+function formatCommands(step) {
+  const steps = step === "handoff" ? ["check", step] : [step];
+  const port = location.port || (location.protocol === "https:" ? 443 : 80);
+  const endpoint = `${location.protocol}//${location.hostname}:${port}`;
+  return steps.map((name) => `relaymem migrate ${name} --endpoint ${endpoint}`).join(" && ");
 }
 
 function createPhase(phase, currentPhase) {
