@@ -6,6 +6,8 @@ import io.relaymem.api.Limits;
 import io.relaymem.api.RequestException;
 import io.relaymem.client.Change;
 import io.relaymem.client.Memory;
+import io.relaymem.client.MemoryFilter;
+import io.relaymem.client.Query;
 import io.relaymem.mcp.embedding.UnsupportedTextException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +67,10 @@ final class FactWriter {
         if (stored.isPresent() && isRepeatOf(stored.get())) {
             return mergeFact(stored.get());
         }
+        Optional<Memory> repeated = fact.id() == null ? findRepeatUnderAnotherId() : Optional.empty();
+        if (repeated.isPresent()) {
+            return mergeFact(repeated.get());
+        }
         Change change = addTagsAndVector(Change.remember(id, fact.text()), fact.tags(), embedding)
                 .ifVersion(stored.map(Memory::version).orElse(0L));
         change = fact.metadata() == null
@@ -71,6 +78,25 @@ final class FactWriter {
                 : change.withMetadata(fact.metadata().toString());
         change = fact.ttl() == null ? change : change.withTtl(fact.ttl());
         return new Result(id, memory.applyChange(change).index(), embeddingWarnings);
+    }
+
+    /** An equal text has the closest vector, or else none of this model. */
+    private Optional<Memory> findRepeatUnderAnotherId() {
+        String modelTag = memory.tags().getModelTag();
+        List<Memory> repeats = new ArrayList<>();
+        Consumer<Memory> collector = candidate -> {
+            if (repeats.isEmpty() && isRepeatOf(candidate)) {
+                repeats.add(candidate);
+            }
+        };
+        embedding.ifPresent(vector -> memory.runQuery(Query.search(vector).withTags(modelTag))
+                .memories()
+                .forEach(collector));
+        if (repeats.isEmpty()) {
+            Query untagged = Query.list().withFilter(new MemoryFilter().withoutTags(modelTag));
+            memory.visitMemories(untagged, MemorySearch.MAX_SCANNED_COUNT, collector);
+        }
+        return repeats.stream().findFirst();
     }
 
     private Result mergeFact(Memory stored) {

@@ -1,9 +1,11 @@
 package io.relaymem.mcp;
 
+import com.google.common.base.Suppliers;
 import io.modelcontextprotocol.json.McpJsonMapper;
 import io.modelcontextprotocol.json.jackson2.JacksonMcpJsonMapper;
 import io.modelcontextprotocol.server.McpServer;
 import io.modelcontextprotocol.spec.McpSchema.ServerCapabilities;
+import io.relaymem.api.RequestException;
 import io.relaymem.client.ClientOptions;
 import io.relaymem.client.Query;
 import io.relaymem.client.RelaymemClient;
@@ -13,6 +15,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -89,23 +92,39 @@ public final class McpMain implements Callable<Void> {
         }
         Duration retryTimeout = reindex ? REINDEX_RETRY_TIMEOUT : TOOL_RETRY_TIMEOUT;
         String[] addresses = connection.listAddresses();
-        try (RelaymemClient client = RelaymemClient.connect(
-                ClientOptions.DEFAULTS.withCredentials(connection.readCredentials()), addresses)) {
-            client.count(namespace, Query.list()); // An invalid or forbidden namespace fails the start, not each call.
-            SemanticMemory memory = new SemanticMemory(
-                    client, namespace, embedding.createEmbedder(client.fetchDimension(), retryTimeout));
-            if (reindex) {
+        ClientOptions options = ClientOptions.DEFAULTS.withCredentials(connection.readCredentials());
+        if (reindex) {
+            try (RelaymemClient client = RelaymemClient.connect(options, addresses)) {
                 Reindexer reindexer = new Reindexer(
-                        memory, replacesVectors, command.commandLine().getErr()::println);
+                        openMemory(client, retryTimeout),
+                        replacesVectors,
+                        command.commandLine().getErr()::println);
                 command.commandLine().getOut().println(reindexer.reindexMemories());
-            } else {
-                serveTools(new MemoryTools(memory));
             }
+            return null;
         }
+        // The client lasts as long as the process.
+        Supplier<RelaymemClient> client = Suppliers.memoize(() -> RelaymemClient.connect(options, addresses))::get;
+        Supplier<MemoryTools> tools =
+                Suppliers.memoize(() -> new MemoryTools(openMemory(client.get(), retryTimeout)))::get;
+        try {
+            var _ = tools.get();
+        } catch (RequestException e) {
+            if (!e.getCode().isRetryable()) {
+                throw e;
+            }
+            command.commandLine().getErr().println("relaymem: each tool call will try again: " + e.getMessage());
+        }
+        serveTools(tools);
         return null;
     }
 
-    private static void serveTools(MemoryTools tools) throws IOException, InterruptedException {
+    private SemanticMemory openMemory(RelaymemClient client, Duration retryTimeout) {
+        client.count(namespace, Query.list()); // An invalid or forbidden namespace fails the start, not each call.
+        return new SemanticMemory(client, namespace, embedding.createEmbedder(client.fetchDimension(), retryTimeout));
+    }
+
+    private static void serveTools(Supplier<MemoryTools> tools) throws IOException, InterruptedException {
         McpJsonMapper mapper = new JacksonMcpJsonMapper(MemoryTools.JSON);
         StdioSession session = new StdioSession(mapper);
         McpServer.sync(session)
@@ -117,7 +136,7 @@ public final class McpMain implements Callable<Void> {
                         "Long-term memory. Recall before answering what may depend on earlier conversations, and remember lasting facts.")
                 .capabilities(ServerCapabilities.builder().tools(false).build())
                 .validateToolInputs(true)
-                .tools(tools.loadSpecifications())
+                .tools(MemoryTools.loadSpecifications(tools))
                 .build();
         session.waitUntilClosed();
     }

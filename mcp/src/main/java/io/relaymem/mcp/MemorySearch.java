@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -20,10 +21,7 @@ import java.util.stream.Stream;
  * matches if it contains the query's words.
  */
 final class MemorySearch {
-    private static final int MAX_SCANNED_COUNT = 5_000;
-
-    /** A change moves a memory to the front of the list, where it is found even if its old vector is not similar. */
-    private static final int RECENT_CHECK_COUNT = 100;
+    static final int MAX_SCANNED_COUNT = 5_000;
 
     /** The score of {@code memory} has no meaning if {@code isWordMatch}. */
     record Match(Memory memory, boolean isWordMatch) {}
@@ -57,9 +55,12 @@ final class MemorySearch {
     Result findMatches() {
         List<Memory> similar = List.of();
         try {
-            similar = searchVectors(memory.embedder().embedText(query));
-            checkRecentMemories();
-            scanUnembeddedMemories();
+            float[] vector = memory.embedder().embedText(query);
+            // The search comes last, so that it finds a memory that a reindex embeds during the scans.
+            long untaggedCount = scanUnembeddedMemories();
+            scanEditedMemories();
+            similar = searchVectors(vector);
+            reportUnsearched(untaggedCount + invalidIds.size());
         } catch (UnsupportedTextException e) {
             warnings.add("The query was matched only by its exact words: " + e.getMessage()
                     + ". Use single keywords, or list the memories with a recall without a query.");
@@ -72,7 +73,7 @@ final class MemorySearch {
                 .filter(match -> returnedIds.add(match.memory().id()))
                 .limit(limit)
                 .toList();
-        return new Result(matches, warnings);
+        return new Result(matches, warnings.stream().distinct().toList());
     }
 
     /** Widens the search while invalid vectors displace valid ones. */
@@ -94,33 +95,42 @@ final class MemorySearch {
         }
     }
 
-    private void checkRecentMemories() {
-        Query recent = selectTagged().restrictQuery(Query.list()).withLimit(RECENT_CHECK_COUNT);
-        for (Memory stored : memory.runQuery(recent).memories()) {
+    private void scanEditedMemories() {
+        scanMemories(selectTagged(), stored -> {
             VectorState state = memory.tags().classifyVector(stored);
-            if (state == VectorState.OUTDATED || state == VectorState.FOREIGN) {
+            if (state == VectorState.OUTDATED
+                    || state == VectorState.FOREIGN
+                    || (stored.text().equals(query) && !verifier.hasValidVector(stored))) {
                 addInvalid(stored);
             }
-        }
+        });
     }
 
-    private void scanUnembeddedMemories() {
+    /** Returns the number of memories without the model's tag. */
+    private long scanUnembeddedMemories() {
         String modelTag = memory.tags().getModelTag();
         long untaggedCount = memory.countMemories(Query.list().withFilter(new MemoryFilter().withoutTags(modelTag)));
-        long unsearchedCount = untaggedCount + invalidIds.size();
+        if (untaggedCount > 0) {
+            scanWords(selection.excludeTag(modelTag));
+        }
+        return untaggedCount;
+    }
+
+    private void reportUnsearched(long unsearchedCount) {
         if (unsearchedCount > 0) {
             warnings.add("Memories not searched by meaning, because this model has not embedded their current text: "
                     + unsearchedCount
                     + ". They match only by exact words. A recall without a query lists them, and"
                     + " `relaymem mcp --reindex` embeds those that it can.");
         }
-        if (untaggedCount > 0) {
-            scanWords(selection.excludeTag(modelTag));
-        }
     }
 
     private void scanWords(Selection scanned) {
-        if (!memory.visitMemories(scanned.restrictQuery(Query.list()), MAX_SCANNED_COUNT, this::matchWords)) {
+        scanMemories(scanned, this::matchWords);
+    }
+
+    private void scanMemories(Selection scanned, Consumer<Memory> visitor) {
+        if (!memory.visitMemories(scanned.restrictQuery(Query.list()), MAX_SCANNED_COUNT, visitor)) {
             warnings.add("Only the newest " + MAX_SCANNED_COUNT
                     + " were compared by words; tags or a filter select others.");
         }

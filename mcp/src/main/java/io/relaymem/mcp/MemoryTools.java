@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The tools that {@code tools.json} describes. The SDK has validated their arguments against those schemas. */
@@ -43,28 +44,29 @@ final class MemoryTools {
         this.verifier = new VectorVerifier(memory);
     }
 
-    List<SyncToolSpecification> loadSpecifications() throws IOException {
+    /** {@code tools} may throw while the cluster is down, which fails only that call. */
+    static List<SyncToolSpecification> loadSpecifications(Supplier<MemoryTools> tools) throws IOException {
         try (InputStream input = MemoryTools.class.getResourceAsStream("tools.json")) {
             return Stream.of(JSON.readValue(input, Tool[].class))
-                    .map(tool -> new SyncToolSpecification(tool, (_, request) -> callTool(request)))
+                    .map(tool -> new SyncToolSpecification(tool, (_, request) -> callTool(tools, request)))
                     .toList();
         }
     }
 
     /** A failure becomes a tool result, not a protocol error, so that the agent can read it and correct its call. */
-    private CallToolResult callTool(CallToolRequest request) {
+    private static CallToolResult callTool(Supplier<MemoryTools> tools, CallToolRequest request) {
         JsonNode arguments = JSON.valueToTree(request.arguments());
         try {
             JsonNode result = switch (request.name()) {
-                case "remember" -> rememberText(arguments);
-                case "recall" -> recallMemories(arguments);
-                case "forget" -> forgetMemory(arguments);
+                case "remember" -> tools.get().rememberText(arguments);
+                case "recall" -> tools.get().recallMemories(arguments);
+                case "forget" -> tools.get().forgetMemory(arguments);
                 default -> throw new IllegalArgumentException("unknown tool " + request.name());
             };
             return CallToolResult.builder().addTextContent(result.toString()).build();
         } catch (RequestException e) {
             return createError(e.getCode() + ": " + e.getMessage());
-        } catch (IllegalStateException e) {
+        } catch (IllegalStateException | IllegalArgumentException e) {
             return createError(String.valueOf(e.getMessage()));
         }
     }

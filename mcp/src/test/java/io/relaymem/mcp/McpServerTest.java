@@ -1,5 +1,6 @@
 package io.relaymem.mcp;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
@@ -17,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -149,6 +152,44 @@ class McpServerTest {
             assertThat(server.inputReader().readLine()).isNull();
         } finally {
             server.destroyForcibly();
+        }
+    }
+
+    @Test
+    void answersEveryCallBeforeItExitsEvenIfTheClusterIsDown() throws Exception {
+        String call =
+                "{'jsonrpc':'2.0','id':%d,'method':'tools/call','params':{'name':'recall','arguments':{'tags':null}}}\n";
+        String input = "{'jsonrpc':'2.0','id':'early','method':'tools/list'}\n"
+                + "{'jsonrpc':'2.0','id':'é','method':'ping'}\n"
+                + "{'jsonrpc':'2.0','id':'i','method':'initialize','params':{'protocolVersion':'2025-06-18',"
+                + "'capabilities':{},'clientInfo':{'name':'test','version':'1'}}}\n"
+                + "{'jsonrpc':'2.0','method':'notifications/initialized'}\n"
+                + IntStream.range(0, 300).mapToObj(call::formatted).collect(Collectors.joining());
+        Map<String, String> resultsByTarget = Map.of(
+                "--dir=" + cluster.getDirectory(),
+                "memories",
+                "--address=127.0.0.1:" + FreePorts.findBasePort(),
+                "NO_QUORUM");
+        for (Map.Entry<String, String> target : resultsByTarget.entrySet()) {
+            Process server = new ProcessBuilder(McpAgent.createCommand(cluster, "empty").stream()
+                            .map(argument -> argument.startsWith("--dir=") ? target.getKey() : argument)
+                            .toList())
+                    .start();
+            try {
+                server.outputWriter(ISO_8859_1).append(input.replace('\'', '"')).close();
+
+                List<String> replies = assertTimeoutPreemptively(
+                        McpAgent.TIMEOUT, () -> server.inputReader().lines().toList());
+
+                assertThat(replies)
+                        .filteredOn(reply -> reply.contains(target.getValue()))
+                        .hasSize(300);
+                assertThat(replies.get(0)).contains("early", "must be initialize");
+                assertThat(replies.get(1)).contains("UTF-8");
+                assertThat(server.waitFor()).isZero();
+            } finally {
+                server.destroyForcibly();
+            }
         }
     }
 

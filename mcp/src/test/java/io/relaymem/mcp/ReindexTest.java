@@ -1,11 +1,14 @@
 package io.relaymem.mcp;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.relaymem.client.Change;
 import io.relaymem.client.Memory;
+import io.relaymem.client.RelaymemClient;
 import io.relaymem.cluster.support.Polling;
 import io.relaymem.mcp.MockEmbeddingEndpoint.Refusal;
+import io.relaymem.mcp.embedding.Embedder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +17,7 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -21,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReindexTest extends SharedNamespaceFixture {
     private MockEmbeddingEndpoint endpoint;
@@ -150,6 +155,31 @@ class ReindexTest extends SharedNamespaceFixture {
             process.destroy();
             waitForExit(process);
         }
+
+        assertOnlyEmbeddingsChanged(before);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A reindex does not record which memories it has yet to rewrite",
+            withExceptions = AssertionError.class)
+    void nextRunRestoresTheOrderAfterAnAbortedRewrite() throws Exception {
+        applyChanges(IntStream.range(0, 501)
+                .mapToObj(i -> Change.remember("m" + i, "aaa"))
+                .toArray(Change[]::new));
+        List<Memory> before = listMemories();
+        try (RelaymemClient client =
+                RelaymemClient.connect("127.0.0.1:" + cluster.getNode(1).respPort())) {
+            SemanticMemory memory = new SemanticMemory(client, NAMESPACE, Embedder.loadLocalModel(64));
+            Reindexer aborted = new Reindexer(memory, false, message -> {
+                if (message.contains("writing 501 ")) {
+                    throw new CancellationException();
+                }
+            });
+            assertThatThrownBy(aborted::reindexMemories).isInstanceOf(CancellationException.class);
+        }
+
+        runReindex(0);
 
         assertOnlyEmbeddingsChanged(before);
     }

@@ -39,6 +39,15 @@ class RepeatedFactTest extends SharedNamespaceFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"likes tea", "讨厌芹菜"})
+    void repeatIsFoundUnderAnotherId(String text) throws IOException {
+        agent.callTool("remember", "{'id':'other','text':'" + text + "'}");
+        agent.callTool("remember", "{'text':'" + text + "'}");
+
+        assertThat(listMemories()).hasSize(1);
+    }
+
     @Test
     void repeatAddsTagsAndMetadataAndReportsAReplacedValue() throws IOException {
         Memory first = rememberFact(",'tags':['a'],'metadata':{'o':{'x':1.50},'list':[1,2],'rank':1}");

@@ -63,6 +63,7 @@ class VectorValidityTest extends SharedNamespaceFixture {
         "The user asked what to do with がき, The user asked what to do with かぎ",
         "Любит чай, Боится собак",
         "ชอบกาแฟ, กลัวสุนัข",
+        "Tôi không ăn cá, Tôi không ăn cà",
         "Tôi thích dưa, Tôi thích dừa"
     })
     void unreadableTextsMatchOnlyByTheirWords(String first, String second) throws IOException {
@@ -73,6 +74,40 @@ class VectorValidityTest extends SharedNamespaceFixture {
         assertFirstIsWordMatch("{'query':'" + second + "'}", second);
         assertThat(agent.recallTexts("{'query':'music'}")).containsExactly(UNRELATED_TEXT);
         assertThat(result.get("warning").asText()).contains("only by its exact words");
+    }
+
+    @Test
+    void editBehindManyNewerMemoriesIsFound() throws IOException {
+        agent.callTool("remember", "{'id':'m1','text':'Parks on the third floor'}");
+        applyChanges(Change.update("m1").withText("Allergic to penicillin"));
+        rememberTexts(
+                agent,
+                IntStream.range(0, 101).mapToObj(i -> "Took medicine " + i).toArray(String[]::new));
+
+        assertFirstIsWordMatch("{'query':'penicillin'}", "Allergic to penicillin");
+    }
+
+    @Test
+    void negatedSymbolDiffersFromItsOpposite() throws IOException {
+        rememberTexts(agent, "a ≠ b");
+
+        assertThat(agent.callTool("recall", "{'query':'a = b'}")
+                        .at("/memories/0/score")
+                        .asDouble())
+                .isLessThan(0.999);
+    }
+
+    @Test
+    void refusedLongTextIsSplitAndAFailedTruncationCheckIsAnError() throws IOException {
+        try (MockEmbeddingEndpoint endpoint = new MockEmbeddingEndpoint();
+                McpAgent other = McpAgent.connect(cluster, NAMESPACE, endpoint.listOptions())) {
+            String prefix = "a ".repeat(MockEmbeddingEndpoint.MAX_INPUT_LENGTH);
+            endpoint.setInterceptor(text -> text.endsWith(".") ? new MockEmbeddingEndpoint.Refusal(503, null) : null);
+            other.assertToolError("remember", "{'text':'" + prefix + "'}", "503");
+
+            endpoint.setInterceptor(text -> text.length() > 400 ? new MockEmbeddingEndpoint.Refusal(400, null) : null);
+            assertEndCounts(other, prefix + "b ".repeat(50), prefix + "c ".repeat(50));
+        }
     }
 
     @Test

@@ -110,6 +110,9 @@ public final class Discovery {
         if (refusal.isPresent() && refusal.get().code() == ErrorCode.UNAUTHENTICATED) {
             throw new RequestException(ErrorCode.UNAUTHENTICATED, refusal.get().message());
         }
+        if (refusal.isEmpty() && !replies.matches("(?s).*\n\r\n(\\+OK\r\n)?")) {
+            throw new IOException("the reply to CLUSTER NODES is incomplete");
+        }
         List<String[]> rows = replies.lines()
                 .map(line -> line.strip().split(" ", -1))
                 .filter(row -> row.length >= FIRST_SLOT_COLUMN)

@@ -24,10 +24,17 @@ public final class Embedder {
 
     public static Embedder loadLocalModel(int dimension) {
         Projection projection = Projection.loadPrincipalAxes();
-        return new Embedder(
-                LocalModel.NAME + "/pca" + Projection.VERSION,
-                new LocalModel(),
-                vector -> projection.projectVector(vector, dimension));
+        try {
+            return new Embedder(
+                    LocalModel.NAME + "/pca" + Projection.VERSION,
+                    new LocalModel(),
+                    vector -> projection.projectVector(vector, dimension));
+        } catch (UnsatisfiedLinkError e) {
+            throw new IllegalStateException(
+                    "cannot load the local model's library; if java.io.tmpdir is mounted noexec, set JDK_JAVA_OPTIONS=-Djava.io.tmpdir=DIRECTORY: "
+                            + e.getMessage(),
+                    e);
+        }
     }
 
     /**

@@ -14,6 +14,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +36,7 @@ public final class EndpointClient {
     private static final int OK = 200;
     private static final int TOO_MANY_REQUESTS = 429;
     private static final int FIRST_SERVER_ERROR = 500;
+    private static final Set<Integer> LENGTH_REFUSALS = Set.of(400, 413, 422, 500);
     private static final ObjectMapper JSON = new ObjectMapper();
 
     /** Some servers refuse the upgrade request of cleartext HTTP/2. */
@@ -63,10 +65,10 @@ public final class EndpointClient {
         return parseVector(sendWithRetries(text));
     }
 
-    /** Returns nothing if the endpoint answers with an error. */
+    /** Returns nothing after a status with which servers refuse a text that is too long. */
     Optional<float[]> fetchVectorIfAccepted(String text) {
         return Optional.of(sendWithRetries(text))
-                .filter(response -> response.statusCode() == OK)
+                .filter(response -> !LENGTH_REFUSALS.contains(response.statusCode()))
                 .map(this::parseVector);
     }
 

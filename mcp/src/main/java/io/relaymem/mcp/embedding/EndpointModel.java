@@ -12,14 +12,15 @@ record EndpointModel(EndpointClient client) implements TextModel {
     private static final String PROBE_SUFFIX = " Volcanic eruptions never bother the accountant's purple submarine.";
     private static final double MIN_EQUAL_SIMILARITY = 0.999_999;
 
-    /** The endpoint has truncated {@code text} if a suffix does not change the vector. */
+    /** The endpoint has truncated {@code text} if a suffix does not change the vector. A refusal also splits it. */
     @Override
     public Optional<float[]> embedWholeText(String text) {
-        float[] vector = client.fetchVector(text);
-        boolean isTruncated = text.getBytes(UTF_8).length >= MIN_TRUNCATED_BYTES
-                && client.fetchVectorIfAccepted(text + PROBE_SUFFIX)
-                        .filter(probe -> Vectors.computeSimilarity(vector, probe) >= MIN_EQUAL_SIMILARITY)
-                        .isPresent();
-        return isTruncated ? Optional.empty() : Optional.of(vector);
+        if (text.getBytes(UTF_8).length < MIN_TRUNCATED_BYTES) {
+            return Optional.of(client.fetchVector(text));
+        }
+        return client.fetchVectorIfAccepted(text)
+                .filter(vector -> client.fetchVectorIfAccepted(text + PROBE_SUFFIX)
+                        .filter(probe -> !(Vectors.computeSimilarity(vector, probe) >= MIN_EQUAL_SIMILARITY))
+                        .isPresent());
     }
 }

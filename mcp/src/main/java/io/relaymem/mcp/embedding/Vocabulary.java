@@ -27,6 +27,11 @@ final class Vocabulary {
     private static final Pattern WORD = Pattern.compile("\\p{L}[\\p{L}\\p{M}]*");
     private static final Pattern FOREIGN_LETTERS = Pattern.compile(NON_LATIN_LETTER + "{2}|" + VIETNAMESE_LETTER);
 
+    /** Matches a decomposed word that has a mark and the form of a Vietnamese syllable. */
+    private static final Pattern VIETNAMESE_SYLLABLE = Pattern.compile(
+            "(?=.*\\p{M})(?:ngh?|[cgknpt]h|tr|[bcdđghklmnqrstvx])?(?:[aeiouy][\\x{300}-\\x{303}\\x{306}]*){1,3}(?:ch|n[gh]|[cmnpt])?",
+            Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE);
+
     /** Matches decomposed text. Outside the Latin script, a mark is often a vowel or changes the consonant. */
     private static final Pattern DROPPED_CHARACTER =
             Pattern.compile("[\\p{Co}\\p{Cn}]|" + NON_LATIN_LETTER + "\\p{Mn}");
@@ -57,8 +62,11 @@ final class Vocabulary {
         return prepared;
     }
 
+    /** The tokenizer would drop the stroke of a symbol that decomposes, and so read a negation as its opposite. */
     private String nameIfUnknown(String symbol) {
-        return hasUnknownToken(symbol) || countTokens(symbol) == 0
+        return hasUnknownToken(symbol)
+                        || countTokens(symbol) == 0
+                        || !Normalizer.isNormalized(symbol, Normalizer.Form.NFD)
                 ? " " + Character.getName(symbol.codePointAt(0)) + " "
                 : symbol;
     }
@@ -73,7 +81,12 @@ final class Vocabulary {
                 .results()
                 .map(MatchResult::group)
                 .toList();
-        long foreignCount = words.stream().filter(FOREIGN_LETTERS.asPredicate()).count();
+        long foreignCount = words.stream()
+                .filter(word -> FOREIGN_LETTERS.matcher(word).find()
+                        || VIETNAMESE_SYLLABLE
+                                .matcher(Normalizer.normalize(word, Normalizer.Form.NFD))
+                                .matches())
+                .count();
         return foreignCount > 0 && foreignCount * WORDS_PER_FOREIGN_WORD >= words.size();
     }
 
