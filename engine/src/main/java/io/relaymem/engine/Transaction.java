@@ -31,9 +31,12 @@ final class Transaction {
         long updatedAtMs;
         long expiresAtMs = MemoryRecord.NO_EXPIRY;
 
-        /** Null if the memory is absent or unchanged. */
+        /** A view of the command or of {@link #storedRecord}. Null if the memory is absent or unchanged. */
         @Nullable
         UnsafeBuffer body;
+
+        /** Merged into {@link #body} only when it is stored, because a batch's merged bodies can take over 100 MB. */
+        final List<Mutation> updates = new ArrayList<>(0);
 
         StagedMemory(byte[] id, long storedRecord) {
             this.id = id;
@@ -48,6 +51,21 @@ final class Transaction {
         void markAbsent() {
             version = 0;
             body = null;
+        }
+
+        int computeLogicalBytes() {
+            if (body == null) {
+                return 0;
+            }
+            int byteCount = MemoryBody.getLogicalBytes(body);
+            int replacedMask = 0;
+            for (int i = updates.size() - 1; i >= 0; i--) {
+                int fieldMask = updates.get(i).fieldMask() & ~replacedMask;
+                byteCount += MemoryBody.computeFieldBytes(updates.get(i).body(), fieldMask)
+                        - MemoryBody.computeFieldBytes(body, fieldMask);
+                replacedMask |= fieldMask;
+            }
+            return byteCount;
         }
     }
 
@@ -163,10 +181,15 @@ final class Transaction {
 
     private void stageContent(StagedMemory memory, Mutation mutation) {
         if (mutation.kind() == Mutation.Kind.UPDATE) {
-            memory.body =
-                    mutation.mergeInto(memory.body == null ? MemoryRecord.getBody(memory.storedRecord) : memory.body);
+            if (memory.body == null) {
+                memory.body = MemoryRecord.getBody(memory.storedRecord);
+            }
+            if (mutation.fieldMask() != 0) {
+                memory.updates.add(mutation);
+            }
         } else {
             memory.body = mutation.body();
+            memory.updates.clear();
             memory.expiresAtMs = MemoryRecord.NO_EXPIRY;
         }
         stageTimes(memory, mutation);
@@ -194,7 +217,7 @@ final class Transaction {
     private long computeAddedBytes() {
         long addedBytes = 0;
         for (StagedMemory memory : staged) {
-            addedBytes += memory.body == null ? 0 : MemoryBody.getLogicalBytes(memory.body);
+            addedBytes += memory.computeLogicalBytes();
             addedBytes -= memory.storedRecord == NULL ? 0 : MemoryRecord.getLogicalBytes(memory.storedRecord);
         }
         return namespace == NULL && addedBytes > 0 ? addedBytes + namespaceName.length : addedBytes;
@@ -203,9 +226,13 @@ final class Transaction {
     private void storeChanges() {
         for (StagedMemory memory : staged) {
             if (memory.body != null) {
+                UnsafeBuffer mergedBody = memory.body;
+                for (Mutation update : memory.updates) {
+                    mergedBody = update.mergeInto(mergedBody);
+                }
                 long record = MemoryRecord.create(
                         memories.getRecordAllocator(),
-                        memory.body,
+                        mergedBody,
                         index,
                         keepsVersionHistory ? memory.storedRecord : NULL,
                         memory.createdAtMs,

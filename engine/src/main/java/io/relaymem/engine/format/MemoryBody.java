@@ -107,6 +107,14 @@ public record MemoryBody(byte[] id, int tagCount, byte[] tags, byte[] text, byte
         return bodyLength - HEADER_BYTES - tagCount * Short.BYTES + FIXED_LOGICAL_BYTES;
     }
 
+    /** Returns the logical bytes of the fields in {@code fieldMask}, which is a {@link Mutation#fieldMask}. */
+    public static int computeFieldBytes(UnsafeBuffer body, int fieldMask) {
+        return ((fieldMask & Mutation.TAGS) == 0 ? 0 : body.getChar(TAGS_LENGTH) - getTagCount(body) * Short.BYTES)
+                + ((fieldMask & Mutation.TEXT) == 0 ? 0 : body.getInt(TEXT_LENGTH) & TEXT_LENGTH_MASK)
+                + ((fieldMask & Mutation.METADATA) == 0 ? 0 : body.getChar(METADATA_LENGTH))
+                + ((fieldMask & Mutation.VECTOR) == 0 ? 0 : body.getChar(DIMENSION) * Float.BYTES);
+    }
+
     /** Returns whether all lengths are consistent, which makes it safe to read an off-heap copy without checks. */
     public static boolean isWellFormed(UnsafeBuffer body, int dimension) {
         if (body.capacity() < HEADER_BYTES) {
