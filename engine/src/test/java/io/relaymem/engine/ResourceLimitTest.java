@@ -1,0 +1,128 @@
+package io.relaymem.engine;
+
+import static io.relaymem.engine.Requests.createRemember;
+import static io.relaymem.engine.Requests.toBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.relaymem.api.Operation;
+import io.relaymem.api.filter.Filter;
+import io.relaymem.engine.format.Buffers;
+import io.relaymem.engine.format.Settings;
+import io.relaymem.engine.store.EngineState;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Known issues: work and memory that the engine's limits do not bound. */
+final class ResourceLimitTest {
+    @AutoClose
+    private final EngineDriver driver = new EngineDriver(EngineDriver.createOptions(2));
+
+    private final List<ApplyResult> results = new ArrayList<>();
+
+    @Test
+    @ExpectedToFail(value = "The backlog counts command bytes", withExceptions = AssertionError.class)
+    void backlogCountsTheBytesThatUpdatesRewrite() {
+        Operation[] updates = new Operation[100];
+        for (int i = 0; i < updates.length; i++) {
+            driver.applyOperations("n", createRemember("m" + i, "x".repeat(65_000), null));
+            updates[i] = new Operation.Update(toBytes("m" + i), null, null, null, null, 60_000, Operation.ANY_VERSION);
+        }
+        submitWrite("n", updates);
+        long pendingBytes = driver.engine.getPendingBytes();
+        driver.engine.applyPendingEntries();
+        assertThat(pendingBytes).isGreaterThanOrEqualTo(65_000L * updates.length);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Fingerprints share max-memory", withExceptions = AssertionError.class)
+    void fingerprintsLeaveSpaceForWritesWithUuid7() {
+        try (RequestIdDriver ids = new RequestIdDriver(EngineOptions.of(2, 16_000))) {
+            IntStream.range(0, 2_000).forEach(number -> ids.applyForget("r" + number));
+            assertThat(ids.applyWrite(ids.createUuid7(ids.getWallClockMs()), createRemember("m", "tea", null)))
+                    .isEqualTo(WriteStatus.OK);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only writes evict, a few ids each", withExceptions = AssertionError.class)
+    void finiteRetentionFreesSpaceForTheNextWrite() {
+        try (RequestIdDriver ids = new RequestIdDriver(EngineOptions.of(2, 16_000))) {
+            byte[] change = Settings.decode(Buffers.wrap(ids.log.engine.encodeSettings()))
+                    .encodeChange(16_000L, RequestIdDriver.DAY_MS);
+            ids.log.engine.applySettings(ids.log.getNextIndex(), ByteBuffer.wrap(change), 0, change.length);
+            IntStream.range(0, 2_000).forEach(number -> ids.applyForget("r" + number));
+            ids.log.nowMs += 3 * RequestIdDriver.DAY_MS;
+            assertThat(ids.applyWrite("new", createRemember("m", "x".repeat(1_000), null)))
+                    .isEqualTo(WriteStatus.OK);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "max-memory omits the overhead of namespaces", withExceptions = AssertionError.class)
+    void smallNamespacesGrowNativeMemoryByThePlannedFactor() {
+        long initialBytes = driver.engine.getStatistics().offHeapBytes();
+        IntStream.range(0, 100_000)
+                .forEach(number -> driver.applyOperations("n" + number, createRemember("m", "tea", null)));
+        EngineStatistics statistics = driver.engine.getStatistics();
+        assertThat(statistics.offHeapBytes() - initialBytes)
+                .isLessThan((statistics.logicalBytes() + statistics.fingerprintBytes()) * 3 / 2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A waiting write blocks its partition's queue", withExceptions = AssertionError.class)
+    void otherSlotOvertakesAWriteThatWaitsForAForgetByFilter() {
+        String neighbor = IntStream.range(0, 1_000)
+                .mapToObj(number -> "n" + number)
+                .filter(name ->
+                        EngineState.computePartition(toBytes(name)) == EngineState.computePartition(toBytes("large")))
+                .findFirst()
+                .orElseThrow();
+        IntStream.range(0, 5_000)
+                .forEach(number -> driver.applyOperations("large", createRemember("m" + number, "tea", null, "t")));
+        submitWrite("large", new Operation.ForgetMatching(Filter.ALL.withAllTags(Requests.toTags("t"))));
+        submitWrite("large", Requests.createForget("m0"));
+        submitWrite(neighbor, createRemember("m", "tea", null));
+        while (results.size() < 3) {
+            driver.engine.runApplyStep(0, 1_000);
+            driver.engine.pollEntries();
+        }
+        assertThat(results.getFirst().index()).isEqualTo(driver.engine.getSubmittedIndex());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A list visits each expired memory until it is freed",
+            withExceptions = AssertionError.class)
+    void listSkipsExpiredMemoriesWithoutVisitingThem() {
+        driver.applyOperations("n", createRemember("kept", "tea", null));
+        for (int i = 0; i < 100_000; i++) {
+            driver.applyOperations(
+                    "n",
+                    new Operation.Remember(
+                            toBytes("m" + i), toBytes("tea"), List.of(), null, null, 1, Operation.ANY_VERSION));
+        }
+        driver.nowMs += 60_000;
+        driver.expireDueSlots();
+        AtomicInteger stepCount = new AtomicInteger();
+        driver.engine.recall(Requests.createList("n", 10, null), new RecallResult() {
+            @Override
+            public void checkDeadline() {
+                stepCount.incrementAndGet();
+            }
+        });
+        assertThat(stepCount).hasValueLessThan(5);
+    }
+
+    private void submitWrite(String namespace, Operation... operations) {
+        long index = driver.engine.getSubmittedIndex() + 1;
+        byte[] command = WriteCodec.encode(Requests.createWrite(namespace, "r" + index, operations));
+        driver.engine.submitWrite(
+                EngineDriver.EPOCH, index, driver.nowMs, ByteBuffer.wrap(command), 0, command.length, results::add);
+    }
+}
