@@ -17,7 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Beyond the tolerated faults, two of five nodes boot from old disks while the third holder of a write is cut off. */
+/** An operator declares an old disk current while the third holder of a write is cut off. */
 class DivergedNodeTest {
     private static final int EXIT_DIVERGED = 65;
 
@@ -51,7 +51,7 @@ class DivergedNodeTest {
         }
     }
 
-    private static void forkHistory(LocalCluster cluster, MemoryRequests requests) {
+    private void forkHistory(LocalCluster cluster, MemoryRequests requests) {
         cluster.killNodes(4, 5);
         for (int nodeId : List.of(1, 2)) {
             cluster.pauseNode(nodeId);
@@ -68,6 +68,21 @@ class DivergedNodeTest {
             cluster.getDisk(nodeId).removeWitness();
         }
         cluster.startNodes(1, 2, 4, 5);
+        Polling.waitUntil(
+                "the status to ask for node 3",
+                ClusterFixture.TIMEOUT,
+                () -> Commands.runCommand("cluster", "status", "--dir", fixture.getDirectory())
+                        .requireOutput()
+                        .contains("start or reconnect"));
+        Commands.runCommand(
+                        "recover",
+                        "declare-current",
+                        "--dir",
+                        fixture.getDirectory(),
+                        "--node",
+                        1,
+                        "--accept-data-loss")
+                .requireOutput();
         requests.sendUntilSuccess(4, "remember", MemoryRequests.createRemember("new", "written without node 3"));
     }
 }

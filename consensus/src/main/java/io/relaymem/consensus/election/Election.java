@@ -176,7 +176,11 @@ public final class Election {
         context.send(
                 candidateId,
                 new Message.PreVoteReply(
-                        layer, request.roundId(), granted, state.getEpoch(layer), state.getStatus(layer)));
+                        layer,
+                        request.roundId(),
+                        QuorumRound.isCounted(state, layer, granted),
+                        state.getEpoch(layer),
+                        state.getStatus(layer)));
     }
 
     public void onPreVoteReply(int nodeId, Message.PreVoteReply reply) {
@@ -197,10 +201,16 @@ public final class Election {
     }
 
     public void onRequest(Envelope envelope, Message.RoundRequest request) {
-        if (state.isRefusing(layer) || state.getStatus(layer) == DiskStatus.STALE) {
+        if (state.isRefusing(layer)) {
             return;
         }
         int candidateId = envelope.sender();
+        if (state.getStatus(layer) == DiskStatus.STALE) {
+            if (state.hasStaleDisk(layer)) {
+                QuorumRound.sendReply(state, candidateId, request, false);
+            }
+            return;
+        }
         boolean granted = rules.decideRequest(
                 candidateId, envelope.incarnation(), request.epoch(), request.logEnd(), supportsOther(candidateId));
         if (granted) {

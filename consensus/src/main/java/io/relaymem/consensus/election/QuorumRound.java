@@ -69,10 +69,18 @@ public final class QuorumRound {
         return new Message.RoundReply(
                 kind,
                 roundId,
-                granted,
+                isCounted(state, layer, granted),
                 state.getEpoch(layer),
                 state.getLog(layer).getEnd(),
                 state.getStatus(layer));
+    }
+
+    /**
+     * Returns whether a candidate counts this node's answer. A stale disk counts as present, whatever it holds. An unverified
+     * node that acts as stale does not, because its log may be the only complete one.
+     */
+    static boolean isCounted(ReplicaState state, Layer layer, boolean granted) {
+        return state.getStatus(layer) == DiskStatus.STALE ? state.hasStaleDisk(layer) : granted;
     }
 
     /** Answers {@code request} once everything that this node has recorded is durable. */
@@ -115,10 +123,8 @@ public final class QuorumRound {
     }
 
     public void onReply(int nodeId, long incarnation, Message.RoundReply reply) {
-        if (!reply.granted()
-                || reply.status() == DiskStatus.STALE
-                || !isInStage(Stage.COLLECTING, reply.roundId())
-                || replies.containsKey(nodeId)) {
+        if (!reply.granted() || !isInStage(Stage.COLLECTING, reply.roundId()) || replies.containsKey(nodeId)) {
+
             return;
         }
         replies.put(nodeId, new Reply(incarnation, reply));
@@ -185,6 +191,9 @@ public final class QuorumRound {
         highestEpoch = 0;
         for (Map.Entry<Integer, Reply> reply : replies.entrySet()) {
             Message.RoundReply content = reply.getValue().content;
+            if (content.status() == DiskStatus.STALE) {
+                continue;
+            }
             highestEpoch = Math.max(highestEpoch, content.epoch());
             if (!highestEnd.isAtLeast(content.logEnd())) {
                 highestEnd = content.logEnd();

@@ -1,6 +1,7 @@
 package io.relaymem.consensus.recovery;
 
 import io.relaymem.consensus.config.Generations;
+import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.request.MaintenanceOutcome;
 import io.relaymem.consensus.request.Refusal;
@@ -9,6 +10,7 @@ import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.ClusterView;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
@@ -56,7 +58,7 @@ public final class Replacements {
         if (nodeId == context.getNodeId() || peers.isReachable(nodeId, context.getNowNanos())) {
             callback.accept(new MaintenanceOutcome.Rejected(
                     "node " + nodeId + " is running; stop it before you replace its machine"));
-        } else if (quorumProblem != null && !request.acceptsDataLoss()) {
+        } else if (quorumProblem != null && !request.acceptsDataLoss() && !needsOnlyPresence()) {
             callback.accept(new MaintenanceOutcome.Unavailable(
                     Refusal.NO_QUORUM,
                     "the disk of node " + nodeId + " may hold the last copy of an acknowledged write, because "
@@ -66,6 +68,13 @@ public final class Replacements {
             adoptGenerations(known.merge(nodeId, known.getGeneration(nodeId).createSuccessor(request.address())));
             state.getSyncQueue().runWhenDurable(() -> callback.accept(new MaintenanceOutcome.Done()));
         }
+    }
+
+    /** Returns whether the absent nodes would complete a quorum with empty disks. */
+    private boolean needsOnlyPresence() {
+        return Arrays.stream(Layer.values())
+                .allMatch(layer ->
+                        peers.countReachable(layer, context.getNowNanos()).hasMajorityPlusOne());
     }
 
     private void adoptGenerations(Generations merged) {

@@ -15,12 +15,22 @@ final class Acknowledgements {
     private final ReplicaConfig config;
     private final EntryLog log;
     private final Acknowledgement[] latest;
+
+    /** By node, when the leader sent the latest request that it answered, with or without a matching log. */
+    private final long[] presenceNanos;
+
+    /** When the leader last heard of a new unverified disk. An earlier answer may precede a promise that the disk lost. */
+    private long unverifiedSinceNanos;
+
     private long quorumContactNanos;
     private long currentMajorityContactNanos;
 
     Acknowledgements(ReplicaConfig config, EntryLog log, long electedNanos) {
         this.config = config;
         this.log = log;
+        this.presenceNanos = new long[config.nodeCount()];
+        Arrays.fill(presenceNanos, electedNanos);
+        this.unverifiedSinceNanos = electedNanos;
         this.quorumContactNanos = electedNanos;
         this.currentMajorityContactNanos = electedNanos;
         this.latest = new Acknowledgement[config.nodeCount()];
@@ -28,25 +38,41 @@ final class Acknowledgements {
     }
 
     /** Stores {@code received}. A new incarnation may have lost its disk, so it replaces the old one even if lower. */
-    void add(Acknowledgement received) {
+    void add(Acknowledgement received, long nowNanos) {
         Acknowledgement previous = latest[received.nodeId - 1];
+        if (received.status == DiskStatus.UNVERIFIED
+                && (previous.status != received.status || previous.rejoinToken != received.rejoinToken)) {
+            unverifiedSinceNanos = nowNanos;
+        }
         if (previous.rejoinToken != received.rejoinToken || received.index >= previous.index) {
             latest[received.nodeId - 1] = received;
         }
+        addPresence(received.nodeId, received.sentNanos);
+    }
+
+    /** Records an answer in the leader's epoch to a request from {@code sentNanos}. */
+    void addPresence(int nodeId, long sentNanos) {
+        presenceNanos[nodeId - 1] = Math.max(presenceNanos[nodeId - 1], sentNanos);
+        advanceContact(sentNanos);
         for (Acknowledgement candidate : latest) {
-            if (candidate.sentNanos - currentMajorityContactNanos > 0) {
-                Quorum quorum = countSince(candidate.sentNanos);
-                if (quorum.isReached()) {
-                    quorumContactNanos = Math.max(quorumContactNanos, candidate.sentNanos);
-                }
-                if (quorum.hasCurrentMajority()) {
-                    currentMajorityContactNanos = candidate.sentNanos;
-                }
+            advanceContact(candidate.sentNanos);
+        }
+    }
+
+    private void advanceContact(long sentNanos) {
+        if (sentNanos - currentMajorityContactNanos > 0) {
+            Quorum quorum = countSince(sentNanos);
+            if (quorum.isReached()) {
+                quorumContactNanos = Math.max(quorumContactNanos, sentNanos);
+            }
+            if (quorum.hasCurrentMajority()) {
+                currentMajorityContactNanos = sentNanos;
             }
         }
     }
 
     void discard(int nodeId) {
+        presenceNanos[nodeId - 1] = Math.min(presenceNanos[nodeId - 1], unverifiedSinceNanos);
         latest[nodeId - 1] = new Acknowledgement(nodeId, 0, DiskStatus.STALE, 0, latest[nodeId - 1].sentNanos);
     }
 
@@ -81,6 +107,8 @@ final class Acknowledgements {
         for (Acknowledgement acknowledgement : latest) {
             if (acknowledgement.sentNanos - sinceNanos >= 0) {
                 quorum.add(acknowledgement.nodeId, acknowledgement.status);
+            } else if (presenceNanos[acknowledgement.nodeId - 1] - sinceNanos >= 0) {
+                quorum.add(acknowledgement.nodeId, DiskStatus.STALE);
             }
         }
         return quorum;
@@ -92,6 +120,8 @@ final class Acknowledgements {
             if (acknowledgement.index >= index
                     && (acknowledgement.status != DiskStatus.UNVERIFIED || hasRejoinThrough(acknowledgement, index))) {
                 quorum.add(acknowledgement.nodeId, acknowledgement.status);
+            } else if (presenceNanos[acknowledgement.nodeId - 1] - unverifiedSinceNanos > 0) {
+                quorum.add(acknowledgement.nodeId, DiskStatus.STALE);
             }
         }
         return quorum.isReached();

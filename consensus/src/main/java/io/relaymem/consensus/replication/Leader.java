@@ -114,6 +114,8 @@ public final class Leader {
                     reply.status(),
                     reply.index(),
                     reply.sentNanos()));
+        } else if (reply.result() != Message.AppendResult.OLD_EPOCH) {
+            acknowledgements.addPresence(envelope.sender(), reply.sentNanos());
         }
     }
 
@@ -221,7 +223,7 @@ public final class Leader {
     }
 
     private void countAcknowledgement(Acknowledgements.Acknowledgement acknowledgement) {
-        acknowledgements.add(acknowledgement);
+        acknowledgements.add(acknowledgement, context.getNowNanos());
         long quorumIndex = acknowledgements.findQuorumIndex(layerState.getCommitIndex());
         // Counting replicas commits only entries of the leader's own epoch (Raft paper, section 5.4.2).
         if (quorumIndex >= startIndex) {

@@ -105,6 +105,17 @@ public final class PeerTable {
                 && nowNanos - peers[nodeId].reportNanos < context.getTimeouts().getContactNanos();
     }
 
+    /** Counts the reachable nodes by their reported status in {@code layer}. */
+    public Quorum countReachable(Layer layer, long nowNanos) {
+        Quorum quorum = new Quorum(context.config());
+        for (int nodeId = 1; nodeId < peers.length; nodeId++) {
+            if (isReachable(nodeId, nowNanos)) {
+                quorum.add(nodeId, getReport(nodeId).getStatus(layer));
+            }
+        }
+        return quorum;
+    }
+
     /** Returns the last report of {@code nodeId}, which may be this node. A node that never reported appears empty. */
     public Message.PeerReport getReport(int nodeId) {
         return peers[nodeId].report;

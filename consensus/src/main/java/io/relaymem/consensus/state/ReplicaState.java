@@ -190,6 +190,11 @@ public final class ReplicaState {
                 : status;
     }
 
+    /** Returns whether the disk is known to lack promises in {@code layer}, unlike an unverified one that acts as stale. */
+    public boolean hasStaleDisk(Layer layer) {
+        return hardState.getStatus(layer) == DiskStatus.STALE;
+    }
+
     /** Returns whether {@code RAFT_ENABLED} is committed. A Raft term proves that before this node has applied it. */
     public boolean isRaftKnownEnabled() {
         return applied.isRaftEnabled() || getEpoch(Layer.RAFT) > 0;

@@ -19,6 +19,7 @@ import io.relaymem.consensus.view.Owner;
 import io.relaymem.consensus.view.Phase;
 import java.util.Locale;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The only writer of the {@link ClusterView}: it reduces the two layers' opinions to one answer. */
 public final class ViewPublisher {
@@ -111,7 +112,7 @@ public final class ViewPublisher {
                 fence == null ? null : createFenceView(fence),
                 deriveLayers(),
                 findUnavailableNodes(nowNanos),
-                countReachable(layer, nowNanos).isReached() ? null : describeQuorumProblem(layer, nowNanos),
+                findQuorumProblem(layer, nowNanos),
                 deadlineNanos);
     }
 
@@ -163,7 +164,7 @@ public final class ViewPublisher {
     }
 
     private boolean hasBarrierQuorum(long nowNanos) {
-        Quorum quorum = countReachable(Layer.LEGACY, nowNanos);
+        Quorum quorum = peers.countReachable(Layer.LEGACY, nowNanos);
         for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
             if (peers.hasRecentCurrentReply(nodeId, nowNanos)) {
                 quorum.add(nodeId, DiskStatus.CURRENT);
@@ -172,21 +173,21 @@ public final class ViewPublisher {
         return quorum.hasCurrentMajority();
     }
 
-    private Quorum countReachable(Layer layer, long nowNanos) {
-        Quorum quorum = new Quorum(context.config());
-        for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
-            if (peers.isReachable(nodeId, nowNanos)) {
-                quorum.add(nodeId, peers.getReport(nodeId).getStatus(layer));
-            }
+    /** Until the fence, a handoff needs a quorum of seals as well as one in Raft. */
+    private @Nullable String findQuorumProblem(Layer layer, long nowNanos) {
+        if (!peers.countReachable(layer, nowNanos).isReached()) {
+            return describeQuorumProblem(layer, nowNanos);
         }
-        return quorum;
+        return layer == Layer.RAFT && state.getFence() == null ? findQuorumProblem(Layer.LEGACY, nowNanos) : null;
     }
 
     private String describeQuorumProblem(Layer layer, long nowNanos) {
         int majority = context.config().getMajority();
         StringBuilder text = new StringBuilder("a quorum needs ")
                 .append(majority)
-                .append(" current nodes, or ")
+                .append(" current nodes, or all ")
+                .append(context.getNodeCount())
+                .append(" nodes with ")
                 .append(majority + 1)
                 .append(" that are not stale");
         for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
@@ -200,6 +201,10 @@ public final class ViewPublisher {
                                             .name()
                                             .toLowerCase(Locale.ROOT)
                                     : state.getOrigins().isRefused(nodeId) ? "of another origin" : "unreachable");
+        }
+        if (peers.countReachable(layer, nowNanos).hasMajorityPlusOne()) {
+            text.append(
+                    "; start or reconnect each absent node, which may hold the only copy of a write, and replace it only if its disk is gone");
         }
         return text.toString();
     }

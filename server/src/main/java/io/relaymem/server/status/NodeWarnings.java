@@ -51,7 +51,7 @@ public final class NodeWarnings {
         int nodeCount = config.nodes().size();
         return nodeCount > 1 && view.servesRecalls() && !view.hasMajorityWithout(config.nodeId(), nodeCount)
                 ? Optional.of(
-                        "is needed for the quorum: if its machine reboots, the cluster stays down until another node returns")
+                        "is needed for the quorum: if its machine reboots, the cluster stays down until another current node or all nodes return")
                 : Optional.empty();
     }
 }

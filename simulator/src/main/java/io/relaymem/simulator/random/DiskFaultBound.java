@@ -12,7 +12,8 @@ import java.util.Arrays;
 import java.util.stream.Stream;
 
 /**
- * Keeps disk faults within what the protocol tolerates: a minority of stale nodes and one undetected old disk at a time.
+ * Keeps disk faults within what the protocol tolerates: any minority of stale and old disks, or a minority of stale nodes
+ * and one undetected old disk.
  * A node counts until its current status is durable, and an altered disk counts as both until a start has diagnosed it.
  */
 final class DiskFaultBound implements ClusterObserver {
@@ -81,6 +82,7 @@ final class DiskFaultBound implements ClusterObserver {
     boolean permitsWipe(SimulatedNode target) {
         ClusterSettings settings = cluster.getSettings();
         return !target.isReplaced()
+                && (getOtherNodes(target).filter(this::mayHaveOldDisk).count() <= 1 || keepsFaultyMinority(target))
                 && getOtherNodes(target)
                                 .filter(node -> getWorstStatus(node) == DiskStatus.STALE)
                                 .count()
@@ -90,9 +92,18 @@ final class DiskFaultBound implements ClusterObserver {
     /** Returns whether the disk may be corrupted or replaced with an old copy, which a reboot can make undetectable. */
     boolean permitsAlteration(SimulatedNode target) {
         return permitsWipe(target)
-                && getOtherNodes(target)
-                        .noneMatch(node ->
-                                hasOldDisk[node.getId()] || node.getDisk().isAltered());
+                && (getOtherNodes(target).noneMatch(this::mayHaveOldDisk) || keepsFaultyMinority(target));
+    }
+
+    private boolean mayHaveOldDisk(SimulatedNode node) {
+        return hasOldDisk[node.getId()] || node.getDisk().isAltered();
+    }
+
+    private boolean keepsFaultyMinority(SimulatedNode target) {
+        return getOtherNodes(target)
+                        .filter(node -> mayHaveOldDisk(node) || getWorstStatus(node) == DiskStatus.STALE)
+                        .count()
+                < cluster.getSettings().nodeCount() - cluster.getSettings().getMajority();
     }
 
     /** Returns whether a quorum would still qualify if {@code target} fell to {@code status}. Safety does not need it. */

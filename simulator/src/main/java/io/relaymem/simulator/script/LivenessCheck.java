@@ -69,7 +69,7 @@ public final class LivenessCheck {
     }
 
     /**
-     * Returns whether {@code nodes} include a current majority, or a majority plus one that are not stale. If a demotion
+     * Returns whether {@code nodes} include a quorum: a current majority, or all nodes with a majority plus one not stale. If a demotion
      * could change the result, the cluster first runs until any peer that knows of a higher disk generation has sent it.
      */
     public boolean hasQualifiedQuorum(List<SimulatedNode> nodes) {
@@ -136,7 +136,8 @@ public final class LivenessCheck {
         List<DiskStatus> statuses = nodes.stream().map(statusReader).toList();
         int majority = cluster.getSettings().getMajority();
         return Collections.frequency(statuses, DiskStatus.CURRENT) >= majority
-                || statuses.size() - Collections.frequency(statuses, DiskStatus.STALE) > majority;
+                || (nodes.size() == cluster.getNodes().size()
+                        && statuses.size() - Collections.frequency(statuses, DiskStatus.STALE) > majority);
     }
 
     private void requireCorrectWriteTime(SimulatedNode node) {

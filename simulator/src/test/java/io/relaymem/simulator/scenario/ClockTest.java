@@ -5,6 +5,7 @@ import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
@@ -61,6 +62,7 @@ class ClockTest extends ClockScenario {
         stepClocks(DAY_MS, ALL_NODES);
         script.runFor(10 * SECOND);
 
+        getNode(D).startProcess();
         getNode(E).startProcess();
         waitForLeader();
 
@@ -321,7 +323,14 @@ class ClockTest extends ClockScenario {
         script.enterRaftPhase(A);
         script.runFor(SECOND);
         getNode(E).crashProcess(CrashKind.PROCESS);
-        restartAfterDowntime(CrashKind.REBOOT, DAY_MS, A, B, C, D);
+        crashNodes(CrashKind.REBOOT, A, B, C, D);
+        stepClocks(DAY_MS, A, B, C, D);
+        script.runFor(60 * SECOND);
+        for (int nodeId : new int[] {A, B, C, D}) {
+            getNode(nodeId).startProcess();
+            getNode(nodeId).callReplica(Replica::declareCurrent);
+        }
+        waitForLeader();
         rememberMemory("long", LONG_TTL_MS);
 
         for (int nodeId : new int[] {A, B, C, D}) {

@@ -5,6 +5,7 @@ import static io.relaymem.consensus.log.Layer.RAFT;
 import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.ReplicaListener;
@@ -23,8 +24,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Beyond the tolerated faults: A and B boot from old disks while C, which has applied later entries, is cut off. C must
- * stop with its files intact, and the others must continue.
+ * A and B boot from old disks, and an operator declares A current while C, which has applied later entries, is cut off.
+ * C must stop with its files intact, and the others must continue.
  */
 class ForkTest extends Scenario {
     private static final String LOST_NAMESPACE = "only-on-c";
@@ -169,6 +170,7 @@ class ForkTest extends Scenario {
         script.forkHistory(commonEntryCount);
         rebootWithOldDisk(A, diskOfA);
         rebootWithOldDisk(B, diskOfB);
+        getNode(A).callReplica(Replica::declareCurrent);
         script.runOnly(A, B).runFor(6 * SECOND);
         getNode(D).restartProcess(CrashKind.PROCESS);
         script.runOnly(A, B, D, E).electLeader(E, layer);

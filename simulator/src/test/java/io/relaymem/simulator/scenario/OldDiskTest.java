@@ -110,6 +110,30 @@ class OldDiskTest extends Scenario {
     }
 
     @Test
+    void twoOldDisksDoNotCommitForADeposedLeader() {
+        Map<Integer, DiskImage> oldDisks = deposeDWithoutItsKnowledge();
+        oldDisks.forEach(this::rebootWithOldDisk);
+        oldDisks.keySet().forEach(this::waitUntilUnverified);
+        long commitIndex = getState(D).getLayer(LEGACY).getCommitIndex();
+
+        script.runOnly(A, B, D, E).runFor(3 * SECOND);
+
+        assertThat(getState(D).getLayer(LEGACY).getCommitIndex()).isEqualTo(commitIndex);
+    }
+
+    @Test
+    void twoOldDisksElectNoRaftLeaderWithoutTheIntactNode() {
+        script.enterRaftPhase(C);
+        assertWriteSurvivesTwoOldDisks();
+    }
+
+    @Test
+    void twoOldDisksGrantNoLeaseWithoutTheIntactNode() {
+        script.enterLegacyPhase(C);
+        assertWriteSurvivesTwoOldDisks();
+    }
+
+    @Test
     void unverifiedNodeStaysOutWhileACurrentQuorumCatchesItUp() {
         script.enterRaftPhase(C);
         holdMessages(MessageFilter.ofType(Message.ControlRequest.class));
@@ -124,8 +148,10 @@ class OldDiskTest extends Scenario {
         script.enterRaftPhase(C);
         script.commitWrite(C);
         script.getCluster().getNodes().forEach(node -> node.restartProcess(CrashKind.REBOOT));
-        script.runOnly(A, B, C, D).allowElections();
+        restartWithEmptyDisk(E);
+        script.allowElections();
         script.runFor(7 * SECOND);
+        script.runOnly(A, B, C, D);
 
         // With three nodes left, the leader's own acknowledgement must count as current.
         int leaderId = getNode(A).getView().leader();
@@ -135,6 +161,21 @@ class OldDiskTest extends Scenario {
         script.runFor(3 * SECOND);
         assertThat(getNode(leaderId).getView().acceptsWrites()).isTrue();
         assertThat(getNode(leaderId).getView().epoch()).isEqualTo(epoch);
+    }
+
+    private void assertWriteSurvivesTwoOldDisks() {
+        Map<Integer, DiskImage> oldDisks = copyDisks(A, B);
+        script.runOnly(A, B, C).commitWrite(C);
+        oldDisks.forEach(this::rebootWithOldDisk);
+        script.runOnly(A, B, D, E).allowElections();
+        script.runFor(9 * SECOND);
+        assertThat(getNode(D).getView().leader()).isEqualTo(ClusterView.NO_NODE);
+        assertThat(getNode(D).getView().quorumProblem()).contains("node 3 is unreachable", "start or reconnect");
+
+        // While C acts as stale, it must not complete a quorum that ignores its log.
+        getNode(C).restartProcess(CrashKind.REBOOT);
+        script.runAll().runFor(3 * SECOND);
+        assertThat(getNode(D).getView().leader()).isEqualTo(ClusterView.NO_NODE);
     }
 
     /** Lets A, B and C commit in a new epoch while D and E are frozen. Returns the earlier disks of A and B. */

@@ -6,6 +6,7 @@ import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.RecallRequest;
+import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.config.Generation;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.request.MigrationStep;
@@ -134,7 +135,7 @@ class ProbeTest extends Scenario {
         assertThat(isConfirmed(E, B, D)).isFalse();
     }
 
-    /** Two old disks at once are beyond the tolerated faults: C and E then lead the same term. */
+    /** An operator declares one of two old disks current: C and E then lead the same term. */
     @Test
     void resultOfADivergedNodeIsNotConfirmed() {
         script.enterRaftPhase(D);
@@ -146,6 +147,7 @@ class ProbeTest extends Scenario {
         script.forkHistory(commonEntryCount);
         rebootWithOldDisk(A, diskOfA);
         rebootWithOldDisk(B, diskOfB);
+        getNode(A).callReplica(Replica::declareCurrent);
         script.runOnly(A, B).runFor(6 * SECOND);
         getNode(D).restartProcess(CrashKind.PROCESS);
         script.runOnly(A, B, D, E).electLeader(E, RAFT);
