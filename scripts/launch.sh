@@ -46,6 +46,8 @@ launch_command() {
     mcp) jvm_options=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xms32m) ;;
     *) jvm_options=() ;;
   esac
+  # By default, the JVM writes its warnings among the data on standard output.
+  [[ $command == node ]] || jvm_options=(-Xlog:all=off:stdout -Xlog:all=warning:stderr "${jvm_options[@]}")
   exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
     --add-opens=java.base/jdk.internal.misc=ALL-UNNAMED "${jvm_options[@]}" -jar "$jar_file" "$@"
 }

@@ -178,7 +178,7 @@ class DataCommandTest {
         Files.writeString(
                 file,
                 firstLine
-                        + "\r\n \t\n{\"id\":\"m2\",\"text\":\"expired\",\"expires_at_ms\":1}\r\n\n{\"id\":\"m3\",\"text\":\"last\"}");
+                        + "\r\n \t\n{\"id\":\"m2\",\"text\":\"expired\",\"expires_at_ms\":1000000000000}\r\n\n{\"id\":\"m3\",\"text\":\"last\"}");
 
         assertThat(runSuccessfully("import", file, "--namespace=resumed", "--json"))
                 .isEqualTo("{\"imported\":1,\"existing\":1,\"expired\":1}\n");

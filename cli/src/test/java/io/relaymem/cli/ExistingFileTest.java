@@ -95,6 +95,29 @@ class ExistingFileTest {
         assertThat(file).content().hasLineCount(1).contains("daily/2");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"created_at_ms", "version"})
+    void exportKeepsAnotherClustersExportOfTheSameNamespace(String differingField) throws IOException {
+        String content = runOnCluster("export", "--namespace=u1")
+                .output()
+                .replaceAll(differingField + "\":\\d+", differingField + "\":1000000");
+        Path file = Files.writeString(directory.resolve("other.jsonl"), content);
+
+        assertOneLineError(runOnCluster("export", file), "from this cluster");
+        assertThat(file).hasContent(content);
+    }
+
+    @Test
+    void exportReplacesItsPredecessorAfterEveryMemoryWasRewritten() {
+        Path file = directory.resolve("profile.jsonl");
+        for (String text : new String[] {"first", "second"}) {
+            runOnCluster("remember", "profile", "m1", text).requireOutput();
+            runOnCluster("export", file, "--namespace=profile").requireOutput();
+        }
+
+        assertThat(file).content().contains("second");
+    }
+
     @Test
     void certificateKeepsTheFilesOfAnotherAuthority() throws IOException {
         issueCertificate("first", "node1").requireOutput();

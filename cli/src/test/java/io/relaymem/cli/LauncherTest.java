@@ -89,6 +89,20 @@ class LauncherTest {
                 .isEqualTo("UTF-8");
     }
 
+    @Test
+    void jvmWarningsGoToStandardError() throws IOException {
+        // The JVM warns that the young generation exceeds the heap.
+        writeFile(
+                jdkDirectory.resolve("bin/java"),
+                "#!/bin/sh\nexec '%s/bin/java' -XX:+UseSerialGC -Xmx16m -Xmn32m $(echo \"$*\" | grep -o -- '-Xlog[^ ]*') -version\n"
+                        .formatted(System.getProperty("java.home")));
+
+        ProgramResult result = runLauncher();
+
+        assertThat(result.output()).isEmpty();
+        assertThat(result.errorOutput()).contains("[warning]");
+    }
+
     private Path findLaunchedJar() {
         return Path.of(runLauncher().requireOutput().lines().findFirst().orElseThrow());
     }

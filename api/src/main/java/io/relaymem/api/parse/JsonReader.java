@@ -106,6 +106,17 @@ final class JsonReader {
         return parser.getLongValue();
     }
 
+    /** Also accepts a whole number in floating-point form, as pandas writes a column that has missing values. */
+    long readWholeNumber(String name) throws IOException {
+        if (parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT) && parser.getTextLength() <= MAX_NUMBER_LENGTH) {
+            double value = parser.getDoubleValue();
+            if (value == Math.rint(value) && Math.ulp(value) <= 1) {
+                return (long) value;
+            }
+        }
+        return readInteger(name);
+    }
+
     void requireObject(String name) throws IOException {
         requireType(parser.isExpectedStartObjectToken(), name, "a JSON object");
     }

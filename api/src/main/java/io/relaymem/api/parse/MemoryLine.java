@@ -1,6 +1,5 @@
 package io.relaymem.api.parse;
 
-import io.relaymem.api.Limits;
 import io.relaymem.api.Operation;
 import java.io.IOException;
 import java.util.OptionalLong;
@@ -33,12 +32,10 @@ public record MemoryLine(byte[] namespace, Operation.Remember memory) {
             switch (name) {
                 case "namespace" -> namespace = reader.isNull() ? null : reader.readString(name);
                 case "version" -> readOptionalInteger(reader, name);
-                // A line with any past expiry time is valid, and the import skips it.
-                case "expires_at_ms" ->
-                    readOptionalInteger(reader, name)
-                            .ifPresent(timeMs -> builder.setInteger(
-                                    Field.EXPIRES_AT_MS,
-                                    Math.clamp(timeMs, Limits.MIN_EXPIRY_TIME_MS, Limits.MAX_TIME_MS)));
+                case "ttl_ms" -> readIntegerField(reader, Field.TTL_MS, builder);
+                case "created_at_ms" -> readIntegerField(reader, Field.CREATED_AT_MS, builder);
+                case "updated_at_ms" -> readIntegerField(reader, Field.UPDATED_AT_MS, builder);
+                case "expires_at_ms" -> readIntegerField(reader, Field.EXPIRES_AT_MS, builder);
                 default -> new JsonRequestParser(reader).readNamedValue(name, builder);
             }
         }
@@ -56,7 +53,11 @@ public record MemoryLine(byte[] namespace, Operation.Remember memory) {
         return new MemoryLine(RequestBuilder.checkName("namespace", namespace), memory);
     }
 
+    private static void readIntegerField(JsonReader reader, Field field, RequestBuilder builder) throws IOException {
+        readOptionalInteger(reader, field.getJsonName()).ifPresent(value -> builder.setInteger(field, value));
+    }
+
     private static OptionalLong readOptionalInteger(JsonReader reader, String name) throws IOException {
-        return reader.isNull() ? OptionalLong.empty() : OptionalLong.of(reader.readInteger(name));
+        return reader.isNull() ? OptionalLong.empty() : OptionalLong.of(reader.readWholeNumber(name));
     }
 }

@@ -86,7 +86,8 @@ public final class ExportCommand extends DataCommand {
         ExportReplacement replacement = new ExportReplacement(
                 target,
                 this::isSelected,
-                namespace -> client.count(namespace, Query.list()).count() > 0);
+                namespace -> client.count(namespace, Query.list()).count() > 0,
+                client::recallAsync);
         if (!overwrite) {
             replacement.requireEarlierExport();
         }

@@ -5,43 +5,70 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.relaymem.api.parse.RequestErrors;
+import io.relaymem.client.Query;
+import io.relaymem.client.Recall;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether an export may replace {@code file}: only if that is an earlier export of the same namespaces.
+ * Decides whether an export may replace {@code file}: only if that is an earlier export of the same cluster and namespaces.
  *
  * @param isSelected whether the new export selects a namespace
  * @param hasMemories whether a namespace has memories in the cluster
+ * @param recall runs a query in a namespace
  */
-record ExportReplacement(Path file, Predicate<String> isSelected, Predicate<String> hasMemories) {
-    private static final ObjectMapper JSON =
-            new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+record ExportReplacement(
+        Path file,
+        Predicate<String> isSelected,
+        Predicate<String> hasMemories,
+        BiFunction<String, Query, CompletableFuture<Recall>> recall) {
+    private static final ObjectMapper JSON = new ObjectMapper()
+            .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
     private static final String NOT_AN_EXPORT = "it is not an export";
 
-    /** An exported line has both fields. A line that was written for an import needs neither. */
-    private record Line(
-            @Nullable String namespace, @Nullable Long version) {}
+    /** An exported line has all fields. A line that was written for an import needs no version. */
+    record Line(
+            @Nullable String namespace,
+            @Nullable String id,
+            @Nullable Long version,
+            long createdAtMs,
+            long updatedAtMs) {}
 
     void requireEarlierExport() throws IOException {
         if (!hasContent()) {
             return;
         }
         boolean sharesNamespace = false;
+        boolean namespaceExists = false;
+        ExportOrigin origin = new ExportOrigin();
         try (JsonParser parser = JSON.createParser(file.toFile())) {
             String previousNamespace = null;
             while (parser.nextToken() != null) {
-                String namespace = readNamespace(parser);
+                Line line = readLine(parser);
+                String namespace = Objects.requireNonNull(line.namespace());
                 if (!isSelected.test(namespace)) {
                     throw createRefusal("this export omits its namespace " + RequestErrors.quoteValue(namespace));
                 }
-                if (!sharesNamespace && !namespace.equals(previousNamespace)) {
-                    sharesNamespace = hasMemories.test(namespace);
+                if (!namespace.equals(previousNamespace) && !origin.hasOriginal()) {
+                    namespaceExists = hasMemories.test(namespace);
+                    sharesNamespace |= namespaceExists;
+                }
+                if (namespaceExists) {
+                    origin.addLine(
+                            line,
+                            () -> recall.apply(
+                                    namespace,
+                                    Query.get(Objects.requireNonNull(line.id())).withAllFields()));
                 }
                 previousNamespace = namespace;
             }
@@ -50,6 +77,9 @@ record ExportReplacement(Path file, Predicate<String> isSelected, Predicate<Stri
         }
         if (!sharesNamespace) {
             throw createRefusal("the cluster has none of its namespaces");
+        }
+        if (!origin.isThisCluster()) {
+            throw createRefusal("none of its memories shows that it is from this cluster");
         }
     }
 
@@ -60,12 +90,12 @@ record ExportReplacement(Path file, Predicate<String> isSelected, Predicate<Stri
         }
     }
 
-    private String readNamespace(JsonParser parser) throws IOException {
+    private Line readLine(JsonParser parser) throws IOException {
         Line line = parser.hasToken(JsonToken.START_OBJECT) ? parser.readValueAs(Line.class) : null;
-        if (line == null || line.namespace() == null || line.version() == null) {
+        if (line == null || line.namespace() == null || line.id() == null || line.version() == null) {
             throw createRefusal(NOT_AN_EXPORT);
         }
-        return line.namespace();
+        return line;
     }
 
     private boolean hasContent() throws IOException {

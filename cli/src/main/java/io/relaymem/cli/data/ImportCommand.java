@@ -1,5 +1,6 @@
 package io.relaymem.cli.data;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.relaymem.api.parse.MemoryLine;
 import io.relaymem.client.RelaymemClient;
@@ -7,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,20 +44,37 @@ public final class ImportCommand extends DataCommand {
         if (Files.isDirectory(file)) {
             throw new IllegalArgumentException("FILE must not be a directory, got '" + file + "'");
         }
-        int dimension = client.fetchDimension();
+        JsonNode status = client.fetchStatus();
+        int dimension = status.required("dimension").intValue();
+        // Unless both clocks have passed a line's expiry time, it is written, and the cluster's time decides.
+        long nowMs =
+                Math.min(System.currentTimeMillis(), status.at("/clock/time_ms").asLong());
+        Importer importer = new Importer(client::writeAsync, overwrite, nowMs);
+        ImportCheckpoint checkpoint = null;
         boolean isStandardInput = file.toString().equals("-");
         if (!isStandardInput && Files.isRegularFile(file)) {
             progress.setTotalCount(validateFile(dimension));
+            checkpoint = new ImportCheckpoint(
+                    file,
+                    overwrite + Objects.toString(targetNamespace, ""),
+                    client.fetchClusterIds(),
+                    command.commandLine().getErr()::println);
+            importer.useCheckpoint(checkpoint);
         }
-        Importer importer = new Importer(client::writeAsync, overwrite);
         try (InputStream input = isStandardInput ? System.in : Files.newInputStream(file)) {
             MemoryLineReader reader = new MemoryLineReader(input, dimension, targetNamespace);
             for (MemoryLine line = reader.readMemory(); line != null; line = reader.readMemory()) {
                 progress.countMemory();
                 importer.addLine(line, reader.getLineNumber());
+                if (progress.isFlushDue() || (checkpoint == null && !reader.hasBufferedInput())) {
+                    importer.flushWindow();
+                }
             }
         }
         Importer.Summary summary = importer.finishImport();
+        if (checkpoint != null) {
+            checkpoint.deleteFile();
+        }
         printLine(
                 json
                         ? JsonNodeFactory.instance.pojoNode(summary)

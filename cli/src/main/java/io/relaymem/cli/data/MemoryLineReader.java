@@ -33,6 +33,11 @@ final class MemoryLineReader {
         return lineNumber;
     }
 
+    /** Returns false if the next read may wait for the writer of a pipe. */
+    boolean hasBufferedInput() {
+        return position < limit;
+    }
+
     /** Returns the next memory, or null at the end of the stream. */
     @Nullable
     MemoryLine readMemory() throws IOException {

@@ -48,6 +48,11 @@ final class TransferProgress {
         reportIfDue(command.name(), ++memoryCount);
     }
 
+    /** Returns true once in each {@link #MAX_BACKLOG_NANOS} of a limited rate, so that writes do not collect into bursts. */
+    boolean isFlushDue() {
+        return intervalNanos > 0 && memoryCount % Math.max(1, MAX_BACKLOG_NANOS / intervalNanos) == 0;
+    }
+
     void reportValidated(long validatedCount) {
         reportIfDue("validation", validatedCount);
     }

@@ -39,8 +39,8 @@ class TransferTest {
     @Test
     void importRepeatsTheWritesFromTheFirstOneOutOfOrder() {
         Iterator<Long> indexes = List.of(11L, 10L, 12L, 13L, 14L).iterator();
-        Importer importer =
-                new Importer((_, _) -> CompletableFuture.completedFuture(new WriteResult(1, indexes.next(), 1)), false);
+        Importer importer = new Importer(
+                (_, _, _) -> CompletableFuture.completedFuture(new WriteResult(1, indexes.next(), 1)), false, 0);
         addLines(importer, 3);
 
         assertThat(importer.finishImport()).isEqualTo(new Importer.Summary(3, 0, 0));
@@ -50,7 +50,9 @@ class TransferTest {
     @Test
     void importNamesTheLineOfAFailedWrite() {
         Importer importer = new Importer(
-                (_, _) -> CompletableFuture.failedFuture(new RequestException(ErrorCode.MEMORY_FULL, "full")), false);
+                (_, _, _) -> CompletableFuture.failedFuture(new RequestException(ErrorCode.MEMORY_FULL, "full")),
+                false,
+                0);
         addLines(importer, 2);
 
         assertThatThrownBy(importer::finishImport).hasMessageStartingWith("line 1: MEMORY_FULL");

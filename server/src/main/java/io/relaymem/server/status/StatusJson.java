@@ -49,6 +49,21 @@ public final class StatusJson {
                 "unavailable",
                 (report.view().unavailableNodeMask() & (1 << report.config().nodeId())) != 0);
         status.putObject("clock")
+                .put(
+                        "time_ms",
+                        System.currentTimeMillis()
+                                - report.progress().clock().offsetMs()
+                                + report.progress().clock().clusterOffsetMs())
+                .put(
+                        "time_ms",
+                        System.currentTimeMillis()
+                                - report.progress().clock().offsetMs()
+                                + report.progress().clock().clusterOffsetMs())
+                .put(
+                        "time_ms",
+                        System.currentTimeMillis()
+                                - report.progress().clock().offsetMs()
+                                + report.progress().clock().clusterOffsetMs())
                 .put("offset_ms", report.progress().clock().offsetMs())
                 .put("cluster_offset_ms", report.progress().clock().clusterOffsetMs());
         putRecovery(status.putObject("recovery"), report);
