@@ -77,6 +77,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     private final NodeReports probeReports;
     private volatile @Nullable NodeCore core;
     private volatile long fileMaxMemoryBytes;
+    private volatile boolean quarantined;
 
     /** Has the addresses of {@link #appliedGenerations}. */
     private volatile NodeConfig config;
@@ -231,6 +232,11 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     }
 
     @Override
+    public boolean isQuarantined() {
+        return quarantined;
+    }
+
+    @Override
     public void submitWrite(WriteSubmission write) {
         idleDetector.recordRequest();
         getReplica().submitWrite(write);
@@ -297,6 +303,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
             tokens.getRecovery().onDiskStatus(replica.getState().getHardState().getHighestStatus());
         }
         long waitNanos = replica.poll();
+        quarantined = replica.getState().isQuarantined();
         return idleDetector.canPostponeTimers(config.nodeId(), replica.getView(), waitNanos, MonotonicClock.getNanos())
                 ? WakeupGrid.computeDelayNanos(Instant.now(), IdleDetector.WAKEUP_INTERVAL_NANOS)
                 : waitNanos;

@@ -1,5 +1,6 @@
 package io.relaymem.server.connection;
 
+import io.relaymem.server.security.ClientIdentity;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -47,6 +48,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter impl
 
     final RequestProcessor processor;
     final ClientSession requests;
+    protected final ClientIdentity identity;
 
     /** The source of the request that is now being admitted, unless the loop parsed it. */
     @Nullable
@@ -75,8 +77,9 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter impl
         CLOSED
     }
 
-    protected ClientConnection(SocketChannel channel, RequestProcessor processor) {
+    protected ClientConnection(SocketChannel channel, RequestProcessor processor, ClientIdentity identity) {
         this.channel = channel;
+        this.identity = identity;
         this.processor = processor;
         output = new PacedOutput(channel);
         requests = new ClientSession(processor.scheduler, this, output);
@@ -118,12 +121,13 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter impl
         return state == State.OPEN && !inputPaused;
     }
 
-    /** Accepts no further request until all open replies are complete. */
-    protected final void pauseUntilAnswered() {
+    /** Accepts no further request until all open replies are complete. Returns false if there is none. */
+    protected final boolean pauseUntilAnswered() {
         if (requests.hasOpenReplies()) {
             awaitsReplies = true;
             setInputPaused(true);
         }
+        return requests.hasOpenReplies();
     }
 
     /** Counts a request that admission control does not see. A pipeline of them continues as a deferred task. */

@@ -42,7 +42,9 @@ final class EndpointAccess {
 
     /** Throws {@link RequestException} unless the request's token permits the operator endpoint at {@code path}. */
     void checkOperatorEndpoint(String path) {
-        if (!isPublic(path) && !ANY_TOKEN_PATHS.contains(path)) {
+        if (ANY_TOKEN_PATHS.contains(path)) {
+            identity.checkToken();
+        } else if (!isPublic(path)) {
             identity.checkOperator(path);
         }
     }

@@ -33,13 +33,15 @@ public final class HttpConnection extends ClientConnection {
 
     private final RequestProcessor processor;
     private final NodeConfig config;
-    private final ClientIdentity identity;
     private final EndpointAccess access;
     private final OperatorEndpoints operatorEndpoints;
     private final @Nullable FleetRouter fleet;
 
     private final HttpRequestReader reader = new HttpRequestReader();
     private String path = "";
+
+    /** Whether {@link #reader} holds a complete operator command, which waits for the earlier requests. */
+    private boolean hasWaitingCommand;
 
     private HttpConnection(
             SocketChannel channel,
@@ -48,12 +50,11 @@ public final class HttpConnection extends ClientConnection {
             OperatorEndpoints operatorEndpoints,
             @Nullable FleetRouter fleet,
             ClientIdentity identity) {
-        super(channel, processor);
+        super(channel, processor, identity);
         this.processor = processor;
         this.config = config;
         this.operatorEndpoints = operatorEndpoints;
         this.fleet = fleet;
-        this.identity = identity;
         access = new EndpointAccess(config, identity, operatorEndpoints);
     }
 
@@ -71,10 +72,15 @@ public final class HttpConnection extends ClientConnection {
     @Override
     protected void decodeRequests(ByteBuf input) {
         while (acceptsRequests()) {
-            switch (reader.readNext(input)) {
+            switch (hasWaitingCommand ? HttpRequestReader.Event.REQUEST : reader.readNext(input)) {
                 case HEAD -> beginRequest(reader.getHead());
                 case BODY_TOO_LARGE -> refuseOversizedBody(reader.getHead());
-                case REQUEST -> finishRequest(reader.getHead(), reader.takeBody());
+                case REQUEST -> {
+                    hasWaitingCommand = !DATA_PATHS.containsKey(path) && pauseUntilAnswered();
+                    if (!hasWaitingCommand) {
+                        finishRequest(reader.getHead(), reader.takeBody());
+                    }
+                }
                 case SKIPPED_REQUEST -> recordInputProgress();
                 case INCOMPLETE -> {
                     return;

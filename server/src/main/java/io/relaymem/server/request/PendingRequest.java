@@ -15,6 +15,7 @@ abstract sealed class PendingRequest implements ClientSubmission permits Pending
     final ClientSession session;
     final RequestKind kind;
     final ReplyFormat format;
+    final AccessCheck accessCheck;
     final boolean ordered;
     final ReplyQueue.Slot slot;
     final long namespaceHash;
@@ -44,6 +45,7 @@ abstract sealed class PendingRequest implements ClientSubmission permits Pending
         session = context.session();
         kind = context.kind();
         format = context.format();
+        accessCheck = context.accessCheck();
         ordered = format.isOrdered();
         slot = session.replies.reserveSlot(ordered);
         namespaceHash = BarrierKeys.computeNamespaceHash(request);

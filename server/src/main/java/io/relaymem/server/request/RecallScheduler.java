@@ -1,5 +1,6 @@
 package io.relaymem.server.request;
 
+import io.relaymem.consensus.request.Refusal;
 import io.relaymem.api.RequestException;
 import io.relaymem.engine.MemoryEngine;
 import java.util.ArrayDeque;
@@ -93,7 +94,11 @@ final class RecallScheduler {
             recall.session.suspendRecall(recall);
             return false;
         }
-        return true;
+        if (scheduler.replica.isQuarantined()) {
+            scheduler.failRequest(recall, Refusals.getError(Refusal.RECOVERING));
+            return false;
+        }
+        return scheduler.authorizeRequest(recall);
     }
 
     private void executeOnLoop(PendingRecall recall, long nowNanos) {

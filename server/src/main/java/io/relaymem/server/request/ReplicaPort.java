@@ -16,6 +16,9 @@ public interface ReplicaPort {
     /** Any thread may call it. */
     MemoryEngine getEngine();
 
+    /** Returns whether a majority has contradicted the engine's state. Any thread may call it. */
+    boolean isQuarantined();
+
     /** Like {@link #submitRead}, it must be called on the replica's thread. */
     void submitWrite(WriteSubmission write);
 

@@ -86,7 +86,9 @@ public final class RequestScheduler {
         admission.addRequest(pending);
         largeWrites.recordRequest(pending);
         if (!pending.ordered || pending.session.order.addRequest(pending)) {
-            startRequest(pending);
+            // A task of this iteration may have unblocked an earlier request, which must reach the replica first.
+            unblockedRequests.add(pending);
+            startUnblockedRequests();
         }
     }
 
@@ -158,6 +160,17 @@ public final class RequestScheduler {
         finishRequest(request, /* served= */ !error.getCode().isRetryable());
     }
 
+    /** Returns whether the token of {@code request} still permits it, and otherwise fails it. */
+    boolean authorizeRequest(PendingRequest request) {
+        try {
+            request.accessCheck.checkAccess(request.getRequest().namespace(), request.kind.isWrite());
+            return true;
+        } catch (RequestException e) {
+            failRequest(request, e);
+            return false;
+        }
+    }
+
     /** Returns the buffer for one reply. All connections of the loop share it, so it discards what a failed reply has left. */
     ReplyBuffer beginReply() {
         replyBuffer.clear();
@@ -223,7 +236,7 @@ public final class RequestScheduler {
             } else if (request.isTooLateForReplica(nowNanos)) {
                 // Through the replica, each request of a dependent chain would take another iteration.
                 failRequest(request, Refusals.OVERLOADED);
-            } else {
+            } else if (authorizeRequest(request)) {
                 startRequest(request);
             }
         }

@@ -47,7 +47,7 @@ public final class RespConnection extends ClientConnection {
             StatusSource statusSource,
             @Nullable FleetRouter fleet,
             ClientIdentity identity) {
-        super(channel, processor);
+        super(channel, processor, identity);
         session = new RespSession(identity);
         this.processor = processor;
         this.statusSource = statusSource;

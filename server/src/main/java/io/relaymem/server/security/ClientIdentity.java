@@ -1,5 +1,6 @@
 package io.relaymem.server.security;
 
+import io.relaymem.server.request.AccessCheck;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.relaymem.api.ErrorCode;
@@ -40,23 +41,34 @@ public final class ClientIdentity {
     /** Requires any valid token. */
     public void checkToken() {
         if (tokens != null) {
-            requirePermissions(tokens);
+            requirePermissions(tokens, tokenHash);
         }
     }
 
     /** Requires an operator token. {@code action} is the subject of the error message. */
     public void checkOperator(String action) {
-        if (tokens != null && !requirePermissions(tokens).operator()) {
+        if (tokens != null && !requirePermissions(tokens, tokenHash).operator()) {
             throw new RequestException(ErrorCode.FORBIDDEN, action + " requires an operator token");
         }
     }
 
     /** Requires access to {@code namespace}, which implies access to every namespace that starts with it. */
     public void checkAccess(byte[] namespace, boolean write) {
-        if (tokens == null) {
-            return;
+        if (tokens != null) {
+            checkPermissions(requirePermissions(tokens, tokenHash), namespace, write);
         }
-        Permissions permissions = requirePermissions(tokens);
+    }
+
+    /** Returns {@link #checkAccess} for the present token, which a later request of the connection may replace. */
+    public AccessCheck captureAccessCheck() {
+        TokenStore store = tokens;
+        String capturedHash = tokenHash;
+        return store == null
+                ? AccessCheck.UNRESTRICTED
+                : (namespace, write) -> checkPermissions(requirePermissions(store, capturedHash), namespace, write);
+    }
+
+    private static void checkPermissions(Permissions permissions, byte[] namespace, boolean write) {
         if (!permissions.allowsAccess(namespace, write)) {
             throw new RequestException(
                     ErrorCode.FORBIDDEN,
@@ -75,11 +87,11 @@ public final class ClientIdentity {
         if (tokens == null) {
             return _ -> true;
         }
-        Permissions permissions = requirePermissions(tokens);
+        Permissions permissions = requirePermissions(tokens, tokenHash);
         return namespace -> permissions.allowsAccess(namespace, /* write= */ false);
     }
 
-    private Permissions requirePermissions(TokenStore store) {
+    private static Permissions requirePermissions(TokenStore store, @Nullable String tokenHash) {
         if (tokenHash == null) {
             throw new RequestException(
                     ErrorCode.UNAUTHENTICATED,

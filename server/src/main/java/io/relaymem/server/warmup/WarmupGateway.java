@@ -54,6 +54,11 @@ final class WarmupGateway implements RequestGateway {
     }
 
     @Override
+    public boolean isQuarantined() {
+        return false;
+    }
+
+    @Override
     public void submitWrite(WriteSubmission write) {
         ByteBuffer command = ByteBuffer.wrap(write.getCommand());
 

@@ -1,5 +1,13 @@
 package io.relaymem.server.request;
 
+import io.relaymem.server.security.TokenFile;
+import io.relaymem.server.security.TokenEntry;
+import io.relaymem.server.security.Revocations;
+import io.relaymem.server.connection.ClientConnection;
+import io.relaymem.server.config.SecurityConfig;
+import io.relaymem.api.WriteRequest;
+import io.relaymem.api.parse.RequestKind;
+import java.util.stream.Stream;
 import static io.relaymem.server.testing.Conditions.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -51,6 +59,9 @@ class RequestOrderTest {
     private volatile long timeSliceNanos = 1_000_000;
     private volatile MemoryEngine servingEngine = engine;
     private volatile Channel lastChannel;
+    private volatile boolean quarantined;
+    private volatile ClientSecurity security = ClientSecurity.UNRESTRICTED;
+    private RequestProcessor processor;
     private int port;
     private int httpPort;
     private SocketClient client;
@@ -66,11 +77,12 @@ class RequestOrderTest {
                     case "getLoop" -> loop;
                     case "getEngine" -> servingEngine;
                     case "isLoaded" -> true;
+                    case "isQuarantined" -> quarantined;
                     case "getProbeReports" -> null;
-                    case "submitWrite", "submitRead" -> submissions.add(arguments[0]);
+                    case "submitWrite", "submitRead", "requestMigration" -> submissions.add(arguments[0]);
                     default -> throw new UnsupportedOperationException(method.getName());
                 });
-        RequestProcessor processor = new RequestProcessor(
+        processor = new RequestProcessor(
                 loop,
                 (ReplicaGateway) replica,
                 new ClientBudget(config.settings()),
@@ -85,7 +97,7 @@ class RequestOrderTest {
         Sockets.bindListener("RESP", Sockets.resolveAddress("127.0.0.1", port), List.of(loop), channel -> {
             lastChannel = channel;
             RespConnection.initializeChannel(
-                    channel, processor, (StatusSource) replica, /* fleet= */ null, new ClientSecurity(config));
+                    channel, processor, (StatusSource) replica, /* fleet= */ null, security);
         });
         httpPort = config.getNode(1).httpPort();
         OperatorEndpoints endpoints = new OperatorEndpoints(
@@ -95,7 +107,7 @@ class RequestOrderTest {
                 Sockets.resolveAddress("127.0.0.1", httpPort),
                 List.of(loop),
                 channel -> HttpConnection.initializeChannel(
-                        channel, processor, config, endpoints, /* fleet= */ null, new ClientSecurity(config)));
+                        channel, processor, config, endpoints, /* fleet= */ null, security));
         client = new SocketClient(port);
     }
 
@@ -103,6 +115,7 @@ class RequestOrderTest {
     void stopListener() throws IOException {
         client.close();
         loop.stop();
+        security.close();
         engine.close();
         assertThat(fatalErrors).isEmpty();
         assertThat(submissions).as("unexpected submissions").isEmpty();
@@ -391,6 +404,88 @@ class RequestOrderTest {
             assertThat(otherClient.isAtEndOfStream()).isTrue();
         }
         assertThat(client.callInline("PING")).isEqualTo("+PONG");
+    }
+
+    @Test
+    void submitsAnUnblockedWriteBeforeALargeWriteOfTheSameIteration() throws Exception {
+        client.sendLines("MEM.GET a m", "MEM.FORGET a m REQID 1", "MEM.GET b m");
+        ReadSubmission read = takeRead();
+        takeRead();
+        ClientConnection connection = lastChannel.pipeline().get(ClientConnection.class);
+        WriteRequest largeWrite = new WriteRequest(new byte[] {'a'}, new byte[] {'2'}, List.of());
+
+        // The end of a recall and the end of a background parse are tasks, between which no iteration need run.
+        loop.execute(() -> {
+            read.refuse(Refusal.REPLICA_BEHIND);
+            processor.flushCompletions();
+            processor.acceptRequest(connection, RequestKind.BATCH, largeWrite, ((PendingRecall) read).format, 1);
+        });
+
+        assertThat(List.of(takeWrite(), takeWrite()))
+                .map(write -> (char) ((PendingWrite) write).request.requestId()[0])
+                .containsExactly('1', '2');
+    }
+
+    @Test
+    void checksTheTokenOfEachRequestWhenItRuns(@TempDir Path directory) throws Exception {
+        requireTokens(directory, "revoked", "valid");
+        client.sendLines("AUTH revoked", "MEM.GET a m", "MEM.FORGET a m REQID 1", "AUTH valid", "MEM.GET b m");
+        List<ReadSubmission> reads = List.of(takeRead(), takeRead());
+
+        revokeToken("revoked");
+        loop.execute(() -> reads.forEach(ReadSubmission::allow));
+
+        assertThat(client.readValue()).isEqualTo("+OK");
+        assertThat(client.readValue()).asString().startsWith("-ERR UNAUTHENTICATED");
+        assertThat(client.readValue()).asString().startsWith("-ERR UNAUTHENTICATED");
+        assertThat(client.readValues(2)).containsExactly("+OK", List.of(0L, "$-1", List.of()));
+    }
+
+    @Test
+    void refusesAnAllowedRecallOnceTheNodeIsQuarantined() throws Exception {
+        client.sendLines("MEM.GET a m");
+        ReadSubmission read = takeRead();
+
+        loop.execute(() -> {
+            read.allow();
+            quarantined = true;
+        });
+
+        assertThat(client.readValue()).asString().contains("RECOVERING");
+    }
+
+    @Test
+    void startsAnOperatorCommandAfterTheEarlierWrites() throws Exception {
+        String write = SocketClient.formatPost("/v1/forget-all", "{'namespace':'a','request_id':'1'}");
+        try (SocketClient http = new SocketClient(httpPort)) {
+            http.sendText(write + write + SocketClient.formatPost("/v1/migration/abort", ""));
+            http.shutDownOutput();
+            applyWrite(takeWrite(), 1);
+            Object secondSubmission = takeNext(submissions);
+
+            assertThat(secondSubmission).isInstanceOf(WriteSubmission.class);
+            assertThat(submissions).isEmpty();
+            applyWrite((WriteSubmission) secondSubmission, 2);
+            assertThat(takeNext(submissions)).hasToString("ABORT");
+        }
+    }
+
+    /** Makes new connections require one of the operator tokens {@code tokens}, and reconnects {@link #client}. */
+    private void requireTokens(Path directory, String... tokens) throws IOException {
+        Path tokensFile = directory.resolve("tokens.json");
+        TokenFile.writeTokens(
+                tokensFile,
+                Stream.of(tokens)
+                        .map(token -> new TokenEntry(token, TokenEntry.hashToken(token), true, List.of(), List.of()))
+                        .toList());
+        security = new ClientSecurity(
+                TestConfigs.createConfigs(directory, 1, 10, new SecurityConfig(tokensFile, null, List.of())).getFirst());
+        client.close();
+        client = new SocketClient(port);
+    }
+
+    private void revokeToken(String token) {
+        security.getTokens().addRevocations(Revocations.ofHashes(List.of(TokenEntry.hashToken(token)))).join();
     }
 
     private Object listNamespaces() throws Exception {

@@ -1,5 +1,6 @@
 package io.relaymem.simulator.request;
 
+import io.relaymem.server.request.AccessCheck;
 import io.netty.buffer.ByteBuf;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RecallRequest;
@@ -138,7 +139,7 @@ public final class SimulatedConnection implements ClientSession.Transport, Reply
         CallFormat format = new CallFormat(this, call);
         RequestException refusal = scheduler.findRefusal(session, call.getKind(), call.request.namespace());
         RequestContext context =
-                new RequestContext(session, call.getKind(), format, WIRE_BYTES, scheduler.getNowNanos());
+                new RequestContext(session, call.getKind(), format, WIRE_BYTES, scheduler.getNowNanos(), AccessCheck.UNRESTRICTED);
         if (refusal != null) {
             session.completeWithError(session.reserveReply(format), format, refusal);
         } else if (call.gate != null) {

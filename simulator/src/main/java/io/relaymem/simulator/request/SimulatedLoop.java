@@ -73,6 +73,11 @@ final class SimulatedLoop implements ReplicaPort {
     }
 
     @Override
+    public boolean isQuarantined() {
+        return node.getReplica().getState().isQuarantined();
+    }
+
+    @Override
     public void submitWrite(WriteSubmission write) {
         WriteRequest request = (WriteRequest) ((ClientSubmission) write).getRequest();
         relayOutcome(
