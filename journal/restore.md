@@ -56,9 +56,8 @@ its own code, since a program recovers by dropping its index. Released clients r
 The peer handshake would have been free of cost for each message, but it happens before the data is loaded, an empty disk
 learns its origin later, and the simulator does not run it. So the envelope has it: 1 byte, or 17 in a restored cluster.
 
-An empty disk must accept any origin, and a formatted one none but its own. They are told apart by the status at start. One gap
-remains: an empty disk that is declared current and restarted before it has received anything looks formatted, and a restored
-cluster refuses it by name until it is emptied again.
+An empty disk must accept any origin, and a formatted one none but its own. They are told apart by the status at start and
+the [disk generation](declared-empty-disk.md).
 
 Discarding messages was not enough: a `min_index` recall needs no peer, so the refused node would still have served its own
 file. It now answers nothing until it has applied an entry.

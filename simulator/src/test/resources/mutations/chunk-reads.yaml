@@ -23,8 +23,8 @@
       to: "true"
 
 - name: failed_download_restarts_at_once
-  rule: A node that could not store a snapshot pauses for longer than its source waits for it
-  test: scenario.SlowDownloadTest#followerWithAFullDiskDoesNotPreventABackupOfTheSource
+  rule: A node that could not store a snapshot pauses before its next download
+  test: scenario.SlowDownloadTest#followerWithAFullDiskPausesBetweenDownloads
   edits:
     - in: consensus.snapshot.Snapshots
       from: "if (state.hasDiskFault())"
@@ -43,5 +43,5 @@
   test: scenario.SlowDownloadTest#slowLinkCarriesEachChunkOnce(int)
   edits:
     - in: consensus.snapshot.Snapshots
-      from: "download.onOffer(nodeId, snapshot);"
+      from: "download.onOffer(nodeId);"
       to: ""

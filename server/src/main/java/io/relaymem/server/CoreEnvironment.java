@@ -1,5 +1,8 @@
 package io.relaymem.server;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Executors;
 import io.relaymem.consensus.config.LogLimits;
 import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.config.SnapshotLimits;
@@ -45,7 +48,8 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
     private final WorkerPool snapshotThread;
     private final WorkerPool allocationThread;
     private final List<WorkerPool> applyThreads;
-    private volatile String loadProgress = "opening the data directory";
+    private final ScheduledExecutorService witnessTimer = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("witness").daemon().factory());
+ private volatile String loadProgress = "opening the data directory";
 
     CoreEnvironment(int applyThreadCount, EventCounters events, Consumer<Throwable> fatalErrorHandler) {
         this.events = events;
@@ -81,7 +85,8 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
                 "The disk is {}: {}",
                 core.getDiagnosis().detectedStatus(),
                 core.getDiagnosis().detail());
-        return core;
+        var _ = witnessTimer.scheduleWithFixedDelay(core::restoreWitness, 1, 1, TimeUnit.SECONDS);
+ return core;
     }
 
     String getLoadProgress() {
@@ -90,6 +95,7 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
 
     /** Returns whether all threads stopped in time. */
     boolean stop() {
+ witnessTimer.shutdown();
         return applyThreads.stream().allMatch(WorkerPool::stop)
                 && walThread.stop()
                 && snapshotThread.stop()

@@ -228,6 +228,9 @@ public final class NodeStorage implements AutoCloseable {
     }
 
     private void onHardStateDurable(HardState hardState) {
+        if (hardState.diskGenerations().includesOverride()) {
+            retainQuarantine();
+        }
         if (deleteQuarantineWhenCurrent && hardState.getLowestStatus() == DiskStatus.CURRENT) {
             deleteQuarantineWhenCurrent = false;
             context.submitHousekeepingTask(() -> {

@@ -12,6 +12,9 @@ public final class DiskGenerations {
     /** No node has rejoined. The encoding is one byte. */
     public static final DiskGenerations INITIAL = new DiskGenerations(new long[ReplicaConfig.MAX_NODE_COUNT + 1]);
 
+    /** What an operator's override adds to a generation, so that the upper 16 bits count a node's overrides. */
+    public static final long OVERRIDE_INCREMENT = 1L << 48;
+
     private final long[] byNodeId;
 
     private DiskGenerations(long[] byNodeId) {
@@ -25,6 +28,11 @@ public final class DiskGenerations {
 
     public long getGeneration(int nodeId) {
         return byNodeId[nodeId];
+    }
+
+    /** Returns whether an operator has ever declared a disk of this cluster current. */
+    public boolean includesOverride() {
+        return Arrays.stream(byNodeId).anyMatch(generation -> generation >= OVERRIDE_INCREMENT);
     }
 
     /** Returns the key of the rejoin entry of one process under its present generation. */

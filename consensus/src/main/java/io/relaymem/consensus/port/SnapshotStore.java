@@ -1,11 +1,12 @@
 package io.relaymem.consensus.port;
 
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the node's latest snapshot. No method blocks, and each callback runs later, on the replica's thread. Apart from
- * {@link #readChunk} and the chunks of one download, the replica has at most one call in progress.
+ * {@link #readChunk}, {@link #retainSnapshots} and the chunks of one download, the replica has at most one call in progress.
  */
 public interface SnapshotStore {
     /**
@@ -16,7 +17,10 @@ public interface SnapshotStore {
      */
     void createSnapshot(SnapshotMetadata metadata, boolean full, Consumer<@Nullable SnapshotDescriptor> callback);
 
-    /** Reads {@code maxBytes} bytes of the stream, fewer at its end. Yields null unless it is the latest snapshot. */
+    /** Keeps the snapshots {@code snapshotIds} readable when later ones replace them, and deletes other replaced ones. */
+    void retainSnapshots(Set<Long> snapshotIds);
+
+    /** Reads {@code maxBytes} bytes of the stream, fewer at its end. Yields null unless the snapshot is the latest or retained. */
     void readChunk(long snapshotId, long offset, int maxBytes, Consumer<byte @Nullable []> callback);
 
     /**

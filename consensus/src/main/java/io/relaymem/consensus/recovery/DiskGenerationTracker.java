@@ -70,6 +70,13 @@ public final class DiskGenerationTracker {
         }
     }
 
+    /** Takes a generation that tells all peers of an operator's override. */
+    void takeOverrideGeneration() {
+        takenGeneration = DiskGenerations.createSuccessor(
+                getRecordedGeneration(context.getNodeId()) + DiskGenerations.OVERRIDE_INCREMENT, context.incarnation());
+        recordOwnGeneration(takenGeneration);
+    }
+
     /** Returns whether this process took the latest known generation of its node id, and has it on disk. */
     boolean holdsGeneration() {
         return takenGeneration == announcedGeneration && takenGeneration == getRecordedGeneration(context.getNodeId());

@@ -21,6 +21,9 @@ final class ChunkDownload {
         void onDownloadFailed(String reason);
     }
 
+    /** The longest silence, in contact timeouts, after which either side continues a download. */
+    static final int MAX_SILENCE_CONTACT_COUNT = 32;
+
     private final ReplicaState state;
     private final ReplicaContext context;
     private final SnapshotDescriptor snapshot;
@@ -41,7 +44,15 @@ final class ChunkDownload {
     /** The requests below this offset preceded the unanswered loss probe. */
     private long probedBytes;
 
-    private long sourceContactNanos;
+    private final long startNanos;
+
+    /** The time from the start to the last stored chunk, which a new download would have to spend again. */
+    private long progressDurationNanos;
+
+    /** The time since the last contact with the source, without this node's own pauses. */
+    private long silenceNanos;
+
+    private long lastTimersNanos;
     private long requestNanos;
     private boolean failed;
 
@@ -53,6 +64,8 @@ final class ChunkDownload {
         this.listener = listener;
         this.chunkBytes = context.getLimits().batchBytes();
         this.probeOffset = snapshot.byteCount();
+ this.startNanos = context.getNowNanos();
+ this.lastTimersNanos = startNanos;
     }
 
     long getReceivedBytes() {
@@ -70,8 +83,9 @@ final class ChunkDownload {
 
     /** Requests the chunks that fit the window. */
     void requestChunks() {
-        sourceContactNanos = context.getNowNanos();
-        requestNanos = sourceContactNanos;
+        silenceNanos = 0;
+ requestNanos = context.getNowNanos();
+ progressDurationNanos = requestNanos - startNanos;
         long windowEnd = Math.min(
                 snapshot.byteCount(), storedBytes + 2 * context.getLimits().inFlightBytes());
         for (; requestedBytes < windowEnd; requestedBytes += chunkBytes) {
@@ -80,10 +94,13 @@ final class ChunkDownload {
     }
 
     void runTimers(long nowNanos) {
+ silenceNanos += Math.min(nowNanos - lastTimersNanos, context.getTimeouts().electionNanos());
+ lastTimersNanos = nowNanos;
         if (!isAwaitingSource()) {
             return;
         }
-        if (nowNanos - sourceContactNanos > 2 * context.getTimeouts().getContactNanos()) {
+        long contactNanos = context.getTimeouts().getContactNanos();
+ if (silenceNanos > Math.clamp(progressDurationNanos, 2 * contactNanos, MAX_SILENCE_CONTACT_COUNT * contactNanos)) {
             failDownload("the source is silent");
         } else if (nowNanos - requestNanos > 2 * context.getTimeouts().heartbeatNanos()) {
             if (probedBytes <= receivedBytes) {
@@ -94,10 +111,10 @@ final class ChunkDownload {
         }
     }
 
-    /** A source that repeats its offer is not silent, however long one chunk takes. */
-    void onOffer(int nodeId, SnapshotDescriptor offered) {
-        if (nodeId == sourceId && offered.id() == snapshot.id()) {
-            sourceContactNanos = context.getNowNanos();
+    /** A source that offers this snapshot or a later one is not silent, however long one chunk takes. */
+    void onOffer(int nodeId) {
+        if (nodeId == sourceId) {
+            silenceNanos = 0;
         }
     }
 

@@ -1,5 +1,8 @@
 package io.relaymem.consensus.snapshot;
 
+import io.relaymem.consensus.log.Position;
+import java.util.HashMap;
+import java.util.Map;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.port.SnapshotStore;
@@ -14,7 +17,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the latest snapshot for peers and backups, and knows whether one of them still needs it. */
+/** Reads snapshots for peers and backups, and retains each while one of them still needs it. */
 final class ChunkServer {
     /** A backup's client may pause for this many contact timeouts, for example while its own disk is busy. */
     private static final int BACKUP_CONTACT_COUNT = 16;
@@ -22,6 +25,11 @@ final class ChunkServer {
     private static final int BATCHES_PER_BACKUP_CHUNK = 4;
 
     private record PendingRead(int nodeId, Message.ChunkRequest request) {}
+
+    /** A peer's download, with the highest offset of a chunk that it has requested and the time of its last request. */
+    private record Transfer(SnapshotDescriptor snapshot, long highestOffset, long requestNanos) {}
+
+    private final Map<Integer, Transfer> transfersByNodeId = new HashMap<>();
 
     private final Set<PendingRead> pendingReads = new HashSet<>();
 
@@ -33,7 +41,9 @@ final class ChunkServer {
     private final ReplicaContext context;
     private final SnapshotReads reads;
     private final SnapshotStore store;
-    private int runningReadCount;
+    private Set<Long> retainedIds = Set.of();
+ private @Nullable SnapshotDescriptor backup;
+ private int runningReadCount;
     private long transferEndNanos;
     private long backupEndNanos;
 
@@ -48,16 +58,70 @@ final class ChunkServer {
         this.backupEndNanos = transferEndNanos;
     }
 
-    /** Returns whether a reader is assumed to be active, so that the latest snapshot should not be replaced. */
+    /** Returns whether a reader makes progress, so that a snapshot should wait unless it is urgent. */
     boolean hasReader(long nowNanos) {
         return nowNanos - transferEndNanos < 0 || nowNanos - backupEndNanos < 0;
     }
 
-    void onChunkRequest(int nodeId, Message.ChunkRequest request) {
+    /** Returns the position from which a peer that has {@code applied} will need the log, once its download has ended. */
+    Position getPositionAfterTransfer(int nodeId, Position applied) {
+        Transfer transfer = transfersByNodeId.get(nodeId);
+        Position position = transfer == null ? applied : transfer.snapshot().metadata().position();
+        return applied.isAtLeast(position) ? applied : position;
+    }
+
+    /** Releases the snapshots whose readers have finished or timed out. */
+    void expireReaders(long nowNanos) {
+        long timeoutNanos = ChunkDownload.MAX_SILENCE_CONTACT_COUNT * context.getTimeouts().getContactNanos();
+        transfersByNodeId.values().removeIf(transfer -> nowNanos - transfer.requestNanos() > timeoutNanos);
+        if (nowNanos - backupEndNanos >= 0) {
+            backup = null;
+        }
+        updateRetainedSnapshots();
+    }
+
+    /** Stops retaining the snapshots of the peers' downloads, which then start again unless they read the latest. */
+    void releaseTransfers() {
+        transfersByNodeId.clear();
+        updateRetainedSnapshots();
+    }
+
+    private void updateRetainedSnapshots() {
+        Set<Long> snapshotIds = new HashSet<>();
+        transfersByNodeId.values().forEach(transfer -> snapshotIds.add(transfer.snapshot().id()));
+        if (backup != null) {
+            snapshotIds.add(backup.id());
+        }
+        if (!snapshotIds.equals(retainedIds)) {
+            retainedIds = snapshotIds;
+            store.retainSnapshots(snapshotIds);
+        }
+    }
+
+    /** Only a request for a further chunk is progress: a download that receives nothing repeats requests and loss probes. */
+    private void recordRequest(int nodeId, Message.ChunkRequest request, @Nullable SnapshotDescriptor latest) {
+        long nowNanos = context.getNowNanos();
+        Transfer transfer = transfersByNodeId.get(nodeId);
+        if (transfer == null || transfer.snapshot().id() != request.snapshotId()) {
+            if (latest == null || latest.id() != request.snapshotId()) {
+                return;
+            }
+            transfer = new Transfer(latest, -1, nowNanos);
+        }
+        long highestOffset = transfer.highestOffset();
+        if (request.offset() > highestOffset && request.offset() < transfer.snapshot().byteCount()) {
+            highestOffset = request.offset();
+            transferEndNanos = nowNanos + context.getTimeouts().getContactNanos();
+        }
+        transfersByNodeId.put(nodeId, new Transfer(transfer.snapshot(), highestOffset, nowNanos));
+        updateRetainedSnapshots();
+    }
+
+    void onChunkRequest(int nodeId, Message.ChunkRequest request, @Nullable SnapshotDescriptor latest) {
         if (reads.isStalled() || state.isQuarantined()) {
             return;
         }
-        transferEndNanos = context.getNowNanos() + context.getTimeouts().getContactNanos();
+        recordRequest(nodeId, request, latest);
         PendingRead read = new PendingRead(nodeId, request);
         // A second read for a retransmitted request would lengthen the queue, and so cause the next timeout.
         if (!pendingReads.add(read)) {
@@ -89,16 +153,24 @@ final class ChunkServer {
                 });
     }
 
-    void extendBackupLease() {
+    void extendBackupLease(@Nullable SnapshotDescriptor snapshot) {
+ backup = snapshot;
+ updateRetainedSnapshots();
         backupEndNanos = context.getNowNanos()
                 + BACKUP_CONTACT_COUNT * context.getTimeouts().getContactNanos();
+    }
+
+    /** Returns the snapshot of the running backup, if any. */
+    @Nullable
+    SnapshotDescriptor getBackup() {
+        return backup;
     }
 
     void readBackup(SnapshotDescriptor snapshot, long offset, Consumer<byte @Nullable []> callback) {
         int maxBytes = BATCHES_PER_BACKUP_CHUNK * context.getLimits().batchBytes();
         if (offset < snapshot.byteCount() - maxBytes) {
-            extendBackupLease();
-        } else {
+            extendBackupLease(snapshot);
+ } else {
             backupEndNanos = context.getNowNanos();
         }
         store.readChunk(snapshot.id(), offset, maxBytes, callback);

@@ -29,7 +29,8 @@ final class FileCompaction {
     private final ReplicaState state;
     private final ReplicaContext context;
     private final CompactionStore store;
-    private final Turns turns;
+    private final ChunkServer server;
+ private final Turns turns;
     private final List<Consumer<@Nullable String>> waitingRequests = new ArrayList<>();
     private List<Consumer<@Nullable String>> runningRequests = List.of();
     private Step step = Step.IDLE;
@@ -47,7 +48,8 @@ final class FileCompaction {
     /** The log's end before the last switch of segments, while no deletion has followed that switch. */
     private @Nullable Position switchedEnd;
 
-    FileCompaction(ReplicaState state) {
+    FileCompaction(ReplicaState state, ChunkServer server) {
+ this.server = server;
         this.state = state;
         this.context = state.getContext();
         this.store = context.ports().compaction();
@@ -74,15 +76,15 @@ final class FileCompaction {
 
     /** Returns whether a full snapshot of the applied state would let the compaction continue. */
     boolean needsSnapshot() {
-        return step == Step.AWAITING_SNAPSHOT && hasAppliedOldSegments();
+        return step == Step.AWAITING_SNAPSHOT && hasAppliedOldSegments() && !server.hasReader(context.getNowNanos());
     }
 
     void runTimers(long nowNanos) {
         if (step == Step.IDLE) {
             startIfDue(nowNanos);
         } else if (step == Step.AWAITING_SNAPSHOT
-                && !runningRequests.isEmpty()
-                && !hasAppliedOldSegments()
+                && !(runningRequests.isEmpty() && waitingRequests.isEmpty())
+ && !hasAppliedOldSegments()
                 && nowNanos - switchNanos > context.getTimeouts().migrationNanos()) {
             endCompaction("the node has not applied its log through " + requiredPosition);
         }

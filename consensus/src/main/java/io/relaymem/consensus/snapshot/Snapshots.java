@@ -67,10 +67,10 @@ public final class Snapshots implements StorageCommands {
         this.applied = state.getApplied();
         this.store = context.ports().snapshots();
         this.trigger = new SnapshotTrigger(state);
-        this.logBudget = new LogBudget(state, peers);
         this.compactor = new LogCompactor(state);
-        this.compaction = new FileCompaction(state);
         this.server = new ChunkServer(state, () -> activity != Activity.IDLE);
+        this.logBudget = new LogBudget(state, peers, server);
+ this.compaction = new FileCompaction(state, server);
         this.latest = latest;
         this.installListener = installListener;
         this.idleActions = idleActions;
@@ -97,7 +97,8 @@ public final class Snapshots implements StorageCommands {
 
     public void runTimers(long nowNanos) {
         probeDiskIfDue(nowNanos);
-        compaction.runTimers(nowNanos);
+        server.expireReaders(nowNanos);
+ compaction.runTimers(nowNanos);
         if (download != null) {
             download.runTimers(nowNanos);
         } else if (activity == Activity.IDLE && isSnapshotDue(nowNanos)) {
@@ -110,15 +111,14 @@ public final class Snapshots implements StorageCommands {
     /** Starts to download {@code snapshot}. The caller has checked the sender's epoch or round. */
     public void onOffer(int nodeId, SnapshotDescriptor snapshot) {
         if (download != null) {
-            download.onOffer(nodeId, snapshot);
+            download.onOffer(nodeId);
         }
         if (activity != Activity.IDLE
                 || applied.getPosition().isAtLeast(snapshot.metadata().position())) {
             return;
         }
         if (state.hasDiskFault()) {
-            // The source postpones its snapshots, backups and compactions for as long as failing downloads follow each
-            // other.
+            // Downloads that fail at once would otherwise follow each other at the speed of the link.
             return;
         }
         if (state.hasApplyBacklog()) {
@@ -136,7 +136,7 @@ public final class Snapshots implements StorageCommands {
     }
 
     public void onChunkRequest(int nodeId, Message.ChunkRequest request) {
-        server.onChunkRequest(nodeId, request);
+        server.onChunkRequest(nodeId, request, latest);
     }
 
     public void onChunkReply(Message.ChunkReply reply) {
@@ -163,8 +163,9 @@ public final class Snapshots implements StorageCommands {
 
     @Override
     public void readBackup(long snapshotId, long offset, Consumer<byte @Nullable []> callback) {
-        if (latest != null && latest.id() == snapshotId && !state.isQuarantined()) {
-            server.readBackup(latest, offset, callback);
+        SnapshotDescriptor snapshot = server.getBackup() == null ? latest : server.getBackup();
+ if (snapshot != null && snapshot.id() == snapshotId && !state.isQuarantined()) {
+ server.readBackup(snapshot, offset, callback);
         } else {
             callback.accept(null);
         }
@@ -240,7 +241,7 @@ public final class Snapshots implements StorageCommands {
                 onSnapshotCreated(snapshot, isForCompaction);
             }
             if (backup != null) {
-                server.extendBackupLease();
+                server.extendBackupLease(snapshot);
                 backup.accept(createOutcome(snapshot == null ? WRITE_FAILURE : null));
             }
         });
@@ -248,6 +249,10 @@ public final class Snapshots implements StorageCommands {
     }
 
     private void onSnapshotCreated(SnapshotDescriptor snapshot, boolean isForCompaction) {
+        if (isForCompaction || trigger.isUrgent(latest)) {
+            // A compaction erases the earlier snapshots. After an urgent one, the log that continues them is dropped.
+            server.releaseTransfers();
+        }
         latest = snapshot;
         boolean isWalReleasable = compactor.releaseWal(snapshot.metadata());
         context.reportEvent(ReplicaListener.Event.SNAPSHOT_CREATED, describe(snapshot));

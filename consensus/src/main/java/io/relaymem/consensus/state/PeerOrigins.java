@@ -1,5 +1,6 @@
 package io.relaymem.consensus.state;
 
+import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.log.EntryLog;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.numbering.HistoryOrigin;
@@ -25,11 +26,12 @@ public final class PeerOrigins {
 
     private boolean hasRestoredPeer;
 
-    PeerOrigins(ReplicaContext context, AppliedState applied, EntryLog legacyLog, DiskStatus legacyStatus) {
+    PeerOrigins(ReplicaContext context, AppliedState applied, EntryLog legacyLog, HardState hardState) {
         this.context = context;
         this.applied = applied;
         this.legacyLog = legacyLog;
-        this.startedStale = legacyStatus == DiskStatus.STALE;
+        // A declaration stores a disk generation, which a newly formatted disk lacks, so this outlasts a restart.
+        this.startedStale = hardState.legacyStatus() == DiskStatus.STALE || hardState.diskGenerations().getGeneration(context.getNodeId()) != 0;
     }
 
     /** Returns the origin that this node's messages carry. A lost disk gets it with its first entry or snapshot. */

@@ -58,7 +58,7 @@ public final class ReplicaState {
         this.hardState = hardState;
         this.legacy = legacy;
         this.raft = raft;
-        this.origins = new PeerOrigins(context, applied, legacy.getLog(), hardState.legacyStatus());
+        this.origins = new PeerOrigins(context, applied, legacy.getLog(), hardState);
         restartUnverifiedDelay();
         refreshFence();
         if (snapshot != null) {

@@ -1,5 +1,6 @@
 package io.relaymem.simulator.scenario;
 
+import io.relaymem.consensus.view.DiskStatus;
 import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -184,6 +185,28 @@ class CompactionTest extends Scenario {
         assertThat(compactFiles(A)).isInstanceOf(CompactionOutcome.Failed.class);
 
         assertThat(getNode(A).getDisk().copyImage().listFiles()).isEqualTo(expectedFiles);
+    }
+
+    @Test
+    void requestBehindAnAutomaticRetryFailsWithUndecidedEntries() {
+        useSettings(LONG_LEASE);
+        script.enterRaftPhase(A);
+        appendInIsolation(A);
+        compactFiles(A);
+        script.runFor(35 * SECOND);
+
+        assertThat(compactFiles(A)).isInstanceOf(CompactionOutcome.Failed.class);
+    }
+
+    @Test
+    void rejoinKeepsTheQuarantineAfterAnOverrideOnAnotherNode() {
+        quarantineSecret();
+        restartWithEmptyDisk(D);
+        getNode(D).callReplica(replica -> replica.declareCurrent());
+        script.runAll().runUntil("C is current", () -> getNode(C).getLowestStatus() == DiskStatus.CURRENT);
+        script.runFor(SECOND);
+
+        assertThat(findSecret(C)).anyMatch(file -> file.toString().contains("quarantine"));
     }
 
     @Test

@@ -209,6 +209,21 @@ class RestoreTest extends Scenario {
         assertThat(getNode(E).getLowestStatus()).isEqualTo(DiskStatus.STALE);
     }
 
+    @Test
+    void emptyDiskThatIsDeclaredCurrentAndRestartsJoinsTheRestoredHistory() {
+        restoreBackup(createBackupIn(Layer.LEGACY));
+        script.enterLegacyPhase(A);
+        script.runOnly(C);
+        restartWithEmptyDisk(C);
+        getNode(C).callReplica(Replica::declareCurrent);
+        exchangeMessages();
+        getNode(C).restartProcess(CrashKind.PROCESS);
+
+        script.runAll().runFor(EventQueue.SECOND);
+
+        assertThat(getState(C).getApplied().getNumbering()).isEqualTo(getState(A).getApplied().getNumbering());
+    }
+
     private SimulatedBackup createBackupIn(Layer layer) {
         if (layer == Layer.LEGACY) {
             script.enterLegacyPhase(A);

@@ -79,6 +79,15 @@ class SlowDownloadTest extends Scenario {
     }
 
     @Test
+    void followerWithAFullDiskPausesBetweenDownloads() {
+        List<Event> eventsOfE = recordEvents(E);
+        getNode(E).getDisk().setFull(true);
+        script.runAll().runFor(3 * SECOND);
+
+        assertThat(eventsOfE).filteredOn(Event.DOWNLOAD_STARTED::equals).hasSize(2);
+    }
+
+    @Test
     void repeatedWindowsOfRequestsTakeAtMostHalfOfTheSnapshotThread() {
         List<Event> eventsOfA = recordEvents(A);
         Interceptor requests = holdMessages(MessageFilter.ofType(Message.ChunkRequest.class));

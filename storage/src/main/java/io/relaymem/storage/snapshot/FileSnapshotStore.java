@@ -1,5 +1,7 @@
 package io.relaymem.storage.snapshot;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.consensus.port.SnapshotStore;
@@ -47,6 +49,11 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
      * commits a download and then has no need to load it.
      */
     private List<PartFile> retainableParts = List.of();
+
+    private Set<Long> retainedIds = Set.of();
+
+    /** The snapshots among {@link #retainedIds} that are no longer the latest, by id. */
+    private final Map<Long, SnapshotManifest> replacedSnapshots = new HashMap<>();
 
     public FileSnapshotStore(StorageContext context, SnapshotContent content) {
         this.context = context;
@@ -101,11 +108,20 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
     }
 
     @Override
+    public void retainSnapshots(Set<Long> snapshotIds) {
+        context.submitSnapshotTask(() -> {
+            retainedIds = snapshotIds;
+            if (replacedSnapshots.keySet().retainAll(snapshotIds)) {
+                deleteReplacedParts(_ -> {});
+            }
+        });
+    }
+
+    @Override
     public void readChunk(long snapshotId, long offset, int maxBytes, Consumer<byte @Nullable []> callback) {
         context.submitSnapshotTask(() -> {
-            byte[] chunk = latest != null && latest.getDescriptor().id() == snapshotId
-                    ? latest.readChunk(reader, offset, maxBytes)
-                    : null;
+            SnapshotManifest manifest = latest != null && latest.getDescriptor().id() == snapshotId ? latest : replacedSnapshots.get(snapshotId);
+            byte[] chunk = manifest == null ? null : manifest.readChunk(reader, offset, maxBytes);
             context.submitCallback(() -> callback.accept(chunk));
         });
     }
@@ -198,6 +214,9 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
             return false;
         }
         directory.commitManifest(DataDirectory.SNAPSHOT_MANIFEST);
+        if (latest != null && retainedIds.contains(latest.getDescriptor().id())) {
+            replacedSnapshots.put(latest.getDescriptor().id(), latest);
+        }
         latest = manifest;
         if (isLocal) {
             retainableParts = manifest.getParts();
@@ -254,7 +273,8 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
 
     private Set<Long> getReferencedFileNumbers() {
         List<PartFile> latestParts = latest == null ? List.of() : latest.getParts();
-        return Stream.concat(latestParts.stream(), retainableParts.stream())
+        Stream<PartFile> replacedParts = replacedSnapshots.values().stream().flatMap(manifest -> manifest.getParts().stream());
+        return Stream.concat(Stream.concat(latestParts.stream(), retainableParts.stream()), replacedParts)
                 .map(PartFile::fileNumber)
                 .collect(Collectors.toSet());
     }
