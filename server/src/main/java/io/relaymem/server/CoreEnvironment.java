@@ -1,8 +1,5 @@
 package io.relaymem.server;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Executors;
 import io.relaymem.consensus.config.LogLimits;
 import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.config.SnapshotLimits;
@@ -31,6 +28,9 @@ import io.relaymem.storage.file.LocalDisk;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -48,8 +48,9 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
     private final WorkerPool snapshotThread;
     private final WorkerPool allocationThread;
     private final List<WorkerPool> applyThreads;
-    private final ScheduledExecutorService witnessTimer = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("witness").daemon().factory());
- private volatile String loadProgress = "opening the data directory";
+    private final ScheduledExecutorService witnessTimer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("witness").daemon().factory());
+    private volatile String loadProgress = "opening the data directory";
 
     CoreEnvironment(int applyThreadCount, EventCounters events, Consumer<Throwable> fatalErrorHandler) {
         this.events = events;
@@ -86,7 +87,7 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
                 core.getDiagnosis().detectedStatus(),
                 core.getDiagnosis().detail());
         var _ = witnessTimer.scheduleWithFixedDelay(core::restoreWitness, 1, 1, TimeUnit.SECONDS);
- return core;
+        return core;
     }
 
     String getLoadProgress() {
@@ -95,7 +96,7 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
 
     /** Returns whether all threads stopped in time. */
     boolean stop() {
- witnessTimer.shutdown();
+        witnessTimer.shutdown();
         return applyThreads.stream().allMatch(WorkerPool::stop)
                 && walThread.stop()
                 && snapshotThread.stop()

@@ -92,7 +92,7 @@ public record ClusterAdmin(FleetCluster cluster, @Nullable String clusterId, Cre
     /** Returns every node by its name in reports. */
     public Map<String, StorageClient> openAllNodes() {
         Supplier<String> expectedId =
-                Suppliers.memoize(() -> clusterId != null ? clusterId : requireClusterId(queryHealth()))::get;
+                Suppliers.memoize(() -> clusterId != null ? clusterId : requireClusterId(queryHealth()));
         Map<String, StorageClient> clients = new LinkedHashMap<>();
         cluster.nodes()
                 .forEach(node -> clients.put(

@@ -32,7 +32,7 @@ public final class Rejoin {
     /** Makes the node current without an entry. */
     public void declareCurrent() {
         if (state.getHardState().getLowestStatus() != DiskStatus.CURRENT) {
- diskGenerations.takeOverrideGeneration();
+            diskGenerations.takeOverrideGeneration();
         }
         for (Layer layer : Layer.values()) {
             state.markCurrent(layer, ReplicaListener.Event.DECLARED_CURRENT);

@@ -64,8 +64,8 @@ final class ChunkDownload {
         this.listener = listener;
         this.chunkBytes = context.getLimits().batchBytes();
         this.probeOffset = snapshot.byteCount();
- this.startNanos = context.getNowNanos();
- this.lastTimersNanos = startNanos;
+        this.startNanos = context.getNowNanos();
+        this.lastTimersNanos = startNanos;
     }
 
     long getReceivedBytes() {
@@ -84,8 +84,8 @@ final class ChunkDownload {
     /** Requests the chunks that fit the window. */
     void requestChunks() {
         silenceNanos = 0;
- requestNanos = context.getNowNanos();
- progressDurationNanos = requestNanos - startNanos;
+        requestNanos = context.getNowNanos();
+        progressDurationNanos = requestNanos - startNanos;
         long windowEnd = Math.min(
                 snapshot.byteCount(), storedBytes + 2 * context.getLimits().inFlightBytes());
         for (; requestedBytes < windowEnd; requestedBytes += chunkBytes) {
@@ -94,13 +94,15 @@ final class ChunkDownload {
     }
 
     void runTimers(long nowNanos) {
- silenceNanos += Math.min(nowNanos - lastTimersNanos, context.getTimeouts().electionNanos());
- lastTimersNanos = nowNanos;
+        silenceNanos +=
+                Math.min(nowNanos - lastTimersNanos, context.getTimeouts().electionNanos());
+        lastTimersNanos = nowNanos;
         if (!isAwaitingSource()) {
             return;
         }
         long contactNanos = context.getTimeouts().getContactNanos();
- if (silenceNanos > Math.clamp(progressDurationNanos, 2 * contactNanos, MAX_SILENCE_CONTACT_COUNT * contactNanos)) {
+        if (silenceNanos
+                > Math.clamp(progressDurationNanos, 2 * contactNanos, MAX_SILENCE_CONTACT_COUNT * contactNanos)) {
             failDownload("the source is silent");
         } else if (nowNanos - requestNanos > 2 * context.getTimeouts().heartbeatNanos()) {
             if (probedBytes <= receivedBytes) {

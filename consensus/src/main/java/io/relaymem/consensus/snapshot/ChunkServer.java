@@ -1,8 +1,6 @@
 package io.relaymem.consensus.snapshot;
 
 import io.relaymem.consensus.log.Position;
-import java.util.HashMap;
-import java.util.Map;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.port.SnapshotStore;
@@ -11,7 +9,9 @@ import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.state.SnapshotReads;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -42,8 +42,8 @@ final class ChunkServer {
     private final SnapshotReads reads;
     private final SnapshotStore store;
     private Set<Long> retainedIds = Set.of();
- private @Nullable SnapshotDescriptor backup;
- private int runningReadCount;
+    private @Nullable SnapshotDescriptor backup;
+    private int runningReadCount;
     private long transferEndNanos;
     private long backupEndNanos;
 
@@ -66,13 +66,15 @@ final class ChunkServer {
     /** Returns the position from which a peer that has {@code applied} will need the log, once its download has ended. */
     Position getPositionAfterTransfer(int nodeId, Position applied) {
         Transfer transfer = transfersByNodeId.get(nodeId);
-        Position position = transfer == null ? applied : transfer.snapshot().metadata().position();
+        Position position =
+                transfer == null ? applied : transfer.snapshot().metadata().position();
         return applied.isAtLeast(position) ? applied : position;
     }
 
     /** Releases the snapshots whose readers have finished or timed out. */
     void expireReaders(long nowNanos) {
-        long timeoutNanos = ChunkDownload.MAX_SILENCE_CONTACT_COUNT * context.getTimeouts().getContactNanos();
+        long timeoutNanos =
+                ChunkDownload.MAX_SILENCE_CONTACT_COUNT * context.getTimeouts().getContactNanos();
         transfersByNodeId.values().removeIf(transfer -> nowNanos - transfer.requestNanos() > timeoutNanos);
         if (nowNanos - backupEndNanos >= 0) {
             backup = null;
@@ -88,7 +90,9 @@ final class ChunkServer {
 
     private void updateRetainedSnapshots() {
         Set<Long> snapshotIds = new HashSet<>();
-        transfersByNodeId.values().forEach(transfer -> snapshotIds.add(transfer.snapshot().id()));
+        transfersByNodeId
+                .values()
+                .forEach(transfer -> snapshotIds.add(transfer.snapshot().id()));
         if (backup != null) {
             snapshotIds.add(backup.id());
         }
@@ -109,7 +113,8 @@ final class ChunkServer {
             transfer = new Transfer(latest, -1, nowNanos);
         }
         long highestOffset = transfer.highestOffset();
-        if (request.offset() > highestOffset && request.offset() < transfer.snapshot().byteCount()) {
+        if (request.offset() > highestOffset
+                && request.offset() < transfer.snapshot().byteCount()) {
             highestOffset = request.offset();
             transferEndNanos = nowNanos + context.getTimeouts().getContactNanos();
         }
@@ -154,8 +159,8 @@ final class ChunkServer {
     }
 
     void extendBackupLease(@Nullable SnapshotDescriptor snapshot) {
- backup = snapshot;
- updateRetainedSnapshots();
+        backup = snapshot;
+        updateRetainedSnapshots();
         backupEndNanos = context.getNowNanos()
                 + BACKUP_CONTACT_COUNT * context.getTimeouts().getContactNanos();
     }
@@ -170,7 +175,7 @@ final class ChunkServer {
         int maxBytes = BATCHES_PER_BACKUP_CHUNK * context.getLimits().batchBytes();
         if (offset < snapshot.byteCount() - maxBytes) {
             extendBackupLease(snapshot);
- } else {
+        } else {
             backupEndNanos = context.getNowNanos();
         }
         store.readChunk(snapshot.id(), offset, maxBytes, callback);

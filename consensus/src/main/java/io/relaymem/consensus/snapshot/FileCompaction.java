@@ -30,7 +30,7 @@ final class FileCompaction {
     private final ReplicaContext context;
     private final CompactionStore store;
     private final ChunkServer server;
- private final Turns turns;
+    private final Turns turns;
     private final List<Consumer<@Nullable String>> waitingRequests = new ArrayList<>();
     private List<Consumer<@Nullable String>> runningRequests = List.of();
     private Step step = Step.IDLE;
@@ -49,7 +49,7 @@ final class FileCompaction {
     private @Nullable Position switchedEnd;
 
     FileCompaction(ReplicaState state, ChunkServer server) {
- this.server = server;
+        this.server = server;
         this.state = state;
         this.context = state.getContext();
         this.store = context.ports().compaction();
@@ -84,7 +84,7 @@ final class FileCompaction {
             startIfDue(nowNanos);
         } else if (step == Step.AWAITING_SNAPSHOT
                 && !(runningRequests.isEmpty() && waitingRequests.isEmpty())
- && !hasAppliedOldSegments()
+                && !hasAppliedOldSegments()
                 && nowNanos - switchNanos > context.getTimeouts().migrationNanos()) {
             endCompaction("the node has not applied its log through " + requiredPosition);
         }

@@ -31,11 +31,11 @@ final class LogBudget {
     private final ReplicaContext context;
     private final SnapshotLimits limits;
     private final PeerTable peers;
- private final ChunkServer server;
+    private final ChunkServer server;
     private final long[] lastReachableNanos;
 
     LogBudget(ReplicaState state, PeerTable peers, ChunkServer server) {
- this.server = server;
+        this.server = server;
         this.state = state;
         this.context = state.getContext();
         this.limits = context.getLimits().snapshots();
@@ -116,7 +116,8 @@ final class LogBudget {
         long absentRetentionBytes = Math.min(retentionBytes, snapshot.byteCount() / ABSENT_RETENTION_DIVISOR);
         long index = coveredIndex;
         for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
-            Position applied = server.getPositionAfterTransfer(nodeId, peers.getReport(nodeId).applied());
+            Position applied = server.getPositionAfterTransfer(
+                    nodeId, peers.getReport(nodeId).applied());
             if (applied.layer().compareTo(layer) <= 0) {
                 long neededIndex = applied.layer() == layer ? applied.index() : 0;
                 long maxBytes = isAbsent(nodeId, nowNanos) ? absentRetentionBytes : retentionBytes;

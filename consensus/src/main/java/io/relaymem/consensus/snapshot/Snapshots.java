@@ -70,7 +70,7 @@ public final class Snapshots implements StorageCommands {
         this.compactor = new LogCompactor(state);
         this.server = new ChunkServer(state, () -> activity != Activity.IDLE);
         this.logBudget = new LogBudget(state, peers, server);
- this.compaction = new FileCompaction(state, server);
+        this.compaction = new FileCompaction(state, server);
         this.latest = latest;
         this.installListener = installListener;
         this.idleActions = idleActions;
@@ -98,7 +98,7 @@ public final class Snapshots implements StorageCommands {
     public void runTimers(long nowNanos) {
         probeDiskIfDue(nowNanos);
         server.expireReaders(nowNanos);
- compaction.runTimers(nowNanos);
+        compaction.runTimers(nowNanos);
         if (download != null) {
             download.runTimers(nowNanos);
         } else if (activity == Activity.IDLE && isSnapshotDue(nowNanos)) {
@@ -164,8 +164,8 @@ public final class Snapshots implements StorageCommands {
     @Override
     public void readBackup(long snapshotId, long offset, Consumer<byte @Nullable []> callback) {
         SnapshotDescriptor snapshot = server.getBackup() == null ? latest : server.getBackup();
- if (snapshot != null && snapshot.id() == snapshotId && !state.isQuarantined()) {
- server.readBackup(snapshot, offset, callback);
+        if (snapshot != null && snapshot.id() == snapshotId && !state.isQuarantined()) {
+            server.readBackup(snapshot, offset, callback);
         } else {
             callback.accept(null);
         }

@@ -1,9 +1,9 @@
 package io.relaymem.consensus.state;
 
-import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.log.EntryLog;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.numbering.HistoryOrigin;
+import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.view.DiskStatus;
 import java.util.Map;
@@ -31,7 +31,8 @@ public final class PeerOrigins {
         this.applied = applied;
         this.legacyLog = legacyLog;
         // A declaration stores a disk generation, which a newly formatted disk lacks, so this outlasts a restart.
-        this.startedStale = hardState.legacyStatus() == DiskStatus.STALE || hardState.diskGenerations().getGeneration(context.getNodeId()) != 0;
+        this.startedStale = hardState.legacyStatus() == DiskStatus.STALE
+                || hardState.diskGenerations().getGeneration(context.getNodeId()) != 0;
     }
 
     /** Returns the origin that this node's messages carry. A lost disk gets it with its first entry or snapshot. */

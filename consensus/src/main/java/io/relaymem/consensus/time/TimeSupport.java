@@ -48,7 +48,7 @@ final class TimeSupport {
 
     /**
      * Returns the cluster time at {@code wallClockMs}, by the wall offset in force. The stable offset replaces it if the last step
-     * appears to be reverted: the clock is nearer to the time before a forward step, or just past the time before a backward one.
+     * appears to be reverted: the clock is nearer to the time before a forward step, or close to the time before a backward one.
      */
     long convertWallClock(long wallClockMs) {
         long lastMs = state.getApplied().getTimestampMs();
@@ -57,7 +57,8 @@ final class TimeSupport {
         long elapsedIfRevertedMs = elapsedMs + stepMs;
         boolean isReverted = stepMs > 0
                 ? elapsedMs < -stepMs / 2
-                : elapsedIfRevertedMs >= 0 && elapsedIfRevertedMs <= -stepMs / MIN_STEP_TO_DOWNTIME_RATIO;
+                : elapsedIfRevertedMs >= stepMs / MIN_STEP_TO_DOWNTIME_RATIO
+                        && elapsedIfRevertedMs <= -stepMs / MIN_STEP_TO_DOWNTIME_RATIO;
         return lastMs + (isReverted ? elapsedIfRevertedMs : elapsedMs);
     }
 

@@ -1,6 +1,5 @@
 package io.relaymem.server.connection;
 
-import io.relaymem.server.security.ClientIdentity;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -21,6 +20,7 @@ import io.relaymem.server.reply.ReplyBuffer;
 import io.relaymem.server.reply.ReplyFormat;
 import io.relaymem.server.reply.ReplyQueue;
 import io.relaymem.server.request.ClientSession;
+import io.relaymem.server.security.ClientIdentity;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

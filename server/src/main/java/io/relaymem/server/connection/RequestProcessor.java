@@ -156,7 +156,8 @@ public final class RequestProcessor {
             ClientConnection connection, RequestKind kind, ReplyFormat format, int wireBytes) {
         BackgroundParse parse = connection.finishedParse;
         long receivedNanos = parse == null ? scheduler.getNowNanos() : parse.receivedNanos;
-        return new RequestContext(connection.requests, kind, format, wireBytes, receivedNanos, connection.identity.captureAccessCheck());
+        return new RequestContext(
+                connection.requests, kind, format, wireBytes, receivedNanos, connection.identity.captureAccessCheck());
     }
 
     /** A task from the target's own thread runs at once, so a request crosses no queue on the replica's loop. */

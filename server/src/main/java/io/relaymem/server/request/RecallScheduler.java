@@ -1,7 +1,7 @@
 package io.relaymem.server.request;
 
-import io.relaymem.consensus.request.Refusal;
 import io.relaymem.api.RequestException;
+import io.relaymem.consensus.request.Refusal;
 import io.relaymem.engine.MemoryEngine;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;

@@ -10,4 +10,9 @@ import io.relaymem.server.reply.ReplyFormat;
  * @param accessCheck repeated when the request runs, which a client that reads slowly can postpone without limit
  */
 public record RequestContext(
-        ClientSession session, RequestKind kind, ReplyFormat format, int wireBytes, long receivedNanos, AccessCheck accessCheck) {}
+        ClientSession session,
+        RequestKind kind,
+        ReplyFormat format,
+        int wireBytes,
+        long receivedNanos,
+        AccessCheck accessCheck) {}

@@ -1,11 +1,11 @@
 package io.relaymem.server.security;
 
-import io.relaymem.server.request.AccessCheck;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.parse.RequestErrors;
+import io.relaymem.server.request.AccessCheck;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

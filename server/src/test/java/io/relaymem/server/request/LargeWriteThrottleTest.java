@@ -87,7 +87,13 @@ class LargeWriteThrottleTest {
 
     private void sendWrite(ClientSession sender, int namespaceId, int byteCount) {
         scheduler.acceptRequest(
-                new RequestContext(sender, RequestKind.BATCH, orderedFormat, byteCount, scheduler.refreshTime(), AccessCheck.UNRESTRICTED),
+                new RequestContext(
+                        sender,
+                        RequestKind.BATCH,
+                        orderedFormat,
+                        byteCount,
+                        scheduler.refreshTime(),
+                        AccessCheck.UNRESTRICTED),
                 new WriteRequest(new byte[] {(byte) namespaceId}, new byte[1], List.of()),
                 new byte[byteCount]);
         scheduler.flushSubmissions();

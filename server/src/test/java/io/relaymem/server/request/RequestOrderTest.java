@@ -1,17 +1,11 @@
 package io.relaymem.server.request;
 
-import io.relaymem.server.security.TokenFile;
-import io.relaymem.server.security.TokenEntry;
-import io.relaymem.server.security.Revocations;
-import io.relaymem.server.connection.ClientConnection;
-import io.relaymem.server.config.SecurityConfig;
-import io.relaymem.api.WriteRequest;
-import io.relaymem.api.parse.RequestKind;
-import java.util.stream.Stream;
 import static io.relaymem.server.testing.Conditions.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.Channel;
+import io.relaymem.api.WriteRequest;
+import io.relaymem.api.parse.RequestKind;
 import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.WriteOutcome;
@@ -19,6 +13,8 @@ import io.relaymem.consensus.request.WriteSubmission;
 import io.relaymem.engine.EngineOptions;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.config.SecurityConfig;
+import io.relaymem.server.connection.ClientConnection;
 import io.relaymem.server.connection.RecallWorkers;
 import io.relaymem.server.connection.RequestProcessor;
 import io.relaymem.server.http.HttpConnection;
@@ -27,6 +23,9 @@ import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.loop.Sockets;
 import io.relaymem.server.resp.RespConnection;
 import io.relaymem.server.security.ClientSecurity;
+import io.relaymem.server.security.Revocations;
+import io.relaymem.server.security.TokenEntry;
+import io.relaymem.server.security.TokenFile;
 import io.relaymem.server.status.StatusSource;
 import io.relaymem.server.testing.LimitedAllocator;
 import io.relaymem.server.testing.SocketClient;
@@ -42,6 +41,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,8 +96,7 @@ class RequestOrderTest {
         port = config.getNode(1).respPort();
         Sockets.bindListener("RESP", Sockets.resolveAddress("127.0.0.1", port), List.of(loop), channel -> {
             lastChannel = channel;
-            RespConnection.initializeChannel(
-                    channel, processor, (StatusSource) replica, /* fleet= */ null, security);
+            RespConnection.initializeChannel(channel, processor, (StatusSource) replica, /* fleet= */ null, security);
         });
         httpPort = config.getNode(1).httpPort();
         OperatorEndpoints endpoints = new OperatorEndpoints(
@@ -479,13 +478,16 @@ class RequestOrderTest {
                         .map(token -> new TokenEntry(token, TokenEntry.hashToken(token), true, List.of(), List.of()))
                         .toList());
         security = new ClientSecurity(
-                TestConfigs.createConfigs(directory, 1, 10, new SecurityConfig(tokensFile, null, List.of())).getFirst());
+                TestConfigs.createConfigs(directory, 1, 10, new SecurityConfig(tokensFile, null, List.of()))
+                        .getFirst());
         client.close();
         client = new SocketClient(port);
     }
 
     private void revokeToken(String token) {
-        security.getTokens().addRevocations(Revocations.ofHashes(List.of(TokenEntry.hashToken(token)))).join();
+        security.getTokens()
+                .addRevocations(Revocations.ofHashes(List.of(TokenEntry.hashToken(token))))
+                .join();
     }
 
     private Object listNamespaces() throws Exception {

@@ -1,12 +1,12 @@
 package io.relaymem.simulator.request;
 
-import io.relaymem.server.request.AccessCheck;
 import io.netty.buffer.ByteBuf;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.RequestException;
 import io.relaymem.server.reply.ReplyBuffer;
 import io.relaymem.server.reply.ReplyOutput;
+import io.relaymem.server.request.AccessCheck;
 import io.relaymem.server.request.ClientSession;
 import io.relaymem.server.request.RequestContext;
 import io.relaymem.server.request.RequestScheduler;
@@ -138,8 +138,8 @@ public final class SimulatedConnection implements ClientSession.Transport, Reply
         RequestScheduler scheduler = loop.scheduler;
         CallFormat format = new CallFormat(this, call);
         RequestException refusal = scheduler.findRefusal(session, call.getKind(), call.request.namespace());
-        RequestContext context =
-                new RequestContext(session, call.getKind(), format, WIRE_BYTES, scheduler.getNowNanos(), AccessCheck.UNRESTRICTED);
+        RequestContext context = new RequestContext(
+                session, call.getKind(), format, WIRE_BYTES, scheduler.getNowNanos(), AccessCheck.UNRESTRICTED);
         if (refusal != null) {
             session.completeWithError(session.reserveReply(format), format, refusal);
         } else if (call.gate != null) {

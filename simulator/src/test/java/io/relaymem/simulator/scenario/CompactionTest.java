@@ -1,6 +1,5 @@
 package io.relaymem.simulator.scenario;
 
-import io.relaymem.consensus.view.DiskStatus;
 import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.request.CompactionOutcome;
+import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.NodeDisk;

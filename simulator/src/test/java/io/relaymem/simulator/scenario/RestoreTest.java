@@ -221,7 +221,8 @@ class RestoreTest extends Scenario {
 
         script.runAll().runFor(EventQueue.SECOND);
 
-        assertThat(getState(C).getApplied().getNumbering()).isEqualTo(getState(A).getApplied().getNumbering());
+        assertThat(getState(C).getApplied().getNumbering())
+                .isEqualTo(getState(A).getApplied().getNumbering());
     }
 
     private SimulatedBackup createBackupIn(Layer layer) {

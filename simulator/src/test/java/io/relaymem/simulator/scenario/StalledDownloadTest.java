@@ -33,7 +33,12 @@ class StalledDownloadTest extends Scenario {
     @BeforeEach
     void startDownloadWhoseChunksAreHeld() {
         useSettings(LONG_LEASE.withLogLimits(new LogLimits(
-                4096, 100, 1 << 16, 1 << 20, 64, new SnapshotLimits(URGENT_SNAPSHOT_BYTES, URGENT_SNAPSHOT_BYTES, 0, 1 << 20, 0))));
+                4096,
+                100,
+                1 << 16,
+                1 << 20,
+                64,
+                new SnapshotLimits(URGENT_SNAPSHOT_BYTES, URGENT_SNAPSHOT_BYTES, 0, 1 << 20, 0))));
         script.enterRaftPhase(A);
         script.runOnly(A, B, C, D);
         commitWrites(A, 2 * WRITE_COUNT);
@@ -97,7 +102,9 @@ class StalledDownloadTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail(value = "the source drops the log that continues the snapshot in transfer", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "the source drops the log that continues the snapshot in transfer",
+            withExceptions = AssertionError.class)
     void downloadOutlastsAnUrgentSnapshot() {
         commitWrites(A, WRITE_COUNT);
 

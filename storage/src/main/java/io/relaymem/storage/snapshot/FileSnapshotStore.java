@@ -1,7 +1,5 @@
 package io.relaymem.storage.snapshot;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.consensus.port.SnapshotStore;
@@ -11,7 +9,9 @@ import io.relaymem.storage.file.CorruptionException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -120,7 +120,9 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
     @Override
     public void readChunk(long snapshotId, long offset, int maxBytes, Consumer<byte @Nullable []> callback) {
         context.submitSnapshotTask(() -> {
-            SnapshotManifest manifest = latest != null && latest.getDescriptor().id() == snapshotId ? latest : replacedSnapshots.get(snapshotId);
+            SnapshotManifest manifest = latest != null && latest.getDescriptor().id() == snapshotId
+                    ? latest
+                    : replacedSnapshots.get(snapshotId);
             byte[] chunk = manifest == null ? null : manifest.readChunk(reader, offset, maxBytes);
             context.submitCallback(() -> callback.accept(chunk));
         });
@@ -273,7 +275,8 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
 
     private Set<Long> getReferencedFileNumbers() {
         List<PartFile> latestParts = latest == null ? List.of() : latest.getParts();
-        Stream<PartFile> replacedParts = replacedSnapshots.values().stream().flatMap(manifest -> manifest.getParts().stream());
+        Stream<PartFile> replacedParts =
+                replacedSnapshots.values().stream().flatMap(manifest -> manifest.getParts().stream());
         return Stream.concat(Stream.concat(latestParts.stream(), retainableParts.stream()), replacedParts)
                 .map(PartFile::fileNumber)
                 .collect(Collectors.toSet());
