@@ -104,9 +104,8 @@ public final class McpMain implements Callable<Void> {
             return null;
         }
         // The client lasts as long as the process.
-        Supplier<RelaymemClient> client = Suppliers.memoize(() -> RelaymemClient.connect(options, addresses))::get;
-        Supplier<MemoryTools> tools =
-                Suppliers.memoize(() -> new MemoryTools(openMemory(client.get(), retryTimeout)))::get;
+        Supplier<RelaymemClient> client = Suppliers.memoize(() -> RelaymemClient.connect(options, addresses));
+        Supplier<MemoryTools> tools = Suppliers.memoize(() -> new MemoryTools(openMemory(client.get(), retryTimeout)));
         try {
             var _ = tools.get();
         } catch (RequestException e) {
