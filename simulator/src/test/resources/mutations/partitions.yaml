@@ -3,7 +3,7 @@
   test: scenario.ApplyThreadsTest#recallWaitsOnlyForTheWritesOfItsSlot
   edits:
     - in: engine.EntryDispatcher
-      from: "lastChangeIndexes[slot] = submittedIndex;"
+      from: "lastChangeIndexes[slot % SLOT_BUCKET_COUNT] = submittedIndex;"
       to: ""
 
 - name: recall_ignores_pending_expiry
@@ -11,7 +11,7 @@
   test: scenario.ApplyThreadsTest#recallWaitsForTheExpiryOfItsSlot
   edits:
     - in: engine.EntryDispatcher
-      from: "lastChangeIndexes[expiredSlot] = submittedIndex;"
+      from: "lastChangeIndexes[expiredSlot % SLOT_BUCKET_COUNT] = submittedIndex;"
       to: ""
 
 - name: partition_reports_submitted_index

@@ -58,7 +58,8 @@ final class NamespaceScan {
         slotTimes = expirer.getSlotTimes();
         for (Change change : changes) {
             if (change.index() > index && change instanceof TimesChange timesChange) {
-                slotTimes = slotTimes.revertSlots(timesChange.slots(), timesChange.previousTimes());
+                slotTimes = timesChange.previousTimes();
+                return;
             }
         }
     }
@@ -93,7 +94,7 @@ final class NamespaceScan {
                     && changedNames.add(ByteBuffer.wrap(change.name()))
                     && change.existedAt(slotTimes)
                     && page.acceptsName(change.name())) {
-                page.addName(change.name(), change.expiresAtMs());
+                page.addName(change.name());
             }
         }
     }
@@ -104,7 +105,7 @@ final class NamespaceScan {
             return false;
         }
         if (!Expiry.isNamespaceExpired(namespace, slotTimes) && !changedNames.contains(ByteBuffer.wrap(name))) {
-            page.addName(name, Expiry.getNamespaceExpiryMs(namespace));
+            page.addName(name);
         }
         nextName = computeSuccessor(name);
         return ++stepNameCount < MAX_NAMES_PER_STEP;
