@@ -11,6 +11,7 @@ import io.relaymem.client.ClientOptions;
 import io.relaymem.client.RelaymemClient;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.admin.AdminClient;
+import io.relaymem.cluster.admin.AdminResponse;
 import io.relaymem.cluster.support.Polling;
 import io.relaymem.server.Node;
 import io.relaymem.server.config.NodeConfig;
@@ -122,8 +123,8 @@ class FleetConfigureCommandTest {
         Polling.waitUntil(
                 "the problem in fleet status",
                 ClusterFixture.TIMEOUT,
-                () -> runAsOperator("status", "--json")
-                        .requireJson()
+                () -> new AdminResponse(200, runAsOperator("status", "--json").output())
+                        .parseJson()
                         .at("/clusters/1/problems")
                         .toString()
                         .contains("node 2 cannot read or parse its tokens_file"));

@@ -45,7 +45,7 @@ class ReleaseFixtureTest {
         installWitnesses();
 
         assertThat(runOnCluster("cluster", "up")).startsWith("phase " + phase);
-        assertReleasedState(expected);
+        assertReleasedState(release, expected);
 
         // The state must also survive its conversion to the current formats.
         new MemoryRequests(LocalCluster.open(fixture.getDirectory())).rememberText("new", "after the upgrade");
@@ -53,7 +53,7 @@ class ReleaseFixtureTest {
         Commands.runCommand("compact", "--dir", fixture.getDirectory()).requireOutput();
         runOnCluster("cluster", "down");
         runOnCluster("cluster", "up");
-        assertReleasedState(expected);
+        assertReleasedState(release, expected);
     }
 
     @ParameterizedTest
@@ -71,7 +71,7 @@ class ReleaseFixtureTest {
                         "--base-port=" + FreePorts.findBasePort())
                 .requireOutput();
 
-        assertReleasedState(expected);
+        assertReleasedState(release, expected);
     }
 
     @ParameterizedTest
@@ -122,7 +122,7 @@ class ReleaseFixtureTest {
                 .requireOutput();
     }
 
-    private void assertReleasedState(JsonNode expected) {
+    private void assertReleasedState(String release, JsonNode expected) {
         LocalCluster cluster = LocalCluster.open(fixture.getDirectory());
         MemoryRequests requests = new MemoryRequests(cluster);
         Polling.waitForValue(
@@ -130,9 +130,12 @@ class ReleaseFixtureTest {
                 ClusterFixture.TIMEOUT,
                 () -> Optional.of(listMemories(requests, 1, "expired")).filter(JsonNode::isEmpty));
         for (JsonNode write : expected.required("writes")) {
-            assertThat(extractResult(repeatWrite(requests, write)))
+            JsonNode firstResult = extractResult(write.required("reply"));
+            // The results that c1a6d1b stored are past their guaranteed 10 minutes.
+            JsonNode lateResult = release.equals("c1a6d1b") ? MAPPER.valueToTree("REQUEST_ID_EXPIRED") : firstResult;
+            assertThat((Object) extractResult(repeatWrite(requests, write)))
                     .as("repeat of %s", write)
-                    .isEqualTo(extractResult(write.required("reply")));
+                    .isIn(List.of(firstResult, lateResult));
         }
         for (int nodeId : cluster.getNodeIds()) {
             for (Map.Entry<String, JsonNode> namespace :
