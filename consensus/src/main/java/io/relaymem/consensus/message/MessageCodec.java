@@ -14,7 +14,7 @@ import java.nio.ByteBuffer;
 /** The binary form of an {@link Envelope}. Buffers must be little-endian; both directions advance their position. */
 public final class MessageCodec {
     /** The version of this encoding and of the entry format. Peers compare it when they connect. */
-    public static final int VERSION = 4;
+    public static final int VERSION = 5;
 
     static final int POSITION_BYTES = 1 + 2 * Long.BYTES;
 

@@ -13,16 +13,22 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One TCP connection between two nodes. A frame is a little-endian 32-bit length and that many bytes. Each side sends a
  * {@link PeerHello}, then its proof of the secret, then messages and token revocations. An empty frame is a keep-alive.
+ *
+ * <p>After the proof, the length is followed by its complement and the CRC-32C of the payload, because TCP's checksum
+ * misses errors. The handshake has neither, so that any two builds can compare their versions; the proof covers the hellos.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a failed close.
 final class PeerConnection extends ByteToMessageDecoder {
     private static final int MAX_HANDSHAKE_FRAME_BYTES = 256;
     private static final int MAX_FRAME_BYTES = 32 << 20;
+    private static final int HEADER_BYTES = 3 * Integer.BYTES;
     private static final int MAX_QUEUED_BYTES = 16 << 20;
     private static final long DIALER_HANDSHAKE_TIMEOUT_MS = 1_000;
     private static final long ACCEPTOR_HANDSHAKE_TIMEOUT_MS = 5_000;
@@ -56,14 +62,24 @@ final class PeerConnection extends ByteToMessageDecoder {
         if (output.getQueuedBytes() > MAX_QUEUED_BYTES) {
             return;
         }
-        int maxBytes = MessageCodec.getMaxEncodedSize(envelope);
-        ByteBuf buffer = output.reserveBytes(Integer.BYTES + maxBytes);
-        int bodyIndex = buffer.writerIndex() + Integer.BYTES;
+        queueFrame(MessageCodec.getMaxEncodedSize(envelope), body -> MessageCodec.encode(envelope, body));
+    }
+
+    private void queueFrame(int maxBytes, Consumer<ByteBuffer> encoder) {
+        ByteBuf buffer = output.reserveBytes(HEADER_BYTES + maxBytes);
+        int bodyIndex = buffer.writerIndex() + HEADER_BYTES;
         ByteBuffer body = buffer.nioBuffer(bodyIndex, maxBytes).order(ByteOrder.LITTLE_ENDIAN);
-        MessageCodec.encode(envelope, body);
+        encoder.accept(body);
         int length = maxBytes - body.remaining();
-        buffer.writeIntLE(length).writerIndex(bodyIndex + length);
+        int checksum = computeChecksum(buffer.nioBuffer(bodyIndex, length));
+        buffer.writeIntLE(length).writeIntLE(~length).writeIntLE(checksum).writerIndex(bodyIndex + length);
         flushNeeded = true;
+    }
+
+    private static int computeChecksum(ByteBuffer payload) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(payload);
+        return (int) checksum.getValue();
     }
 
     void sendKeepAlive() {
@@ -115,16 +131,7 @@ final class PeerConnection extends ByteToMessageDecoder {
             Objects.requireNonNull(link).onBytesReceived();
         }
         try {
-            while (input.readableBytes() >= Integer.BYTES) {
-                int length = input.getIntLE(input.readerIndex());
-                if (length < 0 || length > (authenticated ? MAX_FRAME_BYTES : MAX_HANDSHAKE_FRAME_BYTES)) {
-                    throw new IllegalArgumentException("invalid frame length " + length);
-                }
-                if (input.readableBytes() < Integer.BYTES + length) {
-                    return;
-                }
-                ByteBuffer frame = input.nioBuffer(input.readerIndex() + Integer.BYTES, length);
-                input.skipBytes(Integer.BYTES + length);
+            for (ByteBuffer frame = readFrame(input); frame != null; frame = readFrame(input)) {
                 handleFrame(frame);
             }
         } catch (IllegalArgumentException e) {
@@ -132,6 +139,31 @@ final class PeerConnection extends ByteToMessageDecoder {
             transport.logRejection(channel, String.valueOf(e.getMessage()));
             close();
         }
+    }
+
+    /** Consumes the next frame and returns its verified payload, or returns null if the frame is incomplete. */
+    private @Nullable ByteBuffer readFrame(ByteBuf input) {
+        int headerBytes = authenticated ? HEADER_BYTES : Integer.BYTES;
+        if (input.readableBytes() < headerBytes) {
+            return null;
+        }
+        int headerIndex = input.readerIndex();
+        int length = input.getIntLE(headerIndex);
+        if (authenticated && input.getIntLE(headerIndex + Integer.BYTES) != ~length) {
+            throw new IllegalArgumentException("a frame's length was corrupted in transit");
+        }
+        if (length < 0 || length > (authenticated ? MAX_FRAME_BYTES : MAX_HANDSHAKE_FRAME_BYTES)) {
+            throw new IllegalArgumentException("invalid frame length " + length);
+        }
+        if (input.readableBytes() < headerBytes + length) {
+            return null;
+        }
+        ByteBuffer frame = input.nioBuffer(headerIndex + headerBytes, length);
+        if (authenticated && input.getIntLE(headerIndex + 2 * Integer.BYTES) != computeChecksum(frame.duplicate())) {
+            throw new IllegalArgumentException("a frame of " + length + " bytes was corrupted in transit");
+        }
+        input.skipBytes(headerBytes + length);
+        return frame;
     }
 
     private void handleFrame(ByteBuffer frame) {
@@ -165,15 +197,20 @@ final class PeerConnection extends ByteToMessageDecoder {
         }
         helloLink.getHello().checkCounterpart(hello);
         remoteHello = frame;
-        sendFrame(transport.getSecrets().computeProofs(localHello, frame));
+        sendHandshakeFrame(transport.getSecrets().computeProofs(localHello, frame));
     }
 
     private void sendHello(PeerLink helloLink) {
         localHello = helloLink.getHello().encodeWithNonce(transport.getRandom());
-        sendFrame(localHello);
+        sendHandshakeFrame(localHello);
     }
 
     void sendFrame(byte[] frame) {
+        queueFrame(frame.length, body -> body.put(frame));
+        flush();
+    }
+
+    private void sendHandshakeFrame(byte[] frame) {
         output.reserveBytes(Integer.BYTES + frame.length)
                 .writeIntLE(frame.length)
                 .writeBytes(frame);

@@ -8,10 +8,16 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 
-/** A TCP proxy whose open connections can be made to discard all bytes while new connections work, or to be slow. */
+/** A TCP proxy that can discard all bytes of its open connections while new ones work, limit its rate, or flip a bit. */
 final class BlackholeProxy implements AutoCloseable {
+    static final int MIN_CORRUPTED_READ_BYTES = 1_000;
+
+    private static final int NO_OFFSET = -1;
+
+    private final AtomicInteger corruptedOffset = new AtomicInteger(NO_OFFSET);
     private final ServerSocket listener =
             new ServerSocket(TestConfigs.findFreePort(), 50, InetAddress.getLoopbackAddress());
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
@@ -28,6 +34,11 @@ final class BlackholeProxy implements AutoCloseable {
 
     void limitRate(int bytesPerSecond) {
         nanosPerByte = 1_000_000_000 / bytesPerSecond;
+    }
+
+    /** Flips a bit at {@code offset} in the next read of at least {@link #MIN_CORRUPTED_READ_BYTES}. */
+    void corruptNextLargeRead(int offset) {
+        corruptedOffset.set(offset);
     }
 
     void silenceOpenConnections() {
@@ -62,6 +73,10 @@ final class BlackholeProxy implements AutoCloseable {
             InputStream input = source.getInputStream();
             for (int length = input.read(buffer); length >= 0; length = input.read(buffer)) {
                 LockSupport.parkNanos(length * nanosPerByte);
+                int offset = length < MIN_CORRUPTED_READ_BYTES ? NO_OFFSET : corruptedOffset.getAndSet(NO_OFFSET);
+                if (offset != NO_OFFSET) {
+                    buffer[offset] ^= 8;
+                }
                 if (!silencedSockets.contains(source)) {
                     target.getOutputStream().write(buffer, 0, length);
                 }

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Connects two transports over loopback. Node 2 dials node 1. */
 class PeerTransportTest {
@@ -120,6 +121,23 @@ class PeerTransportTest {
             proxy.limitRate(64 << 10);
             Message received = first.deliverTo(second, new Message.ChunkReply(1, 0, new byte[256 << 10]));
             assertThat(((Message.ChunkReply) received).bytes()).hasSize(256 << 10);
+        }
+    }
+
+    /** The offsets are in the frame's length and in the command. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 900})
+    void closesAConnectionThatCorruptsAFrame(int offset) throws Exception {
+        try (BlackholeProxy proxy = new BlackholeProxy(configs.get(0).getNode(1).peerPort())) {
+            Endpoint first = new Endpoint(configs.get(0));
+            Endpoint second = connectThrough(proxy);
+            assertDelivery(second, first);
+            proxy.corruptNextLargeRead(offset);
+            second.sendAs(2, 1, new Message.Forward(1, 1, 1, new byte[BlackholeProxy.MIN_CORRUPTED_READ_BYTES]));
+            assertThat(takeNext(first.disconnections)).isEqualTo(2);
+            assertThat(first.messages).noneMatch(Message.Forward.class::isInstance);
+            assertThat(log.hasMessage("corrupted in transit")).isTrue();
+            assertDelivery(first, second);
         }
     }
 
