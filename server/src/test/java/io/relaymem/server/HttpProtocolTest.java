@@ -116,6 +116,19 @@ class HttpProtocolTest extends SingleNodeTestBase {
     }
 
     @Test
+    void refusesAQueryStringInEveryPost() throws IOException {
+        client.postJson("/v1/remember", "{'namespace':'query','id':'m','request_id':'1','text':'kept'}");
+        assertError(
+                client.postJson("/v1/forget?if_version=999", "{'namespace':'query','id':'m','request_id':'2'}"),
+                400,
+                "INVALID_ARGUMENT");
+        assertError(client.postJson("/v1/count?tags=a", "{'namespace':'query'}"), 400, "INVALID_ARGUMENT");
+        assertError(client.postJson("/v1/migration/start?dry_run=1", "{}"), 400, "INVALID_ARGUMENT");
+        assertThat(client.postJson("/v1/get?", "{'namespace':'query','id':'m'}").body())
+                .contains("kept");
+    }
+
+    @Test
     void refusesAnUnknownPathMethodOrProtocol() throws IOException {
         assertError(client.getPath("/v2/status"), 404, "NOT_FOUND");
         assertError(client.getPath("/v1/migration/start"), 405, "INVALID_ARGUMENT");

@@ -168,16 +168,16 @@ public final class HttpConnection extends ClientConnection {
             String error =
                     HttpFormat.formatError(ErrorCode.INVALID_ARGUMENT, "the method for " + path + " must be " + method);
             createExchange(format).sendResponse(405, HttpFormat.JSON_HEADERS + "Allow: " + method + "\r\n", error);
+        } else if (method.equals(HttpMethod.POST)
+                && !new QueryStringDecoder(request.uri()).rawQuery().isEmpty()) {
+            // A condition in the query string would be ignored.
+            throw RequestErrors.createInvalid(path + " takes no query string; give every field in the body");
         } else if (kind == null) {
             access.checkOperatorEndpoint(path);
             countImmediateReply();
             operatorEndpoints.handleRequest(path, content, createExchange(format));
             // These replies are large and arrive later, so a pipeline of them would bypass the limit on reply bytes.
             pauseUntilAnswered();
-        } else if (kind == RequestKind.FORGET_ALL
-                && !new QueryStringDecoder(request.uri()).rawQuery().isEmpty()) {
-            // A condition in the query string would be ignored, and all memories deleted.
-            throw RequestErrors.createInvalid(path + " takes no query string; give tags and filter in the body");
         } else if (content.length > MAX_LOOP_PARSE_BYTES) {
             int wireBytes = content.length;
             parseInBackground(
