@@ -5,8 +5,11 @@ import io.netty.buffer.Unpooled;
 import io.relaymem.api.parse.RequestErrors;
 import java.util.HexFormat;
 
-/** Splits a command that was typed as one line. Arguments may be quoted; double quotes allow backslash escapes. */
+/** Splits a command that was typed as one line, with the quotes and backslash escapes of Redis. */
 final class InlineCommandParser {
+    private static final int BELL = 0x07;
+    private static final int VERTICAL_TAB = 0x0B;
+
     private InlineCommandParser() {}
 
     /** Splits {@code line}, which ends with a line feed, into {@code arguments}. */
@@ -16,30 +19,38 @@ final class InlineCommandParser {
         arguments.reset(unquoted);
         while (line.isReadable()) {
             byte first = line.readByte();
-            if (isSeparator(first)) {
-                continue;
+            if (!isWhitespace(first)) {
+                int start = unquoted.writerIndex();
+                copyArgument(line, first, unquoted);
+                arguments.addRange(start, unquoted.writerIndex() - start);
             }
-            int start = unquoted.writerIndex();
-            if (first == '"' || first == '\'') {
-                copyQuoted(line, first, unquoted);
-            } else {
-                for (byte value = first; !isSeparator(value); value = line.readByte()) {
-                    unquoted.writeByte(value);
-                }
-            }
-            arguments.addRange(start, unquoted.writerIndex() - start);
         }
     }
 
-    private static void copyQuoted(ByteBuf line, byte quote, ByteBuf unquoted) {
+    /** A quote may open inside an argument, but its closing quote must end the argument. */
+    private static void copyArgument(ByteBuf line, byte first, ByteBuf unquoted) {
+        for (byte value = first; !isSeparator(value); value = line.readByte()) {
+            if (value == '"' || value == '\'') {
+                if (!copyQuoted(line, value, unquoted) || !isWhitespace(line.readByte())) {
+                    throw RequestErrors.createInvalid("protocol error: unbalanced quotes in the inline command");
+                }
+                return;
+            }
+            unquoted.writeByte(value);
+        }
+    }
+
+    /** Returns whether the closing {@code quote} was found. */
+    private static boolean copyQuoted(ByteBuf line, byte quote, ByteBuf unquoted) {
         while (line.isReadable()) {
             byte value = line.readByte();
             if (value == quote) {
-                return;
+                return true;
             }
-            unquoted.writeByte(value == '\\' && quote == '"' ? readEscape(line) : value);
+            boolean isEscape = value == '\\' && (quote == '"' || line.getByte(line.readerIndex()) == quote);
+            unquoted.writeByte(isEscape ? readEscape(line) : value);
         }
-        throw RequestErrors.createInvalid("protocol error: unbalanced quotes in the inline command");
+        return false;
     }
 
     private static int readEscape(ByteBuf line) {
@@ -48,17 +59,23 @@ final class InlineCommandParser {
             case 'n' -> '\n';
             case 'r' -> '\r';
             case 't' -> '\t';
-            case 'x' -> 16 * readHexDigit(line) + readHexDigit(line);
+            case 'b' -> '\b';
+            case 'a' -> BELL;
+            case 'x' ->
+                hasHexDigit(line, 0) && hasHexDigit(line, 1)
+                        ? 16 * HexFormat.fromHexDigit(line.readByte()) + HexFormat.fromHexDigit(line.readByte())
+                        : escaped;
             default -> escaped;
         };
     }
 
-    private static int readHexDigit(ByteBuf line) {
-        byte digit = line.readByte();
-        if (!HexFormat.isHexDigit(digit)) {
-            throw RequestErrors.createInvalid("protocol error: \\x needs two hexadecimal digits");
-        }
-        return HexFormat.fromHexDigit(digit);
+    private static boolean hasHexDigit(ByteBuf line, int offset) {
+        return HexFormat.isHexDigit(line.getByte(line.readerIndex() + offset));
+    }
+
+    /** Redis skips these between arguments, but ends an unquoted argument only at a separator. */
+    private static boolean isWhitespace(byte value) {
+        return isSeparator(value) || value == '\f' || value == VERTICAL_TAB;
     }
 
     private static boolean isSeparator(byte value) {

@@ -81,7 +81,7 @@ final class RespDecoder {
             return Result.INCOMPLETE;
         }
         InlineCommandParser.splitLine(input.readSlice(lineLength + 1), arguments);
-        return Result.COMMAND;
+        return arguments.getCount() > MAX_ARGUMENT_COUNT ? Result.TOO_LARGE : Result.COMMAND;
     }
 
     /** Reads a line that consists of {@code marker} and a non-negative integer. */

@@ -24,6 +24,24 @@ class RespDecoderTest {
     }
 
     @Test
+    void unquotesInlineArgumentsLikeRedis() {
+        assertThat(decodeLine("\"a\\bc\" \"a\\ac\" \"\\xzz\\q\"")).isEqualTo("[a\bc, a\007c, xzzq]");
+        assertThat(decodeLine("'it\\'s' 'a\\n' ab\"c d\" ''")).isEqualTo("[it's, a\\n, abc d, ]");
+        assertThat(decodeLine("\f\013a\fb 'c'\fd")).isEqualTo("[a\fb, c, d]");
+    }
+
+    @Test
+    void refusesUnbalancedQuotesLikeRedis() {
+        assertThat(List.of("\"a\"b", "'a''b'", "it's", "'a\\'", "\"a\\", "\"\\x4"))
+                .allSatisfy(line -> assertThat(decodeLine(line)).contains("unbalanced quotes"));
+    }
+
+    @Test
+    void limitsTheArgumentsOfAnInlineCommand() {
+        assertThat(decodeLine("a ".repeat(RespDecoder.MAX_ARGUMENT_COUNT + 1))).isEqualTo("TOO_LARGE");
+    }
+
+    @Test
     void resumesAfterACommandWithTooManyArguments() {
         String stream = "*9000\r\n" + "$2\r\nab\r\n".repeat(9_000) + "PING\r\n";
         assertThat(decodeStream(stream.getBytes(StandardCharsets.UTF_8), 3)).containsExactly("TOO_LARGE", "[PING]");
@@ -38,6 +56,11 @@ class RespDecoderTest {
             stream[random.nextInt(stream.length)] ^= (byte) (random.nextBoolean() ? 0 : random.nextInt(256));
             assertThat(decodeStream(stream, random.nextInt(1, 8))).isEqualTo(decodeStream(stream, stream.length));
         }
+    }
+
+    private static String decodeLine(String line) {
+        byte[] stream = (line + "\n").getBytes(StandardCharsets.UTF_8);
+        return String.join("|", decodeStream(stream, stream.length));
     }
 
     private static List<String> decodeStream(byte[] stream, int readSize) {
