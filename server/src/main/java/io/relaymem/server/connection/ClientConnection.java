@@ -341,6 +341,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter impl
     }
 
     final void checkTimeouts(long nowNanos) {
+        stalls.beginCheck(nowNanos);
         if (inputPaused || !hasIncompleteRequest()) {
             stalls.recordInputProgress(nowNanos);
         }

@@ -53,7 +53,7 @@ public final class RequestProcessor {
                 workers.queue);
         scheduler = new RequestScheduler(replica, budget, ports);
         connections = new ConnectionSet(budget);
-        loop.scheduleRepeatedly(connections::checkTimeouts, 1_000);
+        loop.scheduleRepeatedly(connections::checkTimeouts, StallDetector.CHECK_INTERVAL_MS);
     }
 
     public IoLoop getLoop() {
