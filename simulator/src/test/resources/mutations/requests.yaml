@@ -30,6 +30,22 @@
       from: "later.followsUnknownOutcome = true;"
       to: ""
 
+- name: unknown_outcome_is_decided_at_once
+  rule: A connection's later requests are refused until a write with an unknown outcome is decided
+  test: request.OrderTest#recallThatIsReadAfterAnUnknownOutcomeIsRefusedUntilTheDecision
+  edits:
+    - in: consensus.write.WriteBarrier
+      from: "decidedCount >= writeNumber"
+      to: "writeNumber > 0"
+
+- name: write_barrier_is_answered_before_the_log_is_applied
+  rule: A leader answers a write barrier only once it has applied all that it had appended
+  test: request.OrderTest#recallAfterAnUnknownOutcomeWaitsForTheLeadersLog
+  edits:
+    - in: consensus.write.WriteRouter
+      from: "position.isAtLeast(acceptedBarriers.getFirst().logEnd)"
+      to: "position != null"
+
 - name: stream_keeps_its_credit
   rule: A request sent without backpressure cancels the credit of a step
   test: request.DeadlineTest#streamThatOutrunsTheNodeIsRefusedInTime
@@ -72,7 +88,7 @@
 
 - name: socket_backlog_gets_new_timeouts
   rule: After a timeout, the requests that waited in the socket are refused
-  test: request.DeadlineTest#longPipelineWithoutAQuorumIsRefusedInTime
+  test: request.DeadlineTest#longPipelineOfRecallsWithoutAQuorumIsRefusedInTime
   edits:
     - in: server.request.RequestAdmission
       from: "request.session.transport.isInputPaused()"

@@ -1,5 +1,7 @@
 package io.relaymem.consensus.request;
 
+import java.util.function.Supplier;
+
 /**
  * A validated write. Writes that are not forwardable commit in the order of their submission to one replica, if they
  * commit.
@@ -19,4 +21,7 @@ public interface WriteSubmission {
 
     /** Called once, on the replica's thread, possibly during submission. It must not call the replica. */
     void complete(WriteOutcome outcome);
+
+    /** Precedes {@link #complete} with an unknown outcome. Calling {@code tracker} here makes the replica find the decision. */
+    default void onUnknownOutcome(Supplier<WriteDecision> tracker) {}
 }

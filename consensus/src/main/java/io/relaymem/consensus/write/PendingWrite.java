@@ -23,7 +23,10 @@ final class PendingWrite {
 
     boolean isAnswered;
 
-    PendingWrite(WriteSubmission submission, long holdEndNanos, long requiredEpoch) {
+    private final WriteBarrier barrier;
+
+    PendingWrite(WriteSubmission submission, long holdEndNanos, long requiredEpoch, WriteBarrier barrier) {
+        this.barrier = barrier;
         this.submission = submission;
         this.holdEndNanos = holdEndNanos;
         this.requiredEpoch = requiredEpoch;
@@ -33,6 +36,9 @@ final class PendingWrite {
     void answer(WriteOutcome outcome) {
         if (!isAnswered) {
             isAnswered = true;
+            if (outcome instanceof WriteOutcome.Refused(Refusal refusal) && refusal == Refusal.OUTCOME_UNKNOWN) {
+                submission.onUnknownOutcome(barrier::trackWrite);
+            }
             submission.complete(outcome);
         }
     }

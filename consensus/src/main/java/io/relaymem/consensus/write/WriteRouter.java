@@ -36,6 +36,9 @@ public final class WriteRouter {
     /** Bounds the time for which applying one expiry entry holds the engine's locks. */
     private static final int MAX_SLOTS_PER_EXPIRY = 128;
 
+    /** A {@link WriteBarrier} that this node took as the leader, when its log ended at {@code logEnd}. */
+    private record AcceptedBarrier(PendingWrite write, Position logEnd) {}
+
     private final ReplicaState state;
     private final ReplicaContext context;
     private final PeerTable peers;
@@ -49,6 +52,8 @@ public final class WriteRouter {
     /** The committed writes that await their results, in log order, and later ones that are answered. */
     private final Deque<PendingWrite> committed = new ArrayDeque<>();
 
+    private final WriteBarrier barrier = new WriteBarrier();
+    private final Deque<AcceptedBarrier> acceptedBarriers = new ArrayDeque<>();
     private final LinkedHashMap<Long, Long> lastForwardIdByIncarnation = new LinkedHashMap<>();
     private Position batchEnd = Position.ORIGIN;
     private Position lastExpiry = Position.ORIGIN;
@@ -117,6 +122,7 @@ public final class WriteRouter {
     /** Routes the held writes according to {@code view}. Returns the nanoseconds until the next batch is due. */
     public long routeWrites(ClusterView view, long nowNanos) {
         reclaimSupersededWrites();
+        answerBarriers();
         while (!committed.isEmpty() && committed.getFirst().isAnswered) {
             committed.removeFirst();
         }
@@ -173,15 +179,28 @@ public final class WriteRouter {
         appended.removeIf(write -> write.abandonIfPastDeadline(nowNanos));
         committed.removeIf(write -> write.isAnswered || write.abandonIfPastDeadline(nowNanos));
         forwarder.expireWrites(nowNanos);
+        acceptedBarriers.removeIf(accepted -> accepted.write.abandonIfPastDeadline(nowNanos));
+        if (barrier.tryStartRound(nowNanos + context.getTimeouts().holdNanos())) {
+            submit(barrier);
+        }
     }
 
     private void hold(WriteSubmission submission, long requiredEpoch) {
         PendingWrite write = new PendingWrite(
-                submission, context.getNowNanos() + context.getTimeouts().holdNanos(), requiredEpoch);
+                submission, context.getNowNanos() + context.getTimeouts().holdNanos(), requiredEpoch, barrier);
         if (held.size() + forwarder.getPendingCount() < MAX_WAITING_COUNT) {
             held.add(write);
         } else {
             write.refuse(Refusal.OVERLOADED);
+        }
+    }
+
+    private void answerBarriers() {
+        var applied = state.getApplied();
+        Position position = applied.getPosition();
+        while (!acceptedBarriers.isEmpty() && position.isAtLeast(acceptedBarriers.getFirst().logEnd)) {
+            WriteOutcome outcome = new WriteOutcome.Applied(0, applied.getClientEpoch(), applied.getClientIndex(), 0);
+            acceptedBarriers.removeFirst().write.answer(outcome);
         }
     }
 
@@ -233,6 +252,9 @@ public final class WriteRouter {
             PendingWrite write = held.removeFirst();
             if (write.requiredEpoch != PendingWrite.ANY_EPOCH && write.requiredEpoch != toHistoryEpoch(view)) {
                 write.refuse(Refusal.NO_LEADER);
+            } else if (WriteBarrier.isBarrier(write.submission)) {
+                Position logEnd = new Position(layer, state.getEpoch(layer), log.getLastIndex() + batch.size());
+                acceptedBarriers.add(new AcceptedBarrier(write, logEnd));
             } else if (unappliedBytes >= context.getLimits().unappliedBytes()
                     || freeWalBytes <= 0
                     || state.getLogPressure().refusesWrites()) {

@@ -2,8 +2,12 @@ package io.relaymem.server.request;
 
 import io.netty.util.collection.LongObjectHashMap;
 import io.relaymem.api.parse.RequestKind;
+import io.relaymem.consensus.request.ReadSubmission;
+import io.relaymem.consensus.request.WriteDecision;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.OptionalLong;
 
 /**
  * Makes one connection's requests on a namespace take effect in order. The unfinished requests of a namespace form a
@@ -12,10 +16,16 @@ import java.util.Collection;
  * all of them, so it waits for every earlier request, and every later one waits for it.
  */
 final class NamespaceOrder {
+    /** Above this many {@link #undecidedWrites}, the requests of all namespaces are refused. */
+    private static final int MAX_UNDECIDED_NAMESPACES = 64;
+
     private final LongObjectHashMap<PendingRequest> lastRequests = new LongObjectHashMap<>();
 
     /** The requests from a waiting listing on, or behind a started one. In the socket, their timeouts would not run. */
     private final ArrayDeque<PendingRequest> heldRequests = new ArrayDeque<>(0);
+
+    /** The namespaces of the writes with an unknown outcome, each with its latest, in the order of their decisions. */
+    private final LinkedHashMap<Long, WriteDecision> undecidedWrites = new LinkedHashMap<>();
 
     private boolean isListingStarted;
     private int blockedCount;
@@ -36,10 +46,25 @@ final class NamespaceOrder {
 
     /** Appends {@code request}, and returns whether it may start at once. */
     boolean addRequest(PendingRequest request) {
+        request.followsUnknownOutcome = followsUndecidedWrite(request);
         if (heldRequests.isEmpty() && canLink(request)) {
             return linkRequest(request);
         }
         heldRequests.add(request);
+        return false;
+    }
+
+    private boolean followsUndecidedWrite(PendingRequest request) {
+        while (!undecidedWrites.isEmpty()) {
+            OptionalLong decidedIndex = undecidedWrites.firstEntry().getValue().findDecidedIndex();
+            if (decidedIndex.isEmpty()) {
+                return request.kind == RequestKind.NAMESPACES
+                        || undecidedWrites.containsKey(request.namespaceHash)
+                        || undecidedWrites.containsKey(ReadSubmission.ALL_NAMESPACES);
+            }
+            recordWriteIndex(decidedIndex.getAsLong());
+            undecidedWrites.pollFirstEntry();
+        }
         return false;
     }
 
@@ -92,8 +117,15 @@ final class NamespaceOrder {
         }
     }
 
-    /** Marks the requests behind {@code write}, which may still commit, so that they do not overtake it. */
+    /** Marks the requests behind {@code write}, and those added until it is decided, so that they do not overtake it. */
     void markUnknownOutcome(PendingWrite write) {
+        if (write.decision != null) {
+            undecidedWrites.putLast(
+                    undecidedWrites.size() < MAX_UNDECIDED_NAMESPACES
+                            ? write.namespaceHash
+                            : ReadSubmission.ALL_NAMESPACES,
+                    write.decision);
+        }
         for (PendingRequest held : heldRequests) {
             held.followsUnknownOutcome |=
                     held.kind == RequestKind.NAMESPACES || held.namespaceHash == write.namespaceHash;

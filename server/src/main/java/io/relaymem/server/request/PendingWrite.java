@@ -2,8 +2,10 @@ package io.relaymem.server.request;
 
 import io.relaymem.api.WriteRequest;
 import io.relaymem.consensus.request.Refusal;
+import io.relaymem.consensus.request.WriteDecision;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.consensus.request.WriteSubmission;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A write on its way through the replica. */
@@ -12,6 +14,10 @@ final class PendingWrite extends PendingRequest implements WriteSubmission {
 
     @Nullable
     WriteOutcome outcome;
+
+    /** Set if an ordered write has an unknown outcome. */
+    @Nullable
+    WriteDecision decision;
 
     private final byte[] command;
 
@@ -39,6 +45,13 @@ final class PendingWrite extends PendingRequest implements WriteSubmission {
     @Override
     public void refuse(Refusal reason) {
         complete(new WriteOutcome.Refused(reason));
+    }
+
+    @Override
+    public void onUnknownOutcome(Supplier<WriteDecision> tracker) {
+        if (ordered) {
+            decision = tracker.get();
+        }
     }
 
     @Override

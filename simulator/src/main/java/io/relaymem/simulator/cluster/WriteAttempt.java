@@ -2,6 +2,7 @@ package io.relaymem.simulator.cluster;
 
 import io.relaymem.api.WriteRequest;
 import io.relaymem.consensus.Replica;
+import io.relaymem.consensus.request.WriteDecision;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.consensus.request.WriteSubmission;
 import io.relaymem.engine.WriteCodec;
@@ -11,6 +12,8 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * One attempt of a write. Its command ends with the attempt's id, which {@link ObservedStateMachine} removes, so that
@@ -23,6 +26,7 @@ public final class WriteAttempt extends Attempt<WriteOutcome> implements WriteSu
     private final boolean forwardable;
     private final byte[] command;
     private final List<AppliedEntry> committedEntries = new ArrayList<>(1);
+    private Consumer<Supplier<WriteDecision>> unknownOutcomeListener = _ -> {};
 
     WriteAttempt(int id, SimulatedNode node, WriteRequest request, boolean forwardable) {
         super(id, node);
@@ -64,6 +68,15 @@ public final class WriteAttempt extends Attempt<WriteOutcome> implements WriteSu
     @Override
     public boolean isForwardable() {
         return forwardable;
+    }
+
+    public void setUnknownOutcomeListener(Consumer<Supplier<WriteDecision>> listener) {
+        unknownOutcomeListener = listener;
+    }
+
+    @Override
+    public void onUnknownOutcome(Supplier<WriteDecision> tracker) {
+        unknownOutcomeListener.accept(tracker);
     }
 
     @Override

@@ -80,10 +80,10 @@ final class SimulatedLoop implements ReplicaPort {
     @Override
     public void submitWrite(WriteSubmission write) {
         WriteRequest request = (WriteRequest) ((ClientSubmission) write).getRequest();
-        relayOutcome(
-                server.cluster.submitWrite(node.getId(), request, write.isForwardable()),
-                write.getDeadlineNanos(),
-                write::complete);
+        var attempt = server.cluster.submitWrite(node.getId(), request, write.isForwardable());
+        attempt.setUnknownOutcomeListener(
+                tracker -> write.onUnknownOutcome(() -> server.decisions.trackDecision(attempt, tracker.get())));
+        relayOutcome(attempt, write.getDeadlineNanos(), write::complete);
     }
 
     @Override

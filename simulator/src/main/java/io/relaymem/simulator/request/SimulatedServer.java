@@ -24,6 +24,7 @@ public final class SimulatedServer implements ClusterObserver {
     final SimulatedNode node;
     final ClientBudget budget;
     final WorkerQueue workerQueue = new WorkerQueue(WORKER_COUNT, WORKER_COUNT - 1);
+    final DecisionChecker decisions = new DecisionChecker();
 
     private final SeededRandom random;
     private final List<SimulatedLoop> loops = new ArrayList<>();
@@ -74,6 +75,7 @@ public final class SimulatedServer implements ClusterObserver {
     public void runUntilIdle() {
         cluster.getEvents().runUntil(() -> !running || (!hasOpenCalls() && !hasRequests()), IDLE_TIMEOUT_NANOS);
         listOpenConnections().forEach(connection -> connection.checker.checkAllAnswered());
+        decisions.checkCommits();
         if (running && hasRequests()) {
             throw new InvariantViolation(
                     "ReleasedBudget", "answered requests of " + node + " still occupy admission or a worker");
@@ -83,6 +85,7 @@ public final class SimulatedServer implements ClusterObserver {
     @Override
     public void onPolled(SimulatedNode polledNode) {
         if (running && polledNode.equals(node)) {
+            decisions.pollDecisions();
             loops.forEach(loop -> loop.scheduler.onApplied(node.getEngine().getAppliedIndex()));
         }
     }

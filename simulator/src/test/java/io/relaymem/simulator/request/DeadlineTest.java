@@ -80,6 +80,15 @@ class DeadlineTest extends RequestScenario {
     }
 
     @Test
+    void longPipelineOfRecallsWithoutAQuorumIsRefusedInTime() {
+        script.getNetwork().isolateNodes(LEADER_ID);
+        List<Call> calls = sendCalls(connection, 10_000, _ -> createRecall("a"));
+        server.runUntilIdle();
+
+        assertThat(countServed(calls)).isZero();
+    }
+
+    @Test
     void recallsThatWaitForAWorkerAreRefusedInTime() {
         assertAllServed(List.of(connection.sendCall(createWrite("a"))));
         server.setMeanWorkerNanos(20 * SECOND);

@@ -49,6 +49,79 @@ class OrderTest extends RequestScenario {
         assertThat(recall.getReply()).isEqualTo(new Call.Failed(ErrorCode.NO_QUORUM));
     }
 
+    @Test
+    void recallThatIsReadAfterAnUnknownOutcomeIsRefusedUntilTheDecision() {
+        SimulatedConnection connection = server.openConnection(Protocol.RESP_ORDERED);
+        Interceptor appends = script.getNetwork().interceptMessages(MessageFilter.ofType(Message.Append.class));
+        assertFails(connection, createWrite("a"), ErrorCode.OUTCOME_UNKNOWN);
+        script.runFor(3 * SECOND);
+
+        assertFails(connection, new Call(Requests.createList("a", 0)), ErrorCode.NO_QUORUM);
+        assertFails(connection, new Call(Requests.createNamespaceListing(0)), ErrorCode.NO_QUORUM);
+        assertAllServed(List.of(connection.sendCall(new Call(Requests.createList("b", 0)))));
+
+        appends.stopIntercepting();
+        script.allowElections();
+        script.runFor(5 * SECOND);
+        Call recall = connection.sendCall(new Call(Requests.createList("a", 0)));
+        server.runUntilIdle();
+        assertThat(recall.getReply()).isInstanceOf(Call.Served.class);
+    }
+
+    @Test
+    void recallAfterAnUnknownOutcomeWaitsForTheLeadersLog() {
+        SimulatedConnection connection = server.openConnection(Protocol.RESP_ORDERED);
+        Call write = connection.sendCall(createWrite("a"));
+        // The loop's stall shortens the write's timeout, so that it expires before the leader steps down.
+        server.stallLoop(300 * MILLISECOND);
+        script.runFor(300 * MILLISECOND);
+        Interceptor appends = script.getNetwork().interceptMessages(MessageFilter.ofType(Message.Append.class));
+        script.runUntil("the write is answered", write::isAnswered);
+        assertThat(write.getReply()).isEqualTo(new Call.Failed(ErrorCode.OUTCOME_UNKNOWN));
+        script.runFor(100 * MILLISECOND);
+        assertThat(script.getNode(LEADER_ID).getView().acceptsWrites()).isTrue();
+
+        assertFails(connection, new Call(Requests.createList("a", 0)), ErrorCode.NO_QUORUM);
+        appends.releasePackets();
+    }
+
+    @Test
+    void recallAfterALostForwardReplyIncludesTheWrite() {
+        SimulatedConnection connection = startServer(2, 1).openConnection(Protocol.HTTP);
+        Interceptor replies = script.getNetwork().interceptMessages(MessageFilter.ofType(Message.ForwardReply.class));
+        assertFails(connection, createWrite("a"), ErrorCode.OUTCOME_UNKNOWN);
+        assertFails(connection, createWrite("a"), ErrorCode.NO_QUORUM);
+        replies.stopIntercepting();
+        script.runFor(2 * SECOND);
+
+        assertRecallIncludesWrite(connection, holdAppendsTo(2));
+    }
+
+    @Test
+    void forwardCannotCommitAfterItsConnectionIsServedAgain() {
+        SimulatedConnection connection = startServer(2, 1).openConnection(Protocol.HTTP);
+        Interceptor forwards = script.getNetwork().interceptMessages(MessageFilter.ofType(Message.Forward.class));
+        assertFails(connection, createWrite("a"), ErrorCode.OUTCOME_UNKNOWN);
+        assertFails(connection, createRecall("a"), ErrorCode.NO_QUORUM);
+        forwards.stopIntercepting();
+        script.runFor(2 * SECOND);
+
+        Call recall = connection.sendCall(createRecall("a"));
+        script.runUntil("the recall is answered", recall::isAnswered);
+        forwards.releasePackets();
+        script.runFor(SECOND);
+        Call laterRecall = connection.sendCall(createRecall("a"));
+        script.runUntil("the later recall is answered", laterRecall::isAnswered);
+
+        assertThat(((Call.Served) recall.getReply()).memories()).isEmpty();
+        assertThat(((Call.Served) laterRecall.getReply()).memories()).isEmpty();
+    }
+
+    private void assertFails(SimulatedConnection connection, Call call, ErrorCode expectedCode) {
+        script.runUntil("the call is answered", connection.sendCall(call)::isAnswered);
+        assertThat(call.getReply()).isEqualTo(new Call.Failed(expectedCode));
+    }
+
     private Interceptor holdAppendsTo(int nodeId) {
         return script.getNetwork()
                 .interceptMessages(MessageFilter.ofType(Message.Append.class).to(nodeId));
