@@ -125,3 +125,35 @@
     - in: engine.store.StoreCapture
       from: "index, slotTimes)"
       to: "index)"
+
+- name: overdue_memory_is_returned
+  rule: The engine refuses a linearizable recall of a namespace with an overdue memory
+  test: scenario.OverdueExpiryTest#probedRecallIsRefusedOnlyForAMemoryWhoseExpiryIsNotApplied(int)
+  edits:
+    - in: engine.RecallExecutor
+      from: "memories.getExpirer().hasDueMemory(namespace, overdueTimeMs)"
+      to: "false"
+
+- name: overdue_namespace_is_listed
+  rule: A linearizable listing has no namespace whose memories are all overdue
+  test: scenario.OverdueExpiryTest#withoutALeaderOnlyNamespacesWithAnOverdueMemoryWait
+  edits:
+    - in: engine.RecallExecutor
+      from: "listing.getPage().hasDueNamespace(startOverdueTimeMs)"
+      to: "false"
+
+- name: overdue_memory_blocks_its_slot
+  rule: Only a namespace with an overdue memory waits for the expiry
+  test: scenario.OverdueExpiryTest#withoutALeaderOnlyNamespacesWithAnOverdueMemoryWait
+  edits:
+    - in: consensus.apply.SlotReads
+      from: "&& mayHaveDueMemory(getOverdueTimeMs())"
+      to: ""
+
+- name: expiry_waits_for_other_slots
+  rule: An expiry overtakes the entries of other slots that wait for a long forget
+  test: scenario.OverdueExpiryTest#entryThatWaitsForALongForgetDelaysNoExpiryOfAnotherSlot(boolean)
+  edits:
+    - in: engine.ApplyTask
+      from: "appliedIndexBySlot.applyAsLong(slots[i]) >= requiredIndexes[i]"
+      to: "false"

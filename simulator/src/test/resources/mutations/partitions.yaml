@@ -3,15 +3,15 @@
   test: scenario.ApplyThreadsTest#recallWaitsOnlyForTheWritesOfItsSlot
   edits:
     - in: engine.EntryDispatcher
-      from: "lastChangeIndexes[slot % SLOT_BUCKET_COUNT] = submittedIndex;"
+      from: "lastChangeIndexes[slot] = submittedIndex;"
       to: ""
 
 - name: recall_ignores_pending_expiry
   rule: A recall waits for the submitted expiry of its slot
-  test: scenario.ApplyThreadsTest#recallWaitsForTheExpiryOfItsSlot
+  test: scenario.ApplyThreadsTest#recallWaitsForAnExpiryThatIsNotYetOverdue
   edits:
     - in: engine.EntryDispatcher
-      from: "lastChangeIndexes[expiredSlot % SLOT_BUCKET_COUNT] = submittedIndex;"
+      from: "lastChangeIndexes[expiredSlot] = submittedIndex;"
       to: ""
 
 - name: partition_reports_submitted_index

@@ -123,7 +123,7 @@ public final class Replica {
         forks = new ForkDetector(state);
         rejoin = new Rejoin(state, controlRequests, diskGenerations);
         applier = new Applier(state, writes, rejoin, digests, migrationRequests, settingsRequests, idleActions);
-        slotReads = new SlotReads(state, snapshots::isLoading);
+        slotReads = new SlotReads(state, peers.getClock(), snapshots::isLoading);
         views = new ViewPublisher(state, peers, this::getLeader, snapshots);
         replacements = new Replacements(state, peers, this::onPeerReplaced);
         transfers = new LeadershipTransfers(state, peers, this::transferLeadership);

@@ -2,7 +2,9 @@ package io.relaymem.engine;
 
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryStore;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 
 /**
  * The work of one log entry in one partition. The submitting thread creates it, the partition's writer runs it, and the
@@ -58,11 +60,28 @@ abstract class ApplyTask {
 
     /** Expires some slots of one partition. */
     static final class Expiry extends ApplyTask {
-        private final int[] slots;
+        /** The slots that remain. */
+        private int[] slots;
 
-        Expiry(int partition, long index, long timestampMs, int[] slots) {
+        /** For each of the initial {@link #slots}, the index of the last earlier entry that can change it. */
+        private final long[] requiredIndexes;
+
+        Expiry(int partition, long index, long timestampMs, int[] slots, long[] requiredIndexes) {
             super(partition, index, timestampMs);
             this.slots = slots;
+            this.requiredIndexes = requiredIndexes;
+        }
+
+        /** Removes and returns the slots whose earlier entries are applied. It may be called once, before {@link #runStep}. */
+        int[] removeReadySlots(IntToLongFunction appliedIndexBySlot) {
+            IntArrayList readySlots = new IntArrayList();
+            IntArrayList blockedSlots = new IntArrayList();
+            for (int i = 0; i < slots.length; i++) {
+                boolean isReady = appliedIndexBySlot.applyAsLong(slots[i]) >= requiredIndexes[i];
+                (isReady ? readySlots : blockedSlots).add(slots[i]);
+            }
+            slots = blockedSlots.toIntArray();
+            return readySlots.toIntArray();
         }
 
         @Override

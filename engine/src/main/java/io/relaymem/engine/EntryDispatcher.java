@@ -1,5 +1,6 @@
 package io.relaymem.engine;
 
+import io.relaymem.api.HashSlots;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.store.EngineState;
@@ -22,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * the version 2 request ids, so a write that could be refused by the former or change the latter is {@link ApplyTask#isSerial}.
  */
 final class EntryDispatcher {
-    /** A multiple of the partition count, so that the slots of one bucket are in one partition. */
-    private static final int SLOT_BUCKET_COUNT = 2_048;
-
     private final Partitions partitions;
     private final EngineState state;
     private final ApplyProgress progress;
@@ -33,7 +31,8 @@ final class EntryDispatcher {
     /** In log order. The first is not collected. */
     private final Queue<ApplyTask> pendingTasks = new ArrayDeque<>();
 
-    private final long[] lastChangeIndexes = new long[SLOT_BUCKET_COUNT];
+    private final long[] lastChangeIndexes = new long[HashSlots.SLOT_COUNT];
+    private final long[] lastExpiryIndexes = new long[HashSlots.SLOT_COUNT];
     private final int[] pendingExpiryCounts = new int[EngineState.PARTITION_COUNT];
     private long previousIndex;
     private long submittedIndex;
@@ -74,7 +73,7 @@ final class EntryDispatcher {
         bytesSinceSweep += command.capacity();
         recordTimestamp(timestampMs);
         int slot = Command.readSlot(command);
-        lastChangeIndexes[slot % SLOT_BUCKET_COUNT] = submittedIndex;
+        lastChangeIndexes[slot] = submittedIndex;
         WriteTask task = new WriteTask(slot, epoch, submittedIndex, timestampMs, command, callback);
         boolean isWithinLimits = usage.reserveGrowth(task, state.getSettings());
         boolean mayChangeVersion2Ids = lastVersion2Index > state.getAppliedIndex() || progress.canVersion2IdsShrink();
@@ -84,16 +83,19 @@ final class EntryDispatcher {
 
     void submitExpiry(long timestampMs, int[] slots) {
         recordTimestamp(timestampMs);
-        for (int expiredSlot : slots) {
-            lastChangeIndexes[expiredSlot % SLOT_BUCKET_COUNT] = submittedIndex;
-        }
         Arrays.stream(slots).map(EngineState::getPartition).distinct().forEach(partition -> {
             int[] ownSlots = Arrays.stream(slots)
                     .filter(slot -> EngineState.getPartition(slot) == partition)
                     .toArray();
             pendingExpiryCounts[partition]++;
-            addTask(new ApplyTask.Expiry(partition, submittedIndex, timestampMs, ownSlots));
+            long[] requiredIndexes =
+                    Arrays.stream(ownSlots).mapToLong(this::getLastChangeIndex).toArray();
+            addTask(new ApplyTask.Expiry(partition, submittedIndex, timestampMs, ownSlots, requiredIndexes));
         });
+        for (int expiredSlot : slots) {
+            lastChangeIndexes[expiredSlot] = submittedIndex;
+            lastExpiryIndexes[expiredSlot] = submittedIndex;
+        }
     }
 
     /** Applies an expiry entry without slots on the calling thread. No task is pending. */
@@ -159,7 +161,7 @@ final class EntryDispatcher {
     }
 
     long getLastChangeIndex(int slot) {
-        return lastChangeIndexes[slot % SLOT_BUCKET_COUNT];
+        return lastChangeIndexes[slot];
     }
 
     long getNextExpiryMs() {
@@ -172,9 +174,18 @@ final class EntryDispatcher {
 
     /** The slots of a pending expiry task are still due, and would be proposed again and again. */
     private long getNextExpiryMs(int partition) {
-        return pendingExpiryCounts[partition] > 0
-                ? MemoryRecord.NO_EXPIRY
-                : state.getSignals().getNextExpiryMs(partition);
+        if (pendingExpiryCounts[partition] == 0) {
+            return state.getSignals().getNextExpiryMs(partition);
+        }
+        // Without a long task, a new expiry could not overtake the pending one.
+        return partitions.getApplier(partition).hasLongTask()
+                ? state.getStores().get(partition).getExpirer().findNextExpiryMs(slot -> !hasPendingExpiry(slot))
+                : MemoryRecord.NO_EXPIRY;
+    }
+
+    private boolean hasPendingExpiry(int slot) {
+        return lastExpiryIndexes[slot]
+                > partitions.getApplier(EngineState.getPartition(slot)).getAppliedIndex(slot);
     }
 
     int[] findDueSlots(long timestampMs) {
@@ -184,7 +195,10 @@ final class EntryDispatcher {
                 memories.getExpirer().collectDueSlots(timestampMs, dueSlots);
             }
         }
-        return dueSlots.intStream().sorted().toArray();
+        return dueSlots.intStream()
+                .filter(slot -> !hasPendingExpiry(slot))
+                .sorted()
+                .toArray();
     }
 
     private void recordTimestamp(long timestampMs) {

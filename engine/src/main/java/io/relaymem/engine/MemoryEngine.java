@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ public final class MemoryEngine implements AutoCloseable {
     public static final int STEP_BYTES = 32 << 10;
 
     private final EngineOptions options;
+    private volatile LongSupplier overdueTimeSource = () -> Long.MIN_VALUE;
 
     /** The state that is served. After {@link #beginRestore}, it is closed until the restore finishes. */
     private volatile Partitions partitions;
@@ -161,10 +163,29 @@ public final class MemoryEngine implements AutoCloseable {
 
     /**
      * Returns the earliest expiry time of a memory that has not expired, or {@link Long#MAX_VALUE}. Like {@link
-     * #findDueSlots}, it omits the partitions that have a pending expiry entry.
+     * #findDueSlots}, it omits the slots in which a new expiry entry would wait for a pending one.
      */
     public long getNextExpiryMs() {
         return dispatcher.getNextExpiryMs();
+    }
+
+    /** Returns the earliest expiry time in the applied state of {@code slot}, or {@link Long#MAX_VALUE}. Any thread may call this. */
+    public long getNextExpiryMs(int slot) {
+        return getState()
+                .getStores()
+                .get(EngineState.getPartition(slot))
+                .getExpirer()
+                .getNextExpiryMs(slot);
+    }
+
+    /** Returns false if no memory of {@code namespace} is due at {@code timeMs}. It waits for no large write. Any thread may call this. */
+    public boolean mayHaveDueMemory(byte[] namespace, long timeMs) {
+        return RecallExecutor.mayHaveDueMemory(getState(), namespace, timeMs);
+    }
+
+    /** {@code source} returns, on any thread, the time up to which a linearizable recall requires memories to have expired. */
+    public void setOverdueTimeSource(LongSupplier source) {
+        overdueTimeSource = source;
     }
 
     /** Returns the slots in which {@link #submitExpiry} would expire a memory, in ascending order. */
@@ -220,10 +241,12 @@ public final class MemoryEngine implements AutoCloseable {
      * Sends the namespace's state at its slot's applied index to {@code sink}. Any thread may run recalls.
      *
      * @throws RequestException before the first call to the sink, if the cursor is malformed, {@code minIndex} is not
-     *     applied, a restore is in progress, or a long forget by filter is changing the namespace
+     *     applied, a restore is in progress, a long forget by filter is changing the namespace, or an expiry is overdue
      */
     public void recall(RecallRequest request, RecallSink sink) {
-        RecallExecutor.getForCurrentThread().executeRecall(partitions, request, sink);
+        LongSupplier overdueTimeMs =
+                request.minIndex() == RecallRequest.LINEARIZABLE ? overdueTimeSource : () -> Long.MIN_VALUE;
+        RecallExecutor.getForCurrentThread().executeRecall(partitions, request, overdueTimeMs, sink);
     }
 
     /** Returns whether the recall may scan for so long that it should not run on a thread that serves other requests. */

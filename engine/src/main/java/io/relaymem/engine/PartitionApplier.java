@@ -1,5 +1,6 @@
 package io.relaymem.engine;
 
+import io.relaymem.api.HashSlots;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.snapshot.SnapshotPlanner;
 import io.relaymem.engine.store.EngineState;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,13 @@ final class PartitionApplier {
     /** The write that has left {@link #tasks} and needs more steps. Nothing is freed or moved until it is finished. */
     private volatile @Nullable WriteTask longTask;
 
+    /** The expiries in {@link #tasks} that have not tried to overtake the tasks that wait for {@link #longTask}. */
+    private final Queue<ApplyTask.Expiry> queuedExpiries = new ConcurrentLinkedQueue<>();
+
+    /** By the position of a slot in the partition, the index of its last expiry that overtook queued tasks. */
+    private final AtomicLongArray overtakingIndexes =
+            new AtomicLongArray(HashSlots.SLOT_COUNT / EngineState.PARTITION_COUNT);
+
     private long highestIndex;
 
     PartitionApplier(EngineState state, MemoryStore memories, SnapshotPlanner snapshots, ApplyProgress progress) {
@@ -50,7 +59,14 @@ final class PartitionApplier {
     }
 
     void addTask(ApplyTask task) {
+        if (task instanceof ApplyTask.Expiry expiry) {
+            queuedExpiries.add(expiry);
+        }
         tasks.add(task);
+    }
+
+    boolean hasLongTask() {
+        return longTask != null;
     }
 
     /**
@@ -65,7 +81,8 @@ final class PartitionApplier {
             return unfinished.previousIndex;
         }
         // A later call can return the same publishedIndex, so a result above it could be followed by a lower one.
-        return Math.min(publishedIndex, firstTask == null ? publishedIndex : firstTask.previousIndex);
+        long queueIndex = Math.min(publishedIndex, firstTask == null ? publishedIndex : firstTask.previousIndex);
+        return Math.max(queueIndex, overtakingIndexes.get(slot / EngineState.PARTITION_COUNT));
     }
 
     /** Returns whether {@link #tryRunTasks} would run a task. */
@@ -140,14 +157,34 @@ final class PartitionApplier {
                 longTask = (WriteTask) task;
             }
             tasks.remove();
+            if (task.equals(queuedExpiries.peek())) {
+                queuedExpiries.remove();
+            }
             memories.publishChanges();
             costBytes += task.getCostBytes();
+        }
+        while (longTask != null && !queuedExpiries.isEmpty() && progress.canRun(queuedExpiries.element())) {
+            expireReadySlots(queuedExpiries.remove());
         }
         memories.signalGarbage();
         if (!finishedTasks.isEmpty()) {
             progress.addFinishedTasks(finishedTasks);
         }
         return costBytes;
+    }
+
+    /** An expiry changes no request id, so it may overtake the writes of other slots. Its task stays queued for the other slots. */
+    private void expireReadySlots(ApplyTask.Expiry expiry) {
+        int[] slots = expiry.removeReadySlots(this::getAppliedIndex);
+        memories.getNamespaces().getChanges().setChangeIndex(expiry.index);
+        expiry.addedBytes -= getUsedBytes(expiry);
+        memories.getExpirer().expireSlotsOutOfOrder(expiry.timestampMs, slots);
+        expiry.addedBytes += getUsedBytes(expiry);
+        for (int slot : slots) {
+            overtakingIndexes.set(slot / EngineState.PARTITION_COUNT, expiry.index);
+        }
+        raiseChangeIndex(expiry);
+        memories.publishChanges();
     }
 
     private boolean canStart(ApplyTask task) {
@@ -180,10 +217,14 @@ final class PartitionApplier {
         if (task.isSerial) {
             progress.setCanVersion2IdsShrink(requestIds.canVersion2IdsShrink(state.getSettings()));
         }
-        // What is freed next may have expired through a task that overtook this one.
+        raiseChangeIndex(task);
+        return isFinished;
+    }
+
+    /** What is freed next may have expired through a task that overtook {@code task}. */
+    private void raiseChangeIndex(ApplyTask task) {
         highestIndex = Math.max(highestIndex, task.index);
         memories.getNamespaces().getChanges().setChangeIndex(highestIndex);
-        return isFinished;
     }
 
     /** Returns the bytes that count towards max-memory in the partitions that {@code task} can change. */

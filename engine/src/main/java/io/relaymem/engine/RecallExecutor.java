@@ -21,6 +21,7 @@ import io.relaymem.engine.store.Pin;
 import io.relaymem.engine.store.Shard;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 
 /**
  * Runs one thread's recalls, and owns their reusable buffers. A short recall runs entirely under its shard's read lock.
@@ -86,12 +87,30 @@ final class RecallExecutor {
         }
     }
 
-    void executeRecall(Partitions partitions, RecallRequest request, RecallSink sink) {
+    static boolean mayHaveDueMemory(EngineState state, byte[] name, long timeMs) {
+        MemoryStore memories = state.findStore(name);
+        long nameHash = memories.getNamespaces().hashName(name);
+        Shard shard = memories.getNamespaces().getShardByHash(nameHash);
+        if (shard.equals(memories.getLargeWriteShard())) {
+            return true;
+        }
+        shard.lockRead();
+        try {
+            return !memories.isClosed()
+                    && memories.getExpirer()
+                            .hasDueMemory(memories.findUnexpiredNamespace(name, nameHash), () -> timeMs);
+        } finally {
+            shard.unlockRead();
+        }
+    }
+
+    /** Refuses {@code request} if its result could include a memory that expires at or before {@code overdueTimeMs}. */
+    void executeRecall(Partitions partitions, RecallRequest request, LongSupplier overdueTimeMs, RecallSink sink) {
         if (request instanceof RecallRequest.ListNamespaces listing) {
-            listNamespaces(partitions.getState(), listing, sink);
+            listNamespaces(partitions.getState(), listing, overdueTimeMs, sink);
             return;
         }
-        for (int waitCount = 0; !tryScanNamespace(partitions, request, sink); waitCount++) {
+        for (int waitCount = 0; !tryScanNamespace(partitions, request, overdueTimeMs, sink); waitCount++) {
             if (waitCount == MAX_WAIT_COUNT) {
                 throw new RequestException(
                         ErrorCode.REPLICA_BEHIND, "this node is applying a forget by filter to the namespace");
@@ -101,7 +120,8 @@ final class RecallExecutor {
     }
 
     /** Returns false, without a call to {@code sink}, if a write has changed the namespace only in part. */
-    private boolean tryScanNamespace(Partitions partitions, RecallRequest request, RecallSink sink) {
+    private boolean tryScanNamespace(
+            Partitions partitions, RecallRequest request, LongSupplier overdueTimeMs, RecallSink sink) {
         EngineState state = partitions.getState();
         int slot = HashSlots.computeSlot(request.namespace());
         MemoryStore memories = state.getStores().get(EngineState.getPartition(slot));
@@ -119,6 +139,9 @@ final class RecallExecutor {
             long namespace = memories.findUnexpiredNamespace(request.namespace(), nameHash);
             if (shard.isIncomplete(namespace)) {
                 return false;
+            }
+            if (memories.getExpirer().hasDueMemory(namespace, overdueTimeMs)) {
+                throw createOverdueError();
             }
             if (namespace != NULL) {
                 scan.setExpiryTimeMs(memories.getExpiryTimeMs(namespace));
@@ -144,12 +167,17 @@ final class RecallExecutor {
         }
     }
 
-    private static void listNamespaces(EngineState state, RecallRequest.ListNamespaces request, RecallSink sink) {
+    private static void listNamespaces(
+            EngineState state, RecallRequest.ListNamespaces request, LongSupplier overdueTimeMs, RecallSink sink) {
         requireOpen(state.getStores().getFirst());
+        long startOverdueTimeMs = overdueTimeMs.getAsLong();
         try (NamespaceListing listing = new NamespaceListing(state, request, RecallExecutor::requireOpen)) {
             requireMinIndex(listing.getIndex(), request.minIndex());
             while (!listing.runStep()) {
                 sink.checkDeadline();
+            }
+            if (listing.getPage().hasDueNamespace(startOverdueTimeMs)) {
+                throw createOverdueError();
             }
             sink.onNamespaces(
                     listing.getIndex(),
@@ -210,6 +238,12 @@ final class RecallExecutor {
         if (memories.isClosed()) {
             throw new RequestException(ErrorCode.RECOVERING, "this node is loading a snapshot or stopping");
         }
+    }
+
+    private static RequestException createOverdueError() {
+        return new RequestException(
+                ErrorCode.REPLICA_BEHIND,
+                "a memory is past its expires_at_ms, but this node has not yet applied its expiry");
     }
 
     private static void requireMinIndex(long index, long minIndex) {

@@ -1,6 +1,6 @@
 package io.relaymem.consensus.port;
 
-/** The source of time. No safety property depends on it. */
+/** The source of time, which any thread may read. No safety property depends on it. */
 public interface Clock {
     long getMonotonicNanos();
 

@@ -3,6 +3,7 @@ package io.relaymem.consensus.port;
 import io.relaymem.consensus.request.WriteOutcome;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,12 @@ public interface StateMachine {
 
     /** Returns the earliest expiry time that needs an entry, or {@link Long#MAX_VALUE}. Takes constant time. */
     long getNextExpiryMs();
+
+    /** Returns the earliest expiry time in the applied state of {@code slot}, or {@link Long#MAX_VALUE}. */
+    long getNextExpiryMs(int slot);
+
+    /** Makes linearizable recalls fail that meet a memory which is due at the time from the thread-safe {@code source}. */
+    void setOverdueTimeSource(LongSupplier source);
 
     /** Returns the hash slots with a memory that expires at or before {@code timestampMs}. */
     int[] findDueSlots(long timestampMs);

@@ -19,6 +19,9 @@ public interface ReadSubmission {
     /** Returns whether an index that the client sent, as {@code min_index} or in a cursor, meets {@code condition}. */
     boolean namesIndex(LongPredicate condition);
 
+    /** Returns false if the applied state of the namespace has no memory that expires at or before {@code timeMs}. */
+    boolean mayHaveDueMemory(long timeMs);
+
     /** Returns the monotonic time at which the replica stops waiting and refuses the recall. */
     long getDeadlineNanos();
 

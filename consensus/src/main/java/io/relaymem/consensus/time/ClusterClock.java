@@ -40,13 +40,13 @@ public final class ClusterClock {
     private final Predicate<IntPredicate> isQuorum;
 
     /** Null from a reboot until a peer or, on a leader, the wall clocks have provided the time. */
-    private @Nullable Anchor anchor;
+    private volatile @Nullable Anchor anchor;
 
     /** The uptime until which a node without an anchor waits for the cluster time of further peers. */
     private long adoptionDeadlineMs = NO_DEADLINE;
 
     /** The median wall clock minus this node's. */
-    private long wallClockCorrectionMs;
+    private volatile long wallClockCorrectionMs;
 
     /** The median of the nodes' wall offsets. */
     private long measuredWallOffsetMs;
@@ -122,6 +122,9 @@ public final class ClusterClock {
                 : findInitialTime(own, samples, isWriteAuthority);
         long timeMs = limitToSupportedTime(medianMs, own, samples);
         if (timeMs == ClockReading.NO_TIME) {
+            // The latest possible median: an estimate that is too late only delays recalls.
+            wallClockCorrectionMs =
+                    samples.estimateWallClock(Long.MAX_VALUE).clampTime(own.wallClockMs()) - own.wallClockMs();
             return;
         }
         boolean overridesAnchors = isStep(timeMs, medianMs);
@@ -158,6 +161,14 @@ public final class ClusterClock {
     /** Returns whether recent samples of a majority confirm this node's cluster time. */
     public boolean isSynchronized() {
         return clock.getUptimeMs() < synchronizedUntilMs && readBootTimeMs() <= maxBootTimeMs;
+    }
+
+    /** Returns an unconfirmed cluster time, from the wall clocks if there is no anchor. Any thread may call this. */
+    public long estimateTimeMs() {
+        Anchor current = anchor;
+        return current == null
+                ? clock.getWallClockMs() + wallClockCorrectionMs - stateMachine.getWallOffsetMs()
+                : current.toClusterTimeMs(clock.getUptimeMs());
     }
 
     /** Returns whether {@link #getTimestampMs} has stopped until newer reports of a majority arrive. */

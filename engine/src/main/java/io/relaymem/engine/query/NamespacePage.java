@@ -3,14 +3,16 @@ package io.relaymem.engine.query;
 import io.relaymem.api.RecallRequest;
 import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the lowest names of a listing. It keeps one beyond the limit, so that the last page has no cursor. */
 public final class NamespacePage {
     private final RecallRequest.ListNamespaces request;
-    private final NavigableSet<byte[]> names = new TreeSet<>(Arrays::compareUnsigned);
+
+    /** The time at which each namespace expires, by its name. */
+    private final NavigableMap<byte[], Long> names = new TreeMap<>(Arrays::compareUnsigned);
 
     /** The name beyond the limit, once there is one. No higher name can be on the page. */
     private byte @Nullable [] nextPageName;
@@ -20,11 +22,16 @@ public final class NamespacePage {
     }
 
     public List<byte[]> getNames() {
-        return List.copyOf(names);
+        return List.copyOf(names.keySet());
+    }
+
+    /** Returns whether all memories of a namespace on the page expire at or before {@code timeMs}. */
+    public boolean hasDueNamespace(long timeMs) {
+        return names.values().stream().anyMatch(expiresAtMs -> expiresAtMs <= timeMs);
     }
 
     public byte @Nullable [] getNextCursor() {
-        return nextPageName == null ? null : names.last();
+        return nextPageName == null ? null : names.lastKey();
     }
 
     boolean acceptsName(byte[] name) {
@@ -35,10 +42,10 @@ public final class NamespacePage {
     }
 
     /** Adds a name for which {@link #acceptsName} holds. */
-    void addName(byte[] name) {
-        names.add(name);
+    void addName(byte[] name, long expiresAtMs) {
+        names.put(name, expiresAtMs);
         if (names.size() > request.limit()) {
-            nextPageName = names.removeLast();
+            nextPageName = names.pollLastEntry().getKey();
         }
     }
 }

@@ -58,8 +58,7 @@ final class NamespaceScan {
         slotTimes = expirer.getSlotTimes();
         for (Change change : changes) {
             if (change.index() > index && change instanceof TimesChange timesChange) {
-                slotTimes = timesChange.previousTimes();
-                return;
+                slotTimes = slotTimes.revertSlots(timesChange.slots(), timesChange.previousTimes());
             }
         }
     }
@@ -94,7 +93,7 @@ final class NamespaceScan {
                     && changedNames.add(ByteBuffer.wrap(change.name()))
                     && change.existedAt(slotTimes)
                     && page.acceptsName(change.name())) {
-                page.addName(change.name());
+                page.addName(change.name(), change.expiresAtMs());
             }
         }
     }
@@ -105,7 +104,7 @@ final class NamespaceScan {
             return false;
         }
         if (!Expiry.isNamespaceExpired(namespace, slotTimes) && !changedNames.contains(ByteBuffer.wrap(name))) {
-            page.addName(name);
+            page.addName(name, Expiry.getNamespaceExpiryMs(namespace));
         }
         nextName = computeSuccessor(name);
         return ++stepNameCount < MAX_NAMES_PER_STEP;

@@ -4,6 +4,8 @@ import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 
 /**
  * The writer's operations that expire the memories of a {@link MemoryStore}, and those that free them afterwards.
@@ -46,15 +48,44 @@ public final class Expirer {
         schedule.collectDueSlots(timestampMs, dueSlots);
     }
 
+    /** Returns the earliest expiry time in {@code slot}, or {@link MemoryRecord#NO_EXPIRY}. Any thread may call this. */
+    public long getNextExpiryMs(int slot) {
+        return schedule.getNextExpiryMs(slot);
+    }
+
+    /**
+     * Returns whether {@code namespace}, which may be null, has a memory that an entry at {@code timeMs} would expire. It requires
+     * the shard's read lock, and reads {@code timeMs} only if a memory has an expiry time.
+     */
+    public boolean hasDueMemory(long namespace, LongSupplier timeMs) {
+        long header = namespace == NULL ? NULL : Namespace.getExpiryHeader(namespace);
+        return header != NULL && accounting.hasDueRecord(header, store.getExpiryTimeMs(namespace), timeMs.getAsLong());
+    }
+
+    /** Returns the lowest {@link #getNextExpiryMs} of the slots that meet {@code condition}. Any thread may call this. */
+    public long findNextExpiryMs(IntPredicate condition) {
+        return schedule.findNextExpiryMs(condition);
+    }
+
     /** Expires all memories of {@code slots} up to {@code timestampMs}, without visiting them. */
     public void expireSlots(long timestampMs, int[] slots) {
+        advanceSlots(timestampMs, slots, timestampMs);
+    }
+
+    /** Like {@link #expireSlots}, while earlier writes to other slots, whose memories may expire earlier, are not applied. */
+    public void expireSlotsOutOfOrder(long timestampMs, int[] slots) {
+        advanceSlots(timestampMs, slots, slotTimes.getCommonTimeMs());
+    }
+
+    private void advanceSlots(long timestampMs, int[] slots, long maxCommonTimeMs) {
         for (int slot : slots) {
             store.getNamespaces().lockShards(schedule.getShardMask(slot));
             store.subtractExpired(schedule.expireSlot(slot, timestampMs));
         }
         SlotTimes previousTimes = slotTimes;
-        store.getNamespaces().getChanges().publishTimesChange(previousTimes);
-        slotTimes = previousTimes.advanceSlots(slots, timestampMs, schedule.getNextExpiryMs());
+        store.getNamespaces().getChanges().publishTimesChange(previousTimes, slots);
+        slotTimes = previousTimes.advanceSlots(
+                slots, timestampMs, Math.min(maxCommonTimeMs, schedule.getNextExpiryMs() - 1));
     }
 
     /** Expires one namespace up to the timestamp of a write to it. The others in its slot do not change. */

@@ -25,7 +25,7 @@ public final class Expiry {
     }
 
     /** Returns when the namespace's last memory expires, or {@link MemoryRecord#NO_EXPIRY} if one is permanent. */
-    static long getNamespaceExpiryMs(long namespace) {
+    public static long getNamespaceExpiryMs(long namespace) {
         long header = Namespace.getExpiryHeader(namespace);
         return header == NULL ? MemoryRecord.NO_EXPIRY : ExpiryHeader.getNamespaceExpiryMs(header);
     }

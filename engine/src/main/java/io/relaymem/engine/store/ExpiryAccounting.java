@@ -95,6 +95,18 @@ record ExpiryAccounting(ExpiryIndex index, SlotSchedule schedule) {
         return expiredCount;
     }
 
+    /** Returns whether a record that has not expired has an expiry time of at most {@code timeMs}. Readers may call it. */
+    boolean hasDueRecord(long header, long expiryTimeMs, long timeMs) {
+        if (ExpiryHeader.getFirstExpiryMs(header) > timeMs) {
+            return false;
+        }
+        if (isDedicated(header)) {
+            return ExpiryGroup.getNextExpiryMs(ExpiryHeader.getGroup(header)) <= timeMs;
+        }
+        long namespace = ExpiryHeader.getNamespace(header);
+        return countExpiredRecords(namespace, timeMs) > countExpiredRecords(namespace, expiryTimeMs);
+    }
+
     static boolean isDedicated(long header) {
         return ExpiryGroup.isDedicated(ExpiryHeader.getGroup(header));
     }

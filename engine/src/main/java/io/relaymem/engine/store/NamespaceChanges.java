@@ -26,8 +26,8 @@ public final class NamespaceChanges {
         }
     }
 
-    /** An expiry entry replaced {@code previousTimes}. */
-    public record TimesChange(long index, SlotTimes previousTimes) implements Change {}
+    /** An expiry entry advanced {@code slots} from {@code previousTimes}. */
+    public record TimesChange(long index, SlotTimes previousTimes, int[] slots) implements Change {}
 
     private final List<Consumer<Change>> listeners = new ArrayList<>();
     private final Queue<Change> retainedChanges = new ArrayDeque<>();
@@ -61,8 +61,8 @@ public final class NamespaceChanges {
     }
 
     /** Precedes the replacement of {@code previousTimes}. */
-    void publishTimesChange(SlotTimes previousTimes) {
-        addChange(new TimesChange(changeIndex, previousTimes));
+    void publishTimesChange(SlotTimes previousTimes, int[] slots) {
+        addChange(new TimesChange(changeIndex, previousTimes, slots));
     }
 
     private synchronized void addChange(Change change) {

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the {@link ExpiryGroup}s of each hash slot of a partition, and orders groups and slots by their next expiry. */
@@ -68,6 +69,24 @@ final class SlotSchedule {
 
     long getNextExpiryMs() {
         return nextExpiryMs;
+    }
+
+    /** Any thread may call this. */
+    long getNextExpiryMs(int slotNumber) {
+        AtomicLongArray timesMs = publishedTimesMs;
+        return timesMs == null ? MemoryRecord.NO_EXPIRY : timesMs.get(slotNumber / EngineState.PARTITION_COUNT);
+    }
+
+    /** Returns the next expiry time of the slots that meet {@code condition}. Any thread may call this. */
+    long findNextExpiryMs(IntPredicate condition) {
+        long earliestMs = MemoryRecord.NO_EXPIRY;
+        for (int slot = partition; slot < HashSlots.SLOT_COUNT; slot += EngineState.PARTITION_COUNT) {
+            long timeMs = getNextExpiryMs(slot);
+            if (timeMs < earliestMs && condition.test(slot)) {
+                earliestMs = timeMs;
+            }
+        }
+        return earliestMs;
     }
 
     /** Adds the slots in which something expires at or before {@code timeMs}. Any thread may call this. */

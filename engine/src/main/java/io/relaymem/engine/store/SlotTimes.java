@@ -2,6 +2,7 @@ package io.relaymem.engine.store;
 
 import io.relaymem.api.HashSlots;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 
 /**
  * The expiry time of each slot of a partition: its memories that expire at or before that time are absent. An instance is
@@ -31,13 +32,21 @@ public final class SlotTimes {
         return pages[position / PAGE_SIZE][position % PAGE_SIZE];
     }
 
-    /**
-     * Returns the times after an entry has advanced {@code slots} to {@code timeMs}.
-     *
-     * @param nextExpiryMs the earliest expiry time of a memory that remains in any slot
-     */
+    /** Returns the times after an entry has advanced {@code slots} to {@code timeMs}. */
+    SlotTimes advanceSlots(int[] slots, long timeMs, long newCommonTimeMs) {
+        return replaceTimes(slots, slot -> Math.max(getTimeMs(slot), timeMs), newCommonTimeMs);
+    }
+
+    /** Returns these times without the entry that advanced {@code slots} from {@code previous}, and without their later entries. */
+    public SlotTimes revertSlots(int[] slots, SlotTimes previous) {
+        return replaceTimes(
+                slots,
+                slot -> Math.min(getTimeMs(slot), previous.getTimeMs(slot)),
+                Math.min(commonTimeMs, previous.commonTimeMs));
+    }
+
     @SuppressWarnings("ReferenceEquality") // A page is copied only while both instances share it.
-    SlotTimes advanceSlots(int[] slots, long timeMs, long nextExpiryMs) {
+    private SlotTimes replaceTimes(int[] slots, IntToLongFunction newTimeMs, long newCommonTimeMs) {
         long[][] newPages = pages.clone();
         for (int slot : slots) {
             int position = slot / EngineState.PARTITION_COUNT;
@@ -45,9 +54,9 @@ public final class SlotTimes {
             if (newPages[pageIndex] == pages[pageIndex]) {
                 newPages[pageIndex] = pages[pageIndex].clone();
             }
-            newPages[pageIndex][position % PAGE_SIZE] = Math.max(getTimeMs(slot), timeMs);
+            newPages[pageIndex][position % PAGE_SIZE] = newTimeMs.applyAsLong(slot);
         }
-        return new SlotTimes(Math.min(timeMs, nextExpiryMs - 1), newPages);
+        return new SlotTimes(newCommonTimeMs, newPages);
     }
 
     private static SlotTimes createInitial() {

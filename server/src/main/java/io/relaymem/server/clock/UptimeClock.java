@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
 
 /**
  * The time since the machine started. {@link System#nanoTime} alone is not comparable between processes and stops while the
- * machine is suspended, so it only interpolates between reads of {@code /proc/uptime}. One thread uses an instance at a time.
+ * machine is suspended, so it only interpolates between reads of {@code /proc/uptime}. Any thread may read it.
  */
 final class UptimeClock {
     private static final long NANOS_PER_MS = 1_000_000;
@@ -16,8 +16,8 @@ final class UptimeClock {
 
     private final Path uptimeFile;
     private final LongSupplier monotonicNanos;
-    private long calibrationMs;
-    private long correctionMs;
+    private volatile long calibrationMs;
+    private volatile long correctionMs;
 
     UptimeClock(Path uptimeFile, LongSupplier monotonicNanos) {
         this.uptimeFile = uptimeFile;
@@ -29,7 +29,7 @@ final class UptimeClock {
         long monotonicMs = readMonotonicMs();
         if (monotonicMs < calibrationMs || monotonicMs - calibrationMs >= CALIBRATION_INTERVAL_MS) {
             calibrateClock();
-            monotonicMs = calibrationMs;
+            monotonicMs = readMonotonicMs();
         }
         return monotonicMs + correctionMs;
     }
@@ -40,8 +40,9 @@ final class UptimeClock {
         try {
             String content = Files.readString(uptimeFile);
             long uptimeMs = Math.round(1000 * Double.parseDouble(content.split(" ", 2)[0]));
-            calibrationMs = Math.max(startMs, readMonotonicMs());
-            correctionMs = Math.clamp(correctionMs, uptimeMs - calibrationMs, uptimeMs + FILE_RESOLUTION_MS - startMs);
+            long endMs = Math.max(startMs, readMonotonicMs());
+            correctionMs = Math.clamp(correctionMs, uptimeMs - endMs, uptimeMs + FILE_RESOLUTION_MS - startMs);
+            calibrationMs = endMs;
         } catch (IOException | NumberFormatException unreadable) {
             // For example, no file descriptor is free. The monotonic clock continues with the last correction.
             calibrationMs = startMs;

@@ -8,6 +8,7 @@ import io.relaymem.engine.MemoryEngine;
 import io.relaymem.engine.store.EngineState;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Adapts the engine to the replica's port; neither module depends on the other. */
@@ -125,6 +126,16 @@ public final class EngineStateMachine implements StateMachine {
     @Override
     public long getNextExpiryMs() {
         return engine.getNextExpiryMs();
+    }
+
+    @Override
+    public long getNextExpiryMs(int slot) {
+        return engine.getNextExpiryMs(slot);
+    }
+
+    @Override
+    public void setOverdueTimeSource(LongSupplier source) {
+        engine.setOverdueTimeSource(source);
     }
 
     @Override

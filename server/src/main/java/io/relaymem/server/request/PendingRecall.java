@@ -55,6 +55,11 @@ final class PendingRecall extends PendingRequest implements ReadSubmission, Reca
     }
 
     @Override
+    public boolean mayHaveDueMemory(long timeMs) {
+        return session.scheduler.replica.getEngine().mayHaveDueMemory(request.namespace(), timeMs);
+    }
+
+    @Override
     public void allow() {
         session.scheduler.addCompletion(this);
     }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,6 +134,16 @@ record ObservedStateMachine(
     @Override
     public long getNextExpiryMs() {
         return engine.getNextExpiryMs();
+    }
+
+    @Override
+    public long getNextExpiryMs(int slot) {
+        return engine.getNextExpiryMs(slot);
+    }
+
+    @Override
+    public void setOverdueTimeSource(LongSupplier source) {
+        engine.setOverdueTimeSource(source);
     }
 
     @Override

@@ -1,6 +1,8 @@
 package io.relaymem.simulator.cluster;
 
+import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RecallRequest;
+import io.relaymem.api.RequestException;
 import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.request.Refusal;
@@ -96,9 +98,26 @@ public final class RecallAttempt extends Attempt<RecallAttempt.Outcome> implemen
     }
 
     @Override
+    public boolean mayHaveDueMemory(long timeMs) {
+        return getNode().getEngine().mayHaveDueMemory(request.namespace(), timeMs);
+    }
+
+    @Override
     public void allow() {
         Collector collector = new Collector();
-        Served served = collector.executeRecall(getNode(), request);
+        Served served;
+        try {
+            served = collector.executeRecall(getNode(), request);
+        } catch (RequestException error) {
+            // Only a listing reaches the engine while an expiry is overdue.
+            if (!(request instanceof RecallRequest.ListNamespaces)
+                    || request.minIndex() != RecallRequest.LINEARIZABLE
+                    || error.getCode() != ErrorCode.REPLICA_BEHIND) {
+                throw error;
+            }
+            refuse(Refusal.REPLICA_BEHIND);
+            return;
+        }
         nextCursor = collector.nextCursor;
         recordOutcome(served);
     }

@@ -54,6 +54,17 @@ class ApplyThreadsTest extends Scenario {
     }
 
     @Test
+    void recallWaitsForAnExpiryThatIsNotYetOverdue() {
+        startWithApplyThreads(ClusterSettings.DEFAULT);
+        script.waitForAnswer(submitWrite("expiring", Requests.createRemember("m", "text", 500)));
+        script.runFor(SECOND / 4);
+        getNode(B).setApplyingStalled(true);
+        script.runFor(SECOND / 2);
+
+        requireAnswerOnlyAfterApplying(script.submitRecall(B));
+    }
+
+    @Test
     void recallWaitsUntilItsPartitionReachesMinIndex() {
         startWithApplyThreads(ClusterSettings.DEFAULT);
         getNode(B).setApplyingStalled(true);
