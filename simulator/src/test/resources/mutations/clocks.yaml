@@ -130,15 +130,8 @@
 
 - name: first_anchor_adopted
   rule: A rebooted node waits for the anchors of further peers
-  test: scenario.ClockTest#rebootedNodesDoNotAdoptTheFirstAnchorThatArrives(long)
+  test: scenario.ClockTest#rebootedLeaderDoesNotAdoptTheFirstAnchorThatArrives(long)
   edits:
-    # Another rule also prevents the fault in this schedule, so both are removed.
-    - in: consensus.time.ClusterClock
-      from: "Math.min(extrapolateTimestampMs(), maxTimestampMs)"
-      to: "extrapolateTimestampMs()"
-    - in: consensus.time.ClusterClock
-      from: "if (medianMs <= supported.maxMs())"
-      to: "if (true)"
     - in: consensus.time.ClusterClock
       from: "own.uptimeMs() < adoptionDeadlineMs"
       to: "false"

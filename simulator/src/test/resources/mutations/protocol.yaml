@@ -174,10 +174,6 @@
   rule: Votes count only after a second round
   test: scenario.OldDiskTest#votesOfSuccessiveOldDisksDoNotAddUp
   edits:
-    # Another rule also prevents the fault in this schedule, so both are removed.
-    - in: consensus.state.Quorum
-      from: "Integer.bitCount(presentNodes) == nodeCount &&"
-      to: ""
     - in: consensus.election.QuorumRound
       from: "enterStage(Stage.CONFIRMING);"
       to: "if (kind == RoundKind.VOTE) { onQuorumConfirmed(); return; } enterStage(Stage.CONFIRMING);"
@@ -229,10 +225,6 @@
   rule: An unverified acknowledgement counts only from its rejoin entry
   test: scenario.OldDiskTest#acknowledgementsOfSuccessiveOldDisksDoNotAddUp
   edits:
-    # Another rule also prevents the fault in this schedule, so both are removed.
-    - in: consensus.state.Quorum
-      from: "Integer.bitCount(presentNodes) == nodeCount &&"
-      to: ""
     - in: consensus.replication.Acknowledgements
       from: "return rejoinIndex != 0 && rejoinIndex <= index;"
       to: "return true;"
@@ -263,12 +255,8 @@
 
 - name: unverified_counts_at_once
   rule: An unverified node acts as stale for its first 5 s
-  test: scenario.OldDiskTest#twoOldDisksAtOnceWaitForTheOtherThreeNodes
+  test: scenario.OldDiskTest#unverifiedNodeActsAsStaleForItsFirstFiveSeconds
   edits:
-    # Another rule also prevents the fault in this schedule, so both are removed.
-    - in: consensus.state.Quorum
-      from: "Integer.bitCount(presentNodes) == nodeCount &&"
-      to: ""
     - in: consensus.state.ReplicaState
       from: "+ context.getTimeouts().unverifiedDelayNanos()"
       to: ""
@@ -483,12 +471,8 @@
 
 - name: leader_clock_as_time
   rule: Time is the median of the clocks
-  test: scenario.LeadershipTest#leadersWrongClockExpiresNothing
+  test: scenario.ClockTest#stepOfTheLeadersWallClockDelaysWritesByOneRoundTrip
   edits:
-    # Another rule also prevents the fault in this schedule, so both are removed.
-    - in: consensus.time.ClusterClock
-      from: "Math.min(extrapolateTimestampMs(), maxTimestampMs)"
-      to: "extrapolateTimestampMs()"
     - in: consensus.time.ClusterClock
       from: "return isStep(wallClockTimeMs, timeMs) ? timeMs : wallClockTimeMs;"
       to: "return clock.getWallClockMs();"

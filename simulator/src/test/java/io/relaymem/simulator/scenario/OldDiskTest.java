@@ -44,6 +44,12 @@ class OldDiskTest extends Scenario {
             script.runOnly(B, C, D, E);
             waitUntilCurrent(nodeId, RAFT);
         }
+
+        // An empty disk answers as present, so that all nodes have answered.
+        restartWithEmptyDisk(C);
+        script.runOnly(A, C);
+        deliverHeldMessages(requests, C);
+        assertThat(getNode(A).isLeader(RAFT)).isFalse();
     }
 
     @Test
@@ -71,6 +77,11 @@ class OldDiskTest extends Scenario {
         rebootWithOldDisk(B, oldDisks.get(B));
         waitUntilUnverified(B);
         script.runOnly(B, D).replicateLogs();
+        assertThat(lateWrite.isCommitted()).isFalse();
+
+        // An empty disk answers as present, so that all nodes have answered.
+        restartWithEmptyDisk(C);
+        script.runOnly(C, D).runFor(SECOND);
         assertThat(lateWrite.isCommitted()).isFalse();
     }
 
@@ -131,6 +142,17 @@ class OldDiskTest extends Scenario {
     void twoOldDisksGrantNoLeaseWithoutTheIntactNode() {
         script.enterLegacyPhase(C);
         assertWriteSurvivesTwoOldDisks();
+    }
+
+    @Test
+    void unverifiedNodeActsAsStaleForItsFirstFiveSeconds() {
+        script.enterRaftPhase(C);
+        getNode(A).restartProcess(CrashKind.REBOOT);
+
+        script.runOnly(A).runFor(4 * SECOND);
+        assertThat(getState(A).getStatus(RAFT)).isEqualTo(DiskStatus.STALE);
+        script.runFor(2 * SECOND);
+        assertThat(getState(A).getStatus(RAFT)).isEqualTo(DiskStatus.UNVERIFIED);
     }
 
     @Test
