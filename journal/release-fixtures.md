@@ -17,3 +17,9 @@ conditions and 9 expired ids.
 
 The fixtures of c1a6d1b come from the same generator, which also sets `max-memory` by command, gives a memory its times, and
 forgets by tags. The generator as of c1a6d1b made those of f513f7e.
+
+The first run of the c1a6d1b fixtures got one `REQUEST_ID_EXPIRED` where the generator had recorded a result. The test was
+first relaxed to accept that for every repeat, which would have hidden a lost table. c1a6d1b, started on the same fixtures hours
+later, gives the same 665 answers as the current code: it evicts the oldest result, one of the 2,500 forgets that fill
+its partition. Expecting exactly that one failed, since the number of evictions depends on the number of entries before the repeat.
+The test now allows an eviction only for those forgets, and expects the first result for the other 615 writes.

@@ -131,8 +131,10 @@ class ReleaseFixtureTest {
                 () -> Optional.of(listMemories(requests, 1, "expired")).filter(JsonNode::isEmpty));
         for (JsonNode write : expected.required("writes")) {
             JsonNode firstResult = extractResult(write.required("reply"));
-            // The results that c1a6d1b stored are past their guaranteed 10 minutes.
-            JsonNode lateResult = release.equals("c1a6d1b") ? MAPPER.valueToTree("REQUEST_ID_EXPIRED") : firstResult;
+            // The forgets of "absent" exceed their partition's capacity in c1a6d1b, so each later entry evicts some.
+            boolean isEvictable = release.equals("c1a6d1b")
+                    && write.at("/request/id").asText().equals("absent");
+            JsonNode lateResult = isEvictable ? MAPPER.valueToTree("REQUEST_ID_EXPIRED") : firstResult;
             assertThat((Object) extractResult(repeatWrite(requests, write)))
                     .as("repeat of %s", write)
                     .isIn(List.of(firstResult, lateResult));
