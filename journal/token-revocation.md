@@ -35,6 +35,5 @@ The backup's header now has the set, and a restore stores it before the snapshot
 That alone would lock the operator out if only stale nodes survive, because replacing a machine needs a token. So a token that
 is added to the file after the start is accepted.
 
-Two cases cannot be fixed, because nothing that the node can read has the revocation: one made after the backup, and one that an
-old disk lacks when it starts without a witness or a peer. That disk equals an intact one after a reboot, so only the second
-option above would cover it.
+[A missing list and an old disk without a witness](revoked-token-after-lost-list.md) were covered later. A revocation that was made after
+a backup is not in that backup.

@@ -3,8 +3,8 @@
   test: disk.LostRevocationsTest#wipedNodeAcceptsNoTokenUntilTwoPeersHaveReported
   edits:
     - in: server.security.RevocationRecovery
-      from: "this.isDiskIntact = hasDataFiles;"
-      to: "this.isDiskIntact = true;"
+      from: "hasDataFiles ? DiskStatus.UNVERIFIED : DiskStatus.STALE"
+      to: "DiskStatus.UNVERIFIED"
 
 - name: one_peer_restores_revocations
   rule: One peer does not suffice, because it may have lost its disk too
@@ -19,7 +19,7 @@
   test: disk.LostRevocationsTest#nodeAcceptsNoTokenWhileItsDiskIsStale
   edits:
     - in: server.security.RevocationRecovery
-      from: "isDiskIntact = status != DiskStatus.STALE;"
+      from: " || diskStatus == DiskStatus.STALE"
       to: ""
 
 - name: damaged_revocations_count_as_none
@@ -27,8 +27,24 @@
   test: disk.LostRevocationsTest#nodeWithADamagedRevocationFileAcceptsNoToken
   edits:
     - in: server.security.RevocationRecovery
-      from: "isFileIntact && isDiskIntact"
-      to: "isDiskIntact"
+      from: "integrity == Integrity.DAMAGED || "
+      to: ""
+
+- name: unverified_disk_trusts_revocations
+  rule: A disk without a witness may be an old one that lacks revocations
+  test: disk.LostRevocationsTest#diskThatIsLoadingOrUnverifiedServesOnlyStatusUntilAMajorityHasReported
+  edits:
+    - in: server.security.RevocationRecovery
+      from: "diskStatus == DiskStatus.CURRENT"
+      to: "diskStatus != DiskStatus.STALE"
+
+- name: partial_revocations_get_a_checksum
+  rule: A list that replaces a damaged one is not intact before a majority has reported
+  test: disk.LostRevocationsTest#damagedListIsNotTrustedAfterLaterRevocationsAndRestarts
+  edits:
+    - in: server.security.TokenStore
+      from: "isStoredListIntact || recovery.isComplete()"
+      to: "true"
 
 - name: restore_drops_revocations
   rule: A restore installs the revocations of its backup

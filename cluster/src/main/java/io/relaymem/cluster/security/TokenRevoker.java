@@ -134,9 +134,8 @@ public final class TokenRevoker {
 
     /** A node without a data directory serves nothing before its peers have sent it their revocations. */
     private void revokeOnStoppedNode(Path dataDirectory) {
-        if (Files.exists(dataDirectory)) {
-            RevocationFile file = new RevocationFile(dataDirectory);
-            file.writeRevocations(file.readRevocations().merge(Revocations.ofHashes(tokenHashes)));
+        if (!Files.notExists(dataDirectory)) {
+            new RevocationFile(dataDirectory).addRevocations(Revocations.ofHashes(tokenHashes));
         }
     }
 

@@ -38,10 +38,10 @@ public final class ClientIdentity {
         return anonymous;
     }
 
-    /** Requires any valid token. */
+    /** Requires any valid token, for a request that reveals no memory and changes nothing. */
     public void checkToken() {
         if (tokens != null) {
-            requirePermissions(tokens, tokenHash);
+            requirePermissions(tokens, tokenHash, /* statusOnly= */ true);
         }
     }
 
@@ -92,13 +92,17 @@ public final class ClientIdentity {
     }
 
     private static Permissions requirePermissions(TokenStore store, @Nullable String tokenHash) {
+        return requirePermissions(store, tokenHash, /* statusOnly= */ false);
+    }
+
+    private static Permissions requirePermissions(TokenStore store, @Nullable String tokenHash, boolean statusOnly) {
         if (tokenHash == null) {
             throw new RequestException(
                     ErrorCode.UNAUTHENTICATED,
                     "this node requires a token: send AUTH over RESP, or an Authorization: Bearer header over HTTP");
         }
         // First, because the revocations arrive before the recovery is complete.
-        boolean mayBeRevoked = store.mayBeRevoked(tokenHash);
+        boolean mayBeRevoked = store.mayBeRevoked(tokenHash, statusOnly);
         Permissions permissions = store.findPermissions(tokenHash);
         if (permissions == null) {
             throw new RequestException(ErrorCode.UNAUTHENTICATED, "the token is unknown or was revoked");
@@ -106,7 +110,7 @@ public final class ClientIdentity {
         if (mayBeRevoked) {
             throw new RequestException(
                     ErrorCode.RECOVERING,
-                    "this node has lost its list of revoked tokens; start a majority of the nodes, or add a new token to its tokens_file");
+                    "this node has lost its list of revoked tokens, or cannot verify it; start a majority of the nodes, or add a new token to its tokens_file");
         }
         return permissions;
     }

@@ -1,26 +1,29 @@
 package io.relaymem.server.security;
 
 import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.server.security.RevocationFile.Integrity;
 import java.util.BitSet;
 
 /**
- * Decides whether a node knows every revocation that it has confirmed. After a loss of its data, it must hear from enough
- * peers to form a majority with them: only a minority loses its disks at once, so one of those peers has them all.
+ * Decides whether a node knows every revocation that it has confirmed. Unless its list is intact and its disk is current, it
+ * must hear from enough peers to form a majority with them: only a minority loses its disks at once, so one of those peers
+ * has them all.
  *
- * <p>Only the replica's thread reports events. Any thread may call {@link #isComplete}.
+ * <p>Only the replica's thread reports events. Any thread may call {@link #isComplete} and {@link #hasKnownLoss}.
  */
 public final class RevocationRecovery {
     private final BitSet reportingPeerIds = new BitSet();
     private final int requiredPeerCount;
-    private final boolean isFileIntact;
-    private boolean isDiskIntact;
+    private final Integrity integrity;
+    private DiskStatus diskStatus;
     private volatile boolean complete;
+    private volatile boolean knownLoss;
 
     /** {@code hasDataFiles} stands for the disk's status until the data is loaded. */
-    RevocationRecovery(int nodeCount, boolean isFileIntact, boolean hasDataFiles) {
+    RevocationRecovery(int nodeCount, Integrity integrity, boolean hasDataFiles) {
         this.requiredPeerCount = nodeCount / 2;
-        this.isFileIntact = isFileIntact;
-        this.isDiskIntact = hasDataFiles;
+        this.integrity = integrity;
+        this.diskStatus = hasDataFiles ? DiskStatus.UNVERIFIED : DiskStatus.STALE;
         updateCompletion();
     }
 
@@ -31,8 +34,8 @@ public final class RevocationRecovery {
     }
 
     public void onDiskStatus(DiskStatus status) {
-        if (isDiskIntact == (status == DiskStatus.STALE)) {
-            isDiskIntact = status != DiskStatus.STALE;
+        if (diskStatus != status) {
+            diskStatus = status;
             updateCompletion();
         }
     }
@@ -41,7 +44,14 @@ public final class RevocationRecovery {
         return complete;
     }
 
+    /** Returns whether the recovery is incomplete, and the disk or the list is known to have lost data. */
+    boolean hasKnownLoss() {
+        return knownLoss;
+    }
+
     private void updateCompletion() {
-        complete = (isFileIntact && isDiskIntact) || reportingPeerIds.cardinality() >= requiredPeerCount;
+        boolean hasMajority = reportingPeerIds.cardinality() >= requiredPeerCount;
+        knownLoss = !hasMajority && (integrity == Integrity.DAMAGED || diskStatus == DiskStatus.STALE);
+        complete = hasMajority || (integrity == Integrity.INTACT && diskStatus == DiskStatus.CURRENT);
     }
 }

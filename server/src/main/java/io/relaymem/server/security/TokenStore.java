@@ -2,7 +2,9 @@ package io.relaymem.server.security;
 
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.PrivateFiles;
+import io.relaymem.server.security.RevocationFile.Integrity;
 import io.relaymem.storage.DataDirectory;
+import io.relaymem.storage.file.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +32,7 @@ public final class TokenStore implements AutoCloseable {
     private final Path file;
     private final RevocationFile revocationFile;
     private final RevocationRecovery recovery;
+    private final LocalDisk disk = new LocalDisk();
 
     /** The tokens that the file had at the start. One that the operator adds later needs no peer. */
     private final Set<String> initialTokenHashes;
@@ -44,20 +47,27 @@ public final class TokenStore implements AutoCloseable {
     private List<TokenEntry> fileTokens = List.of();
     private Map<String, Object> loadedAttributes = Map.of();
     private int storedCount;
+    private boolean isStoredListIntact;
 
     /** Throws {@link ConfigException} if {@code file} is invalid. */
     public TokenStore(Path file, RevocationFile revocationFile, int nodeCount) {
         this.file = file;
         this.revocationFile = revocationFile;
+        Integrity integrity = Integrity.DAMAGED;
         try {
+            // Records the directory's identity, so that nothing is written to a volume that is mounted later.
+            disk.createDirectory(revocationFile.dataDirectory());
             revocations = revocationFile.readRevocations();
             storedCount = revocations.getCount();
-        } catch (ConfigException e) {
+            integrity = revocationFile.checkIntegrity(revocations);
+        } catch (ConfigException | IOException e) {
             storageFailed = true;
             LOGGER.error("The revocations will be copied from the peers: {}", e.getMessage());
         }
+        isStoredListIntact = integrity == Integrity.INTACT;
+        // An I/O error counts as an empty disk, which accepts the fewest tokens.
         boolean hasDataFiles = Files.exists(revocationFile.dataDirectory().resolve(DataDirectory.WAL_MANIFEST));
-        recovery = new RevocationRecovery(nodeCount, !storageFailed, hasDataFiles);
+        recovery = new RevocationRecovery(nodeCount, integrity, hasDataFiles);
         loadIfChanged();
         initialTokenHashes = permissionsByHash.keySet();
         // Polling, unlike a watch on the directory, also sees a replaced symbolic link.
@@ -87,9 +97,10 @@ public final class TokenStore implements AutoCloseable {
                 revocations.getCount());
     }
 
-    /** Returns whether this node may have lost a revocation of the token. */
-    boolean mayBeRevoked(String tokenHash) {
-        return !recovery.isComplete() && initialTokenHashes.contains(tokenHash);
+    /** Returns whether this node may have lost a revocation of the token. For {@code statusOnly}, only a known loss counts. */
+    boolean mayBeRevoked(String tokenHash, boolean statusOnly) {
+        return (statusOnly ? recovery.hasKnownLoss() : !recovery.isComplete())
+                && initialTokenHashes.contains(tokenHash);
     }
 
     @Nullable
@@ -145,13 +156,20 @@ public final class TokenStore implements AutoCloseable {
     }
 
     private boolean storeRevocations() {
+        // First, because the revocations arrive before the recovery is complete.
+        boolean isIntact = isStoredListIntact || recovery.isComplete();
         Revocations current = revocations;
-        if (current.getCount() != storedCount) {
+        if (current.getCount() != storedCount || isIntact != isStoredListIntact) {
             try {
+                disk.requireSameParent(revocationFile.getPath());
                 revocationFile.writeRevocations(current);
+                if (isIntact) {
+                    revocationFile.writeChecksum(current);
+                }
+                isStoredListIntact = isIntact;
                 storedCount = current.getCount();
                 storageFailed = false;
-            } catch (ConfigException e) {
+            } catch (ConfigException | IOException e) {
                 if (!storageFailed) {
                     LOGGER.error("The revocations are not stored yet: {}", e.getMessage());
                 }

@@ -28,6 +28,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node of five whose tokens file still lists a revoked token. Each token's text is its name. */
 class LostRevocationsTest {
@@ -77,6 +79,78 @@ class LostRevocationsTest {
     }
 
     @Test
+    void intactListOnACurrentDiskNeedsNoPeer() {
+        storeCompleteList();
+        new RevocationFile(createConfig().dataDirectory()).addRevocations(createRevocations("while stopped"));
+        try (TokenStore store = openStore()) {
+            store.getRecovery().onDiskStatus(DiskStatus.CURRENT);
+            assertOnlyValidTokenIsAccepted(store);
+            assertThat(requestData(store, "valid")).isNull();
+        }
+    }
+
+    @Test
+    void diskThatIsLoadingOrUnverifiedServesOnlyStatusUntilAMajorityHasReported() {
+        storeCompleteList();
+        try (TokenStore store = openStore()) {
+            assertThat(requestData(store, "valid")).hasMessageContaining(LOSS_MESSAGE);
+            store.getRecovery().onDiskStatus(DiskStatus.UNVERIFIED);
+            store.getRecovery().onPeerReport(2);
+            ClientIdentity identity = new ClientIdentity(store);
+            identity.presentToken("valid");
+            assertThat(catchThrowable(() -> identity.checkOperator("test"))).hasMessageContaining(LOSS_MESSAGE);
+            assertThat(catchThrowable(identity::createReadFilter)).hasMessageContaining(LOSS_MESSAGE);
+            assertThat(requestData(store, "valid")).hasMessageContaining(LOSS_MESSAGE);
+
+            store.getRecovery().onPeerReport(3);
+            assertThat(requestData(store, "valid")).isNull();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"missing", "both files missing", "empty", "changed digit"})
+    void damagedListIsNotTrustedAfterLaterRevocationsAndRestarts(String damage) throws IOException {
+        storeCompleteList();
+        RevocationFile file = new RevocationFile(createConfig().dataDirectory());
+        long fingerprint = REVOCATIONS.fingerprints().first();
+        switch (damage) {
+            case "empty" -> Files.writeString(file.getPath(), "");
+            case "changed digit" ->
+                Files.writeString(
+                        file.getPath(),
+                        Files.readString(file.getPath())
+                                .replace(Long.toString(fingerprint), Long.toString(fingerprint ^ 1)));
+            default -> Files.delete(file.getPath());
+        }
+        if (damage.equals("both files missing")) {
+            Files.deleteIfExists(file.getPath().resolveSibling("revoked-tokens.checksum"));
+        }
+        for (int startCount = 0; startCount < 2; startCount++) {
+            try (TokenStore store = openStore()) {
+                store.getRecovery().onDiskStatus(DiskStatus.CURRENT);
+                assertThat(store.addRevocations(createRevocations("while running"))
+                                .join())
+                        .isTrue();
+                assertThat(requestData(store, "revoked")).hasMessageContaining(LOSS_MESSAGE);
+            }
+            file.addRevocations(createRevocations("while stopped"));
+        }
+    }
+
+    @Test
+    void nodeStoresNoRevocationInADirectoryThatReplacedItsOwn() throws IOException {
+        storeCompleteList();
+        Path dataDirectory = createConfig().dataDirectory();
+        Path volume = Files.move(dataDirectory, directory.resolve("volume"));
+        try (TokenStore store = openStore()) {
+            Files.move(Files.createDirectories(dataDirectory), directory.resolve("mount-point"));
+            Files.move(volume, dataDirectory);
+            assertThat(store.addRevocations(createRevocations("later")).join()).isFalse();
+        }
+        assertThat(new RevocationFile(dataDirectory).readRevocations()).isEqualTo(REVOCATIONS);
+    }
+
+    @Test
     @Timeout(60)
     void wipedNodeAcceptsATokenThatIsAddedAfterItsStart() throws InterruptedException {
         try (TokenStore store = openStore()) {
@@ -109,6 +183,28 @@ class LostRevocationsTest {
         try (TokenStore store = openStore()) {
             assertOnlyValidTokenIsAccepted(store);
         }
+    }
+
+    private void storeCompleteList() {
+        NodeStorage.format(new LocalDisk(), createConfig());
+        try (TokenStore store = openStore()) {
+            store.getRecovery().onPeerReport(2);
+            store.getRecovery().onPeerReport(3);
+            assertThat(store.addRevocations(REVOCATIONS).join()).isTrue();
+        }
+    }
+
+    private static Revocations createRevocations(String token) {
+        return Revocations.ofHashes(List.of(TokenEntry.hashToken(token)));
+    }
+
+    /** Returns the refusal of a recall, or null. */
+    private static Throwable requestData(TokenStore store, String token) {
+        return catchThrowable(() -> {
+            ClientIdentity identity = new ClientIdentity(store);
+            identity.presentToken(token);
+            identity.checkAccess(new byte[] {'u'}, /* write= */ false);
+        });
     }
 
     private static void assertOnlyValidTokenIsAccepted(TokenStore store) {

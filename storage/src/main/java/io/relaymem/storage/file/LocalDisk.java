@@ -124,7 +124,7 @@ public final class LocalDisk implements Disk {
     }
 
     /** Protects a volume that is mounted over the directory in which a node has already started. */
-    private void requireSameParent(Path file) throws IOException {
+    public void requireSameParent(Path file) throws IOException {
         Path directory = file.getParent();
         if (directory != null
                 && directoryKeys.containsKey(directory)
