@@ -29,7 +29,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests what each kind of token may do over both protocols. Each token's text is its name plus {@code -secret}. */
 class TokenAccessTest {
+    private static final String LONG_TOKEN = "x".repeat(1_000);
+    private static final String TOKEN_OF_400_BYTES = "y".repeat(400);
     private static final List<TokenEntry> TOKENS = List.of(
+            new TokenEntry("long", TokenEntry.hashToken(LONG_TOKEN), false, List.of(), List.of()),
+            new TokenEntry("prefix", TokenEntry.hashToken(TOKEN_OF_400_BYTES), false, List.of(), List.of()),
             createEntry("operator", true, List.of(), List.of()),
             createEntry("agent", false, List.of("shared/"), List.of("team/é/", "inbox")),
             createEntry("reader", false, List.of(""), List.of()),
@@ -143,6 +147,15 @@ class TokenAccessTest {
                 .asString()
                 .contains("proto, 3");
         assertThat(client.callInline("MEM.LIST inbox")).isInstanceOf(List.class);
+    }
+
+    @Test
+    void comparesAllBytesOfALongToken() throws IOException {
+        SocketClient client = cluster.connectResp(1);
+        assertThat(client.callCommand("AUTH", LONG_TOKEN)).isEqualTo("+OK");
+        assertThat(client.callCommand("HELLO", "2", "AUTH", "default", TOKEN_OF_400_BYTES + "suffix"))
+                .asString()
+                .startsWith("-ERR UNAUTHENTICATED");
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.relaymem.api.RequestException;
 import io.relaymem.api.parse.RequestErrors;
 import io.relaymem.server.fleet.FleetRouter;
 import io.relaymem.server.status.StatusSource;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -53,7 +54,7 @@ record ConnectionCommands(
 
     private void presentToken(int index) {
         requireArgument(index);
-        session.identity.presentToken(arguments.getText(index));
+        session.identity.presentToken(new String(arguments.copyBytes(index), StandardCharsets.UTF_8));
     }
 
     private Consumer<RespWriter> selectDatabase() {
