@@ -111,7 +111,8 @@ public final class Replica {
         legacyElection = new Election(state, new LeaseRules(state), legacyLeader, stepDuration);
         raftElection = new Election(state, new VoteRules(state), raftLeader, stepDuration);
         follower = new Follower(state, layer -> getElection(layer).onLeaderContact());
-        handoff = new Handoff(state, raftLeader, stepDuration);
+        handoff =
+                new Handoff(state, raftLeader, stepDuration, candidates -> transferLeadership(Layer.RAFT, candidates));
 
         controlRequests = new ControlRequests(state, this::getLeader, this::isHandoffReady);
         digests = new DigestTable(state, controlRequests);
@@ -160,6 +161,7 @@ public final class Replica {
             }
             case Message.Append append -> follower.onAppend(envelope, append);
             case Message.AppendReply reply -> getLeader(reply.layer()).onReply(envelope, reply);
+            case Message.AppendProgress progress -> getLeader(progress.layer()).onProgress(sender, progress);
             case Message.Forward forward -> writes.onForward(envelope, forward);
             case Message.ForwardReply reply -> writes.onForwardReply(envelope, reply);
             case Message.PeerReport report -> peers.onReport(sender, envelope.incarnation(), report);
@@ -218,6 +220,17 @@ public final class Replica {
         peers.onDisconnected(nodeId);
         legacyElection.onPeerDisconnected(nodeId);
         raftElection.onPeerDisconnected(nodeId);
+    }
+
+    /** Reports more bytes of a slow message from {@code nodeId}. Unless {@code isBulk}, its heartbeats wait behind it. */
+    public void onPartialMessage(int nodeId, boolean isBulk) {
+        if (!isBulk) {
+            follower.onPartialMessage(nodeId);
+        } else if (!snapshots.isDownloading()) {
+            for (RoundKind kind : RoundKind.values()) {
+                getRound(kind).onPartialFetchReply(nodeId);
+            }
+        }
     }
 
     /** Reports that the WAL is durable through the request {@code syncId}. */

@@ -174,6 +174,13 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     }
 
     @Override
+    public void onPartialMessage(int nodeId, boolean isBulk) {
+        if (isLoaded()) {
+            getReplica().onPartialMessage(nodeId, isBulk);
+        }
+    }
+
+    @Override
     public void onDisconnected(int nodeId) {
         if (isLoaded()) {
             getReplica().onPeerDisconnected(nodeId);

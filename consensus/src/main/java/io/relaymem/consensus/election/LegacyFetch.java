@@ -25,6 +25,9 @@ public final class LegacyFetch {
     private long previousIndex;
     private long requestNanos;
 
+    /** No request is repeated before this time, because a reply may still be crossing a slow link. */
+    private long earliestRetryNanos;
+
     LegacyFetch(ReplicaState state, RoundKind kind) {
         this.state = state;
         this.context = state.getContext();
@@ -62,6 +65,7 @@ public final class LegacyFetch {
         roundId = newRoundId;
         sourceId = newSourceId;
         target = newTarget;
+        earliestRetryNanos = context.getNowNanos();
         requestAfter(LogMerger.getRetryIndex(state, target));
         context.reportEvent(
                 ReplicaListener.Event.FETCH_STARTED,
@@ -70,6 +74,14 @@ public final class LegacyFetch {
 
     long getPreviousIndex() {
         return previousIndex;
+    }
+
+    int getSourceId() {
+        return sourceId;
+    }
+
+    void onPartialReply() {
+        earliestRetryNanos = context.getNowNanos() + context.getTimeouts().getContactNanos();
     }
 
     Position getTarget() {
@@ -90,7 +102,7 @@ public final class LegacyFetch {
     }
 
     void retryIfDue(long nowNanos) {
-        if (nowNanos - requestNanos >= context.getTimeouts().heartbeatNanos()) {
+        if (nowNanos - requestNanos >= context.getTimeouts().heartbeatNanos() && nowNanos - earliestRetryNanos >= 0) {
             requestAfter(Math.max(previousIndex, state.getLayer(Layer.LEGACY).getCommitIndex()));
         }
     }
@@ -101,6 +113,7 @@ public final class LegacyFetch {
         if (context.ports().wal().getUnwrittenBytes() >= context.getLimits().inFlightBytes()) {
             // The request stays due, so the poll after the next fsync sends it.
             requestNanos -= context.getTimeouts().heartbeatNanos();
+            earliestRetryNanos = requestNanos;
             return;
         }
         // The source is this node if a snapshot replaced its log during the round. That round can only time out.

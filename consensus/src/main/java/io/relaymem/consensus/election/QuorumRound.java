@@ -8,6 +8,7 @@ import io.relaymem.consensus.state.LayerState;
 import io.relaymem.consensus.state.Quorum;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.DiskStatus;
 import java.util.Map;
 import java.util.TreeMap;
@@ -169,6 +170,18 @@ public final class QuorumRound {
         } else if (fetch.getPreviousIndex() != previousIndex) {
             progressNanos = context.getNowNanos();
         }
+    }
+
+    /** A reply whose bytes are arriving from {@code nodeId} is not lost, however long it takes. */
+    public void onPartialFetchReply(int nodeId) {
+        if (nodeId == fetch.getSourceId() && acceptFetchProgress(roundId)) {
+            fetch.onPartialReply();
+        }
+    }
+
+    /** Returns the source of the active fetch, or {@link ClusterView#NO_NODE}. */
+    public int getFetchSourceId() {
+        return isInStage(Stage.FETCHING, roundId) ? fetch.getSourceId() : ClusterView.NO_NODE;
     }
 
     /** Returns whether the active fetch should download the offered snapshot. With a faulty disk, the round times out. */

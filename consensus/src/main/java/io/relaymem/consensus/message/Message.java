@@ -71,6 +71,9 @@ public sealed interface Message {
             Layer layer, long epoch, AppendResult result, long index, int attempt, long sentNanos, DiskStatus status)
             implements Message {}
 
+    /** Tells the leader of {@code epoch} that a slow message from it is still arriving. It promises nothing. */
+    record AppendProgress(Layer layer, long epoch, DiskStatus status) implements Message {}
+
     /** The meaning of {@link AppendReply#index}. */
     enum AppendResult {
         /** The log matches the leader's through the index. */

@@ -51,7 +51,8 @@ public final class MessageCodec {
         RESIGNATION,
         TRANSFER_REQUEST,
         HISTORY_CONFLICT,
-        DIGEST_CONFLICT
+        DIGEST_CONFLICT,
+        APPEND_PROGRESS
     }
 
     private MessageCodec() {}
@@ -138,6 +139,11 @@ public final class MessageCodec {
                         .putInt(reply.attempt())
                         .putLong(reply.sentNanos())
                         .putEnum(reply.status());
+            case Message.AppendProgress progress ->
+                out.putEnum(Tag.APPEND_PROGRESS)
+                        .putEnum(progress.layer())
+                        .putLong(progress.epoch())
+                        .putEnum(progress.status());
             case Message.Forward forward ->
                 out.putEnum(Tag.FORWARD)
                         .putLong(forward.forwardId())
@@ -300,6 +306,7 @@ public final class MessageCodec {
                         in.getInt(),
                         in.getLong(),
                         in.getStatus());
+            case APPEND_PROGRESS -> new Message.AppendProgress(in.getLayer(), in.getLong(), in.getStatus());
             case FORWARD -> new Message.Forward(in.getLong(), in.getLong(), in.getLong(), in.getBytes());
             case FORWARD_APPLIED ->
                 new Message.ForwardReply(

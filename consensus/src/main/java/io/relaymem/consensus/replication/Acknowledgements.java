@@ -6,15 +6,22 @@ import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.state.Quorum;
 import io.relaymem.consensus.view.DiskStatus;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** The durable acknowledgements that a leader has received in its epoch, including its own. */
 final class Acknowledgements {
     /** {@code sentNanos} is the leader's time when it asked, so a reply that waited in a socket does not look recent. */
     record Acknowledgement(int nodeId, long rejoinToken, DiskStatus status, long index, long sentNanos) {}
 
+    private record Progress(DiskStatus status, long receivedNanos) {}
+
     private final ReplicaConfig config;
     private final EntryLog log;
     private final Acknowledgement[] latest;
+
+    /** Each node's latest report of a message that is still arriving. It counts for neither commits nor authority. */
+    private final Map<Integer, Progress> progressByNode = new TreeMap<>();
 
     /** By node, when the leader sent the latest request that it answered, with or without a matching log. */
     private final long[] presenceNanos;
@@ -57,6 +64,21 @@ final class Acknowledgements {
         for (Acknowledgement candidate : latest) {
             advanceContact(candidate.sentNanos);
         }
+    }
+
+    void addProgress(int nodeId, DiskStatus status, long nowNanos) {
+        progressByNode.put(nodeId, new Progress(status, nowNanos));
+    }
+
+    /** Returns whether the nodes that acknowledged or reported progress since {@code sinceNanos} form a quorum. */
+    boolean isQuorumReceivingSince(long sinceNanos) {
+        Quorum quorum = countSince(sinceNanos);
+        progressByNode.forEach((nodeId, progress) -> {
+            if (progress.receivedNanos - sinceNanos >= 0) {
+                quorum.add(nodeId, progress.status);
+            }
+        });
+        return quorum.isReached();
     }
 
     private void advanceContact(long sentNanos) {

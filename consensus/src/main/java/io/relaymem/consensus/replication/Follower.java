@@ -60,6 +60,19 @@ public final class Follower {
         }
     }
 
+    /** Counts the bytes of an incomplete message from a leader as contact, and tells it that they arrive. */
+    public void onPartialMessage(int nodeId) {
+        for (Layer layer : Layer.values()) {
+            if (state.getLayer(layer).getLeaderId() == nodeId && !state.isRefusing(layer)) {
+                leaderContactListener.accept(layer);
+                if (!state.getSyncQueue().isStalled()) {
+                    context.send(
+                            nodeId, new Message.AppendProgress(layer, state.getEpoch(layer), state.getStatus(layer)));
+                }
+            }
+        }
+    }
+
     /** Takes the legacy entries that a Raft leader's fence includes. */
     public void onCopy(Envelope envelope, Message.Copy copy) {
         if (!acceptLeader(envelope, Layer.RAFT, copy.term())) {

@@ -119,6 +119,12 @@ public final class Leader {
         }
     }
 
+    public void onProgress(int nodeId, Message.AppendProgress progress) {
+        if (state.isLeader(layer) && progress.epoch() == state.getEpoch(layer)) {
+            acknowledgements.addProgress(nodeId, progress.status(), context.getNowNanos());
+        }
+    }
+
     public void discardAcknowledgement(int nodeId) {
         acknowledgements.discard(nodeId);
     }
@@ -152,8 +158,9 @@ public final class Leader {
         }
         Timeouts timeouts = context.getTimeouts();
         long silenceNanos = nowNanos - acknowledgements.getQuorumContactNanos();
-        if (silenceNanos
-                > Math.max(2 * timeouts.getContactNanos(), layer == Layer.LEGACY ? timeouts.leaseNanos() : 0)) {
+        long limitNanos = Math.max(2 * timeouts.getContactNanos(), layer == Layer.LEGACY ? timeouts.leaseNanos() : 0);
+        // While a quorum is receiving, a new leader would only send the same entries again.
+        if (silenceNanos > limitNanos && !acknowledgements.isQuorumReceivingSince(nowNanos - limitNanos)) {
             state.clearLeader(layer, "no quorum acknowledges its entries");
         } else if (state.hasDiskFault() && silenceNanos < timeouts.electionNanos()) {
             state.clearLeader(layer, "its disk is stalled");

@@ -87,6 +87,10 @@ public final class Snapshots implements StorageCommands {
         return activity == Activity.LOADING;
     }
 
+    public boolean isDownloading() {
+        return activity == Activity.DOWNLOADING;
+    }
+
     public long getDownloadedBytes() {
         return download == null ? 0 : download.getReceivedBytes();
     }

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.MessageCodec;
+import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.loop.ChannelOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -42,6 +43,10 @@ final class PeerConnection extends ByteToMessageDecoder {
     private byte @Nullable [] remoteHello;
     private boolean authenticated;
     private boolean flushNeeded;
+    private boolean hasPartialFrame;
+
+    /** The last report of a partial frame, or the first of the consecutive reads that ended within a frame. */
+    private long partialFrameNanos;
 
     /** {@code link} is null on the accepting side, which learns it from the hello. */
     PeerConnection(PeerTransport transport, Channel channel, @Nullable PeerLink link) {
@@ -134,6 +139,7 @@ final class PeerConnection extends ByteToMessageDecoder {
             for (ByteBuffer frame = readFrame(input); frame != null; frame = readFrame(input)) {
                 handleFrame(frame);
             }
+            reportPartialFrame(authenticated && input.isReadable());
         } catch (IllegalArgumentException e) {
             input.skipBytes(input.readableBytes());
             transport.logRejection(channel, String.valueOf(e.getMessage()));
@@ -164,6 +170,19 @@ final class PeerConnection extends ByteToMessageDecoder {
         }
         input.skipBytes(headerBytes + length);
         return frame;
+    }
+
+    private void reportPartialFrame(boolean isPartial) {
+        if (isPartial) {
+            long nowNanos = MonotonicClock.getNanos();
+            if (!hasPartialFrame) {
+                partialFrameNanos = nowNanos;
+            } else if (nowNanos - partialFrameNanos >= PeerListener.PARTIAL_MESSAGE_INTERVAL_NANOS) {
+                partialFrameNanos = nowNanos;
+                Objects.requireNonNull(link).onPartialFrame();
+            }
+        }
+        hasPartialFrame = isPartial;
     }
 
     private void handleFrame(ByteBuffer frame) {

@@ -94,6 +94,11 @@ final class PeerLink {
         silentTickCount = 0;
     }
 
+    void onPartialFrame() {
+        boolean isBulk = hello.trafficClass() == TrafficClass.BULK;
+        loop.runGuarded(() -> transport.getListener().onPartialMessage(hello.receiver(), isBulk));
+    }
+
     /** Throws {@link IllegalArgumentException} if {@code frame} is malformed or names another sender. */
     void receiveFrame(ByteBuffer frame) {
         if (!frame.hasRemaining()) {

@@ -3,12 +3,12 @@ package io.relaymem.server.peer;
 import io.relaymem.consensus.message.Message;
 
 /** Each pair of nodes has one connection per class, so that bulk data never queues ahead of a heartbeat or barrier. */
-enum TrafficClass {
+public enum TrafficClass {
     CONTROL,
     BULK;
 
     /** Appends are not bulk: they must stay in order with heartbeats, and the replica bounds their bytes in flight. */
-    static TrafficClass classifyMessage(Message message) {
+    public static TrafficClass classifyMessage(Message message) {
         return message instanceof Message.ChunkReply || message instanceof Message.FetchReply ? BULK : CONTROL;
     }
 }

@@ -121,6 +121,7 @@ class PeerTransportTest {
             proxy.limitRate(64 << 10);
             Message received = first.deliverTo(second, new Message.ChunkReply(1, 0, new byte[256 << 10]));
             assertThat(((Message.ChunkReply) received).bytes()).hasSize(256 << 10);
+            assertThat(second.partialBulkSenders).isNotEmpty().containsOnly(1);
         }
     }
 
@@ -188,6 +189,7 @@ class PeerTransportTest {
     private final class Endpoint implements PeerListener {
         private final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
         private final BlockingQueue<Integer> disconnections = new LinkedBlockingQueue<>();
+        private final BlockingQueue<Integer> partialBulkSenders = new LinkedBlockingQueue<>();
         private final IoLoop loop = new IoLoop("peer-test", fatalErrors::add);
         private final List<Runnable> stepActions = new ArrayList<>();
         private final PeerTransport transport;
@@ -235,6 +237,13 @@ class PeerTransportTest {
         @Override
         public void onMessage(Envelope envelope) {
             messages.add(envelope.message());
+        }
+
+        @Override
+        public void onPartialMessage(int peerId, boolean isBulk) {
+            if (isBulk) {
+                partialBulkSenders.add(peerId);
+            }
         }
 
         @Override

@@ -55,7 +55,8 @@ public final class SimulatedCluster implements AutoCloseable {
                 settings.nodeCount() + MAX_REPLACEMENT_COUNT,
                 events,
                 random,
-                packet -> getNode(packet.receiver()).receivePacket(packet));
+                packet -> getNode(packet.receiver()).receivePacket(packet),
+                packet -> getNode(packet.receiver()).receivePartialPacket(packet));
         for (int nodeId = 1; nodeId <= settings.nodeCount(); nodeId++) {
             nodes.add(new SimulatedNode(this, nodeId, Generation.INITIAL));
         }

@@ -11,6 +11,7 @@ import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.server.core.NodeCore;
+import io.relaymem.server.peer.TrafficClass;
 import io.relaymem.server.probe.NodeReports;
 import io.relaymem.simulator.disk.SimulatedCrash;
 import io.relaymem.simulator.disk.SimulatedDisk;
@@ -311,6 +312,11 @@ public final class SimulatedNode {
             cluster.notifyDelivered(packet);
             process.receiveMessage(packet.envelope());
         }
+    }
+
+    void receivePartialPacket(Packet packet) {
+        boolean isBulk = TrafficClass.classifyMessage(packet.message()) == TrafficClass.BULK;
+        callReplica(replica -> replica.onPartialMessage(packet.envelope().sender(), isBulk));
     }
 
     /** Runs code that uses the disk, where an injected fault can end the process. */

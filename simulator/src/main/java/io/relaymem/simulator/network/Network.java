@@ -3,22 +3,33 @@ package io.relaymem.simulator.network;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.message.MessageCodec;
+import io.relaymem.server.peer.PeerListener;
+import io.relaymem.server.peer.TrafficClass;
 import io.relaymem.simulator.event.EventQueue;
 import io.relaymem.simulator.event.SeededRandom;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Carries messages between the nodes through the production codec. Links are checked when a packet arrives. */
 public final class Network {
     private static final int MAX_LATE_PACKET_COUNT = 100;
 
+    private record Link(int senderId, int receiverId) {}
+
+    private record Connection(int senderId, int receiverId, TrafficClass trafficClass) {}
+
     private final EventQueue events;
     private final SeededRandom random;
     private final Consumer<Packet> receiver;
+    private final Consumer<Packet> partialReceiver;
+    private final Map<Link, Long> bytesPerSecondByLink = new HashMap<>();
+    private final Map<Connection, Long> lastArrivalNanosByConnection = new HashMap<>();
     private final List<Interceptor> interceptors = new ArrayList<>();
     private final List<Packet> latePackets = new ArrayList<>();
 
@@ -29,10 +40,17 @@ public final class Network {
     private NetworkFaults faults = NetworkFaults.NONE;
     private long drainedNanos;
 
-    public Network(int machineCount, EventQueue events, SeededRandom random, Consumer<Packet> receiver) {
+    /** {@code partialReceiver} is called periodically for a packet that is crossing a link with a limited rate. */
+    public Network(
+            int machineCount,
+            EventQueue events,
+            SeededRandom random,
+            Consumer<Packet> receiver,
+            Consumer<Packet> partialReceiver) {
         this.events = events;
         this.random = random;
         this.receiver = receiver;
+        this.partialReceiver = partialReceiver;
         this.blockedReceivers = new int[machineCount + 1];
         this.lastArrivalNanos = new long[machineCount + 1][machineCount + 1];
     }
@@ -49,6 +67,11 @@ public final class Network {
 
     public void removeInterceptors() {
         interceptors.clear();
+    }
+
+    /** Limits each connection in one direction of one link, which then has no random faults. */
+    public void limitLinkRate(int senderId, int receiverId, long bytesPerSecond) {
+        bytesPerSecondByLink.put(new Link(senderId, receiverId), bytesPerSecond);
     }
 
     /** Blocks one direction of one link. */
@@ -83,6 +106,11 @@ public final class Network {
         MessageCodec.encode(envelope, bytes);
         Packet packet =
                 new Packet(senderId, receiverId, MessageCodec.decode(bytes.flip()), Arrays.hashCode(bytes.array()));
+        Long bytesPerSecond = bytesPerSecondByLink.get(new Link(senderId, receiverId));
+        if (bytesPerSecond != null) {
+            scheduleSlowArrival(packet, bytes.limit() * EventQueue.SECOND / bytesPerSecond);
+            return;
+        }
         if (random.drawEvent(faults.lateRates().getOrDefault(packet.message().getClass(), 0))) {
             keepLatePacket(packet);
         } else if (!random.drawEvent(faults.lossRate())) {
@@ -126,6 +154,25 @@ public final class Network {
         }
         drainedNanos = Math.max(drainedNanos, events.getNowNanos() + delayNanos);
         events.scheduleEvent(delayNanos, () -> onArrival(packet));
+    }
+
+    private void scheduleSlowArrival(Packet packet, long durationNanos) {
+        Connection connection =
+                new Connection(packet.sender(), packet.receiver(), TrafficClass.classifyMessage(packet.message()));
+        long queuedNanos =
+                Math.max(0, lastArrivalNanosByConnection.getOrDefault(connection, 0L) - events.getNowNanos());
+        long intervalNanos = PeerListener.PARTIAL_MESSAGE_INTERVAL_NANOS;
+        for (long nanos = intervalNanos; nanos < durationNanos; nanos += intervalNanos) {
+            events.scheduleEvent(queuedNanos + nanos, () -> {
+                if (!isBlocked(packet.sender(), packet.receiver())) {
+                    partialReceiver.accept(packet);
+                }
+            });
+        }
+        long arrivalNanos = events.getNowNanos() + queuedNanos + durationNanos;
+        lastArrivalNanosByConnection.put(connection, arrivalNanos);
+        drainedNanos = Math.max(drainedNanos, arrivalNanos);
+        events.scheduleEvent(queuedNanos + durationNanos, () -> onArrival(packet));
     }
 
     private void onArrival(Packet packet) {

@@ -1,0 +1,16 @@
+# A large write deposed the leader
+
+Predicted by a model that read the timers, and reproduced by another on five nodes with 100 Mbit/s each.
+
+**Symptoms.** Four batches of 3.9 MB and their retries raised the epoch from 4 to 23, and other users' writes failed.
+
+**Cause.** One entry for four followers takes 1.25 s at that rate, and heartbeats wait behind it. Only a whole message counted as
+contact, so the followers campaigned while the leader's bytes arrived.
+
+**Fix.** A follower counts the bytes of a slow message as contact, and sends `AppendProgress`, so that the leader does not step down
+after 1.8 s. That message counts for neither commits nor the leader's authority. Heartbeats on a connection of their own were
+rejected: they would overtake the entries that they name, and cause retransmissions.
+
+**Tests.** `SlowLinkTest.slowEntryDeposesNoLeaseHolder` and `slowEntryDeposesNoRaftLeader`.
+
+**Cost.** A leader whose links to a majority are slow but work is no longer replaced by chance; `leader transfer` moves it.

@@ -1,0 +1,146 @@
+package io.relaymem.simulator.scenario;
+
+import static io.relaymem.consensus.log.Layer.LEGACY;
+import static io.relaymem.consensus.log.Layer.RAFT;
+import static io.relaymem.simulator.event.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.relaymem.api.Operation;
+import io.relaymem.api.WriteRequest;
+import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.request.MigrationStep;
+import io.relaymem.simulator.cluster.CrashKind;
+import io.relaymem.simulator.cluster.WriteAttempt;
+import io.relaymem.simulator.model.Requests;
+import io.relaymem.simulator.network.MessageFilter;
+import io.relaymem.simulator.script.Script;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Messages that take longer than every timeout, or never arrive because of their size, cause no lasting outage. */
+class SlowLinkTest extends Scenario {
+    private static final int BYTES_PER_SECOND = 20_000;
+
+    /** The size of a text that takes 3 s on a slow link. */
+    private static final int LARGE_TEXT_BYTES = 3 * BYTES_PER_SECOND;
+
+    @Test
+    void slowEntryDeposesNoLeaseHolder() {
+        script.enterLegacyPhase(A);
+        assertSlowEntryKeepsTheEpoch();
+    }
+
+    @Test
+    void slowEntryDeposesNoRaftLeader() {
+        script.enterRaftPhase(A);
+        assertSlowEntryKeepsTheEpoch();
+    }
+
+    @Test
+    void leaseCandidateFetchesAtTheSpeedOfTheLink() {
+        script.enterLegacyPhase(A);
+        script.runOnly(A, B, C);
+        commitLargeWrites(A);
+        limitLinksFrom(C);
+        script.runOnly(C, D, E).runFor(2 * SECOND);
+
+        script.startElection(E, LEGACY);
+        script.runFor(8 * SECOND);
+
+        assertThat(getNode(E).isLeader(LEGACY)).isTrue();
+    }
+
+    @Test
+    void handoffFetchesAtTheSpeedOfTheLinkIfNoOtherNodeCanLead() {
+        prepareLaggingRaftLeader();
+        IntStream.of(A, C, D, E).forEach(nodeId -> {
+            getNode(nodeId).callReplica(replica -> replica.setAcceptsClients(false));
+            script.getNetwork().limitLinkRate(nodeId, B, BYTES_PER_SECOND);
+        });
+
+        script.getCluster().submitMigration(B, MigrationStep.HANDOFF);
+        script.runFor(8 * SECOND);
+
+        assertThat(getState(B).getFence()).isNotNull();
+    }
+
+    @Test
+    void raftLeaderWithASlowFetchYieldsToItsSource() {
+        prepareLaggingRaftLeader();
+        IntStream.of(A, C, D, E).forEach(nodeId -> script.getNetwork().limitLinkRate(nodeId, B, BYTES_PER_SECOND));
+        assertHandoffEndsUnderAnotherLeader();
+    }
+
+    @Test
+    void raftLeaderThatReceivesNoEntriesYields() {
+        prepareLaggingRaftLeader();
+        holdMessages(MessageFilter.ofType(Message.FetchReply.class).to(B));
+        assertHandoffEndsUnderAnotherLeader();
+    }
+
+    @Test
+    void leaseCandidateThatReceivesNoEntriesBlocksNoElection() {
+        script.enterLegacyPhase(A);
+        holdMessages(MessageFilter.ofType(
+                        Message.Append.class, append -> append.entries().entryCount() > 0)
+                .to(B));
+        holdMessages(MessageFilter.ofType(Message.FetchReply.class).to(B));
+        script.commitWrite(A);
+        script.allowElections();
+
+        getNode(A).crashProcess(CrashKind.PROCESS);
+        script.runFor(4 * SECOND);
+
+        assertThat(IntStream.of(C, D, E))
+                .anyMatch(nodeId -> getNode(nodeId).getView().acceptsWrites());
+    }
+
+    private void assertSlowEntryKeepsTheEpoch() {
+        long epoch = getNode(A).getView().epoch();
+        limitLinksFrom(A);
+        script.allowElections();
+
+        WriteAttempt write = script.getCluster().submitWrite(A, createLargeWrite(), false);
+        script.runFor(6 * SECOND);
+
+        assertThat(write.isCommitted()).isTrue();
+        assertThat(getNode(A).getView().acceptsWrites()).isTrue();
+        assertThat(getNode(A).getView().epoch()).isEqualTo(epoch);
+    }
+
+    /** Raft's leader B lacks two large entries, and knows no lease holder. */
+    private void prepareLaggingRaftLeader() {
+        script.enterShadowPhase(A, B);
+        holdMessages(selectAppends(LEGACY).to(B));
+        commitLargeWrites(A);
+        script.runFor(SECOND);
+    }
+
+    private void assertHandoffEndsUnderAnotherLeader() {
+        script.getCluster().submitMigration(B, MigrationStep.HANDOFF);
+        script.runFor(2 * SECOND);
+
+        assertThat(IntStream.of(A, C, D, E))
+                .anyMatch(nodeId -> getNode(nodeId).isLeader(RAFT)
+                        && getNode(nodeId).getView().acceptsWrites());
+    }
+
+    private void commitLargeWrites(int leaderId) {
+        for (int count = 0; count < 2; count++) {
+            WriteAttempt write = script.getCluster().submitWrite(leaderId, createLargeWrite(), false);
+            assertThat(script.waitForAnswer(write).isAcknowledged()).isTrue();
+        }
+    }
+
+    private void limitLinksFrom(int senderId) {
+        IntStream.rangeClosed(A, E)
+                .forEach(nodeId -> script.getNetwork().limitLinkRate(senderId, nodeId, BYTES_PER_SECOND));
+    }
+
+    private WriteRequest createLargeWrite() {
+        return Requests.createWrite(
+                Script.NAMESPACE,
+                script.getCluster().generateRequestId(),
+                Requests.createRemember("large", "x".repeat(LARGE_TEXT_BYTES), Operation.NO_TTL));
+    }
+}
