@@ -157,6 +157,8 @@ test("the node refuses a form of another origin, and a rebound host name", async
   const reboundPage = await browser.newPage();
   const reboundResponse = await reboundPage.goto(`http://rebound.test:${new URL(NODE_URL).port}/v1/status`);
   assert.equal(reboundResponse.status(), 403);
+  const healthResponse = await reboundPage.goto(`http://rebound.test:${new URL(NODE_URL).port}/health`);
+  assert.equal(healthResponse.headers()["content-length"], "0");
 });
 
 test("fits a narrow screen", async () => {

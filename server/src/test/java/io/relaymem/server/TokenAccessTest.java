@@ -186,6 +186,32 @@ class TokenAccessTest {
                 .isEqualTo(expectedStatus);
     }
 
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            /health,                    balancer.test, true
+            /health,                    rebound.test,  false
+            /health/live,               rebound.test,  false
+            http://127.0.0.1:1/health,  rebound.test,  true
+            http://rebound.test/health, localhost,     false
+            """)
+    void sendsAnUnknownHostOnlyTheStatusCodeOfHealth(String target, String host, boolean expectsBody)
+            throws IOException {
+        SocketClient http = cluster.connectHttp(1);
+        http.sendLines("GET " + target + " HTTP/1.1", "Host: " + host, "");
+        SocketClient.Response response = http.readResponse();
+        assertThat(response.status()).isEqualTo(200);
+        assertThat(!response.body().isEmpty()).isEqualTo(expectsBody);
+        assertThat(http.getPath("/health").body()).contains("epoch");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/health", "/v1/status"})
+    void refusesARepeatedHost(String path) throws IOException {
+        SocketClient http = cluster.connectHttp(1);
+        http.sendLines("GET " + path + " HTTP/1.1", "Host: localhost", "Host: rebound.test", formatHeader("agent"), "");
+        assertThat(http.readResponse().status()).isEqualTo(400);
+    }
+
     @Test
     void followsItsTokensFileAndIgnoresAnInvalidOne() throws Exception {
         SocketClient client = cluster.connectResp(1);

@@ -28,6 +28,7 @@ final class EndpointAccess {
 
     /** Checks a request's origin and token before its body is buffered. Throws {@link RequestException}. */
     void checkHeaders(String path, HttpHeaders headers) {
+        OriginGuard.checkSingleHost(headers);
         if (!HEALTH_PATHS.contains(path)) {
             originGuard.checkHost(headers);
         }
@@ -47,6 +48,11 @@ final class EndpointAccess {
         } else if (!isPublic(path)) {
             identity.checkOperator(path);
         }
+    }
+
+    /** Returns false for a health check under an unknown host name, which may come from a page with a rebound name. */
+    boolean allowsResponseBody(HttpHeaders headers) {
+        return originGuard.hasKnownHost(headers);
     }
 
     private boolean isPublic(String path) {

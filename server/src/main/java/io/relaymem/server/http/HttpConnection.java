@@ -175,7 +175,11 @@ public final class HttpConnection extends ClientConnection {
         } else if (kind == null) {
             access.checkOperatorEndpoint(path);
             countImmediateReply();
-            operatorEndpoints.handleRequest(path, content, createExchange(format));
+            HttpExchange exchange = createExchange(format);
+            if (!access.allowsResponseBody(request.headers())) {
+                exchange.omitBody();
+            }
+            operatorEndpoints.handleRequest(path, content, exchange);
             // These replies are large and arrive later, so a pipeline of them would bypass the limit on reply bytes.
             pauseUntilAnswered();
         } else if (content.length > MAX_LOOP_PARSE_BYTES) {

@@ -16,6 +16,7 @@ final class HttpExchange {
     private final IoLoop loop;
     private final HttpFormat format;
     private final ReplyQueue.Slot slot;
+    private boolean omitsBody;
 
     HttpExchange(ClientConnection connection, IoLoop loop, HttpFormat format) {
         this.connection = connection;
@@ -26,6 +27,11 @@ final class HttpExchange {
 
     IoLoop getLoop() {
         return loop;
+    }
+
+    /** Makes {@link #sendJson} send only its status code. */
+    void omitBody() {
+        omitsBody = true;
     }
 
     /** Starts {@code command} on {@code replicaLoop}, and passes its outcome to {@code handler} on this exchange's loop. */
@@ -46,7 +52,7 @@ final class HttpExchange {
     }
 
     void sendJson(int status, String json) {
-        sendResponse(status, HttpFormat.JSON_HEADERS, json + "\n");
+        sendResponse(status, HttpFormat.JSON_HEADERS, omitsBody ? "" : json + "\n");
     }
 
     void sendError(RequestException error) {

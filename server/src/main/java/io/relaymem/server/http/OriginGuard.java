@@ -25,14 +25,23 @@ final class OriginGuard {
 
     /** Throws {@link RequestException} unless the Host header is an IP address or a name of this node. */
     void checkHost(HttpHeaders headers) {
-        String authority = headers.get(HttpHeaderNames.HOST, "localhost");
-        int portIndex = authority.lastIndexOf(':');
-        String host = portIndex > authority.lastIndexOf(']') ? authority.substring(0, portIndex) : authority;
-        if (!hostNames.contains(host) && !NetUtil.isValidIpV4Address(host) && !NetUtil.isValidIpV6Address(host)) {
+        if (!hasKnownHost(headers)) {
             throw new RequestException(
                     ErrorCode.FORBIDDEN,
                     "the Host header must be an IP address, localhost, this node's host or one of security.http_hosts, got "
-                            + RequestErrors.quoteValue(host));
+                            + RequestErrors.quoteValue(parseHost(headers)));
+        }
+    }
+
+    boolean hasKnownHost(HttpHeaders headers) {
+        String host = parseHost(headers);
+        return hostNames.contains(host) || NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
+    }
+
+    /** Throws {@link RequestException} if the Host header is repeated, because a proxy may have used another value. */
+    static void checkSingleHost(HttpHeaders headers) {
+        if (headers.getAll(HttpHeaderNames.HOST).size() > 1) {
+            throw RequestErrors.createInvalid("the Host header must not be repeated");
         }
     }
 
@@ -45,6 +54,12 @@ final class OriginGuard {
         if (!isSameOrigin) {
             throw new RequestException(ErrorCode.FORBIDDEN, "the Origin or Sec-Fetch-Site header names another origin");
         }
+    }
+
+    private static String parseHost(HttpHeaders headers) {
+        String authority = headers.get(HttpHeaderNames.HOST, "localhost");
+        int portIndex = authority.lastIndexOf(':');
+        return portIndex > authority.lastIndexOf(']') ? authority.substring(0, portIndex) : authority;
     }
 
     /** Either scheme matches, because a proxy may terminate TLS. Browsers report a mismatch in Sec-Fetch-Site. */
