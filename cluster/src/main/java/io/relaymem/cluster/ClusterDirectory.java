@@ -9,6 +9,7 @@ import io.relaymem.cluster.support.JsonFiles;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.server.config.PathChecks;
 import io.relaymem.storage.ClockAnchorFile;
 import io.relaymem.storage.StorageConfig;
 import java.io.IOException;
@@ -165,6 +166,11 @@ record ClusterDirectory(Path root) {
     }
 
     boolean hasCluster() {
+        return PathChecks.isPresent(getOptionsFile());
+    }
+
+    /** Returns false on an I/O error too, so that one cluster's directory blocks no other of its fleet. */
+    boolean hasAccessibleCluster() {
         return Files.exists(getOptionsFile());
     }
 
@@ -239,7 +245,7 @@ record ClusterDirectory(Path root) {
 
     static void deletePath(Path path) {
         try {
-            if (Files.exists(path)) {
+            if (PathChecks.isPresent(path)) {
                 PathUtils.delete(path);
             }
         } catch (IOException e) {

@@ -9,6 +9,7 @@ import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
 import io.relaymem.server.config.NodeSettings;
+import io.relaymem.server.config.PathChecks;
 import io.relaymem.server.config.PrivateFiles;
 import io.relaymem.server.config.SecurityConfig;
 import io.relaymem.storage.NodeStorage;
@@ -97,7 +98,7 @@ final class ClusterFormatter {
 
     private void deleteInterruptedCreation() {
         Path marker = directory.getFormattingMarker();
-        if (Files.exists(marker)) {
+        if (PathChecks.isPresent(marker)) {
             List<Integer> nodeIds = IntStream.rangeClosed(1, JsonFiles.readFile(marker, Integer.class))
                     .boxed()
                     .toList();
@@ -108,7 +109,7 @@ final class ClusterFormatter {
 
     private void requireNoClusterFiles() {
         for (Path path : directory.listClusterPaths(options.listNodeIds())) {
-            if (Files.exists(path)) {
+            if (PathChecks.isPresent(path)) {
                 throw new ClusterException(
                         path + " exists, but options.json is missing; restore that file, or use another directory");
             }

@@ -4,8 +4,8 @@ import io.relaymem.cluster.support.JsonFiles;
 import io.relaymem.server.config.FleetCluster;
 import io.relaymem.server.config.FleetMap;
 import io.relaymem.server.config.FleetNode;
+import io.relaymem.server.config.PathChecks;
 import io.relaymem.server.config.SlotRange;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -60,7 +60,7 @@ record FleetDirectory(Path root) {
     }
 
     boolean hasFleet() {
-        return Files.exists(getFleetFile());
+        return PathChecks.isPresent(getFleetFile());
     }
 
     FleetMap readMap() {

@@ -7,7 +7,7 @@ import io.relaymem.cluster.support.ParallelTasks;
 import io.relaymem.server.config.FleetCluster;
 import io.relaymem.server.config.FleetMap;
 import io.relaymem.server.config.FleetNode;
-import java.nio.file.Files;
+import io.relaymem.server.config.PathChecks;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +39,7 @@ public final class LocalFleet {
         }
         clusters = map.clusters().stream()
                 .map(cluster -> directory.getCluster(cluster.name()))
-                .filter(ClusterDirectory::hasCluster)
+                .filter(ClusterDirectory::hasAccessibleCluster)
                 .map(cluster -> LocalCluster.open(cluster.root(), overrides))
                 .toList();
         if (clusters.isEmpty()) {
@@ -81,11 +81,11 @@ public final class LocalFleet {
                     .nodeCount(cluster.nodes().size())
                     .basePort(cluster.getNode(1).respPort() - 1)
                     .hosts(cluster.nodes().stream().map(FleetNode::host).toList())
-                    .tokens(Files.exists(security.getTokensFile()))
-                    .tls(Files.exists(security.getCaFile()));
+                    .tokens(PathChecks.isPresent(security.getTokensFile()))
+                    .tls(PathChecks.isPresent(security.getCaFile()));
             entries.stream()
                     .map(entry -> fleet.getCluster(entry.name()))
-                    .filter(ClusterDirectory::hasCluster)
+                    .filter(ClusterDirectory::hasAccessibleCluster)
                     .findFirst()
                     .map(ClusterDirectory::readOptions)
                     .ifPresent(other -> options.dimension(other.dimension()).maxMemoryBytes(other.maxMemoryBytes()));

@@ -1,6 +1,7 @@
 package io.relaymem.cluster.security;
 
 import io.relaymem.cluster.ClusterException;
+import io.relaymem.server.config.PathChecks;
 import io.relaymem.server.config.PrivateFiles;
 import io.relaymem.server.config.TlsConfig;
 import io.relaymem.server.security.TokenEntry;
@@ -49,7 +50,7 @@ public record SecurityDirectory(Path root) {
 
     /** Creates the tokens file with one operator token, unless it exists. */
     public void createTokens() {
-        if (!Files.exists(getTokensFile())) {
+        if (!PathChecks.isPresent(getTokensFile())) {
             requireAbsent(getOperatorTokenFile(), getTokensFile());
             String token = TokenFileEditor.generateToken();
             PrivateFiles.writeText(getOperatorTokenFile(), token + "\n");
@@ -75,7 +76,7 @@ public record SecurityDirectory(Path root) {
         CertifiedKey authority = openAuthority();
         Path outputCaFile = outputDirectory.resolve(NODE_FILES.caFile());
         List<X509CertificateHolder> trusted =
-                Files.exists(outputCaFile) ? CertifiedKey.readCertificates(outputCaFile) : List.of();
+                PathChecks.isPresent(outputCaFile) ? CertifiedKey.readCertificates(outputCaFile) : List.of();
         boolean isTrusted = trusted.contains(authority.certificate());
         if (!isTrusted && trusted.size() > 1) {
             throw new ClusterException("%s lists %d authorities, but not that of %s; add it on every node first"
@@ -95,13 +96,13 @@ public record SecurityDirectory(Path root) {
     /** A mistyped directory must replace neither a node's files by those of a new authority, nor another authority. */
     private void requireNoOtherAuthority(Path outputDirectory) {
         Path outputCaFile = outputDirectory.resolve(NODE_FILES.caFile());
-        if (!Files.exists(getCaFile())) {
+        if (!PathChecks.isPresent(getCaFile())) {
             requireAbsent(outputCaFile, getCaFile());
             requireAbsent(outputDirectory.resolve(NODE_FILES.keyFile()), getCaFile());
         }
         try {
-            if (Files.exists(outputCaFile)
-                    && Files.exists(outputDirectory.resolve(CA_KEY_FILE_NAME))
+            if (PathChecks.isPresent(outputCaFile)
+                    && PathChecks.isPresent(outputDirectory.resolve(CA_KEY_FILE_NAME))
                     && !Files.isSameFile(outputDirectory, root)) {
                 throw new ClusterException(
                         outputDirectory + " holds another certificate authority; use another output directory");
@@ -112,7 +113,7 @@ public record SecurityDirectory(Path root) {
     }
 
     private static void requireAbsent(Path file, Path missingFile) {
-        if (Files.exists(file)) {
+        if (PathChecks.isPresent(file)) {
             throw new ClusterException(
                     file + " exists, but " + missingFile + " is missing; restore that file, or use another directory");
         }
@@ -120,7 +121,7 @@ public record SecurityDirectory(Path root) {
 
     private CertifiedKey openAuthority() {
         Path keyFile = root.resolve(CA_KEY_FILE_NAME);
-        if (!Files.exists(getCaFile())) {
+        if (!PathChecks.isPresent(getCaFile())) {
             requireAbsent(keyFile, getCaFile());
             CertifiedKey.createAuthority().writeFiles(getCaFile(), keyFile);
         }

@@ -2,11 +2,11 @@ package io.relaymem.cluster.security;
 
 import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.support.FileLocks;
+import io.relaymem.server.config.PathChecks;
 import io.relaymem.server.security.RevokedToken;
 import io.relaymem.server.security.TokenEntry;
 import io.relaymem.server.security.TokenFile;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -30,7 +30,8 @@ public record TokenFileEditor(Path file) {
     /** Adds {@code entry}, and creates the file if it is absent. */
     public void addToken(TokenEntry entry) {
         runLocked(() -> {
-            TokenFile content = Files.exists(file) ? TokenFile.readFile(file) : TokenFile.of(List.of(), List.of());
+            TokenFile content =
+                    PathChecks.isPresent(file) ? TokenFile.readFile(file) : TokenFile.of(List.of(), List.of());
             // A repeat of `token revoke` would revoke the new token too.
             if (content.revoked().stream().anyMatch(token -> token.name().equals(entry.name()))) {
                 throw new ClusterException("a revoked token is named \"" + entry.name() + "\"; choose another name");

@@ -10,10 +10,10 @@ import io.relaymem.cluster.admin.AdminException;
 import io.relaymem.cluster.support.ParallelTasks;
 import io.relaymem.cluster.support.Polling;
 import io.relaymem.server.config.ConfigException;
+import io.relaymem.server.config.PathChecks;
 import io.relaymem.server.security.RevocationFile;
 import io.relaymem.server.security.Revocations;
 import io.relaymem.server.security.TokenEntry;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
@@ -134,7 +134,7 @@ public final class TokenRevoker {
 
     /** A node without a data directory serves nothing before its peers have sent it their revocations. */
     private void revokeOnStoppedNode(Path dataDirectory) {
-        if (!Files.notExists(dataDirectory)) {
+        if (PathChecks.isPresent(dataDirectory)) {
             new RevocationFile(dataDirectory).addRevocations(Revocations.ofHashes(tokenHashes));
         }
     }

@@ -21,7 +21,7 @@ public final class PrivateFiles {
      */
     public static void writeText(Path file, String text) {
         try {
-            replaceFile(Files.exists(file) ? file.toRealPath() : file.toAbsolutePath(), text);
+            replaceFile(PathChecks.isPresent(file) ? file.toRealPath() : file.toAbsolutePath(), text);
         } catch (IOException e) {
             throw new ConfigException("cannot write %s: %s".formatted(file, e), e);
         }
@@ -49,7 +49,7 @@ public final class PrivateFiles {
                 null,
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         try {
-            if (Files.exists(file)) {
+            if (PathChecks.isPresent(file)) {
                 copyAccessRights(file, temporaryFile);
             }
             Files.writeString(temporaryFile, text, StandardOpenOption.SYNC);
