@@ -41,7 +41,8 @@ abstract sealed class PendingRequest implements ClientSubmission permits Pending
     private final long initialCreditNanos;
     private long deadlineNanos;
 
-    PendingRequest(RequestContext context, Request request) {
+    /** {@code contentBytes} estimates the heap of the parsed request and of its encoding. */
+    PendingRequest(RequestContext context, Request request, int contentBytes) {
         session = context.session();
         kind = context.kind();
         format = context.format();
@@ -50,7 +51,7 @@ abstract sealed class PendingRequest implements ClientSubmission permits Pending
         slot = session.replies.reserveSlot(ordered);
         namespaceHash = BarrierKeys.computeNamespaceHash(request);
         receivedNanos = context.receivedNanos();
-        heapBytes = 384 + 2 * context.wireBytes();
+        heapBytes = 384 + contentBytes;
         if (ordered) {
             session.credit.addOrderedRequest(receivedNanos);
         }

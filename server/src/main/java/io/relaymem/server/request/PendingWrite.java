@@ -1,5 +1,6 @@
 package io.relaymem.server.request;
 
+import io.relaymem.api.Operation;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.WriteDecision;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A write on its way through the replica. */
 final class PendingWrite extends PendingRequest implements WriteSubmission {
+    /** The array header, padding and list element of a parsed tag, whose wire form can have 4 bytes. */
+    private static final int TAG_OVERHEAD_BYTES = 28;
+
     final WriteRequest request;
 
     @Nullable
@@ -22,7 +26,7 @@ final class PendingWrite extends PendingRequest implements WriteSubmission {
     private final byte[] command;
 
     PendingWrite(RequestContext context, WriteRequest request, byte[] command) {
-        super(context, request);
+        super(context, request, 2 * Math.max(context.wireBytes(), command.length) + TAG_OVERHEAD_BYTES * countTags(request));
         this.request = request;
         this.command = command;
     }
@@ -58,5 +62,17 @@ final class PendingWrite extends PendingRequest implements WriteSubmission {
     public void complete(WriteOutcome result) {
         outcome = result;
         session.scheduler.addCompletion(this);
+    }
+
+    private static int countTags(WriteRequest request) {
+        int tagCount = 0;
+        for (Operation operation : request.operations()) {
+            if (operation instanceof Operation.Remember remember) {
+                tagCount += remember.tags().size();
+            } else if (operation instanceof Operation.Update update && update.tags() != null) {
+                tagCount += update.tags().size();
+            }
+        }
+        return tagCount;
     }
 }
