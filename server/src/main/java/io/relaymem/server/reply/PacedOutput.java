@@ -1,10 +1,10 @@
 package io.relaymem.server.reply;
 
+import java.util.Queue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
 import io.netty.channel.Channel;
 import io.relaymem.server.loop.ChannelOutput;
-import java.util.ArrayDeque;
 
 /**
  * Passes replies to a channel, a bounded number of bytes for each flush. Netty would otherwise encrypt a whole reply, and
@@ -16,7 +16,7 @@ public final class PacedOutput implements ReplyOutput {
 
     private final Channel channel;
     private final ChannelOutput output;
-    private final ArrayDeque<ByteBuf> backlog = new ArrayDeque<>(0);
+    private final Queue<ByteBuf> backlog = new ShrinkingQueue<>();
     private long backlogBytes;
     private long allowanceBytes = FLUSH_BYTES;
 

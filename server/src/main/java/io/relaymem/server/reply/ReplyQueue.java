@@ -1,14 +1,14 @@
 package io.relaymem.server.reply;
 
+import java.util.Queue;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.ReferenceCountUtil;
-import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one connection's replies, and holds those that are ready before an earlier ordered reply. */
 public final class ReplyQueue {
     private final ReplyOutput output;
-    private final ArrayDeque<Slot> orderedSlots = new ArrayDeque<>(2);
+    private final Queue<Slot> orderedSlots = new ShrinkingQueue<>();
     private int openSlotCount;
     private long heldBytes;
     private boolean closed;

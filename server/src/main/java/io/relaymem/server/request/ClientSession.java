@@ -6,7 +6,6 @@ import io.relaymem.server.reply.ReplyFormat;
 import io.relaymem.server.reply.ReplyOutput;
 import io.relaymem.server.reply.ReplyQueue;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 
 /** One connection without its socket: its unanswered requests, their order and their limits. */
@@ -42,7 +41,7 @@ public final class ClientSession {
     long refuseUntilNanos;
 
     private final ReplyOutput output;
-    private final List<PendingRecall> suspendedRecalls = new ArrayList<>();
+    private final ArrayList<PendingRecall> suspendedRecalls = new ArrayList<>();
     private long suspensionStartNanos;
 
     public ClientSession(RequestScheduler scheduler, Transport transport, ReplyOutput output) {
@@ -97,6 +96,7 @@ public final class ClientSession {
     /** Queues the suspended recalls whose replies now have space. */
     public void resumeRecalls() {
         if (!suspendedRecalls.isEmpty() && suspendedRecalls.removeIf(this::tryResumeRecall)) {
+            suspendedRecalls.trimToSize();
             long nowNanos = scheduler.getNowNanos();
             credit.recordSuspension(nowNanos - suspensionStartNanos, nowNanos);
             suspensionStartNanos = nowNanos;

@@ -1,10 +1,11 @@
 package io.relaymem.server.request;
 
+import io.relaymem.server.reply.ShrinkingQueue;
+import java.util.Queue;
 import io.netty.util.collection.LongObjectHashMap;
 import io.relaymem.api.parse.RequestKind;
 import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.request.WriteDecision;
-import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.OptionalLong;
@@ -19,10 +20,13 @@ final class NamespaceOrder {
     /** Above this many {@link #undecidedWrites}, the requests of all namespaces are refused. */
     private static final int MAX_UNDECIDED_NAMESPACES = 64;
 
-    private final LongObjectHashMap<PendingRequest> lastRequests = new LongObjectHashMap<>();
+    private LongObjectHashMap<PendingRequest> lastRequests = new LongObjectHashMap<>();
+
+    /** Whether {@link #lastRequests} is replaced once it is empty, because its table never shrinks. */
+    private boolean hasLargeTable;
 
     /** The requests from a waiting listing on, or behind a started one. In the socket, their timeouts would not run. */
-    private final ArrayDeque<PendingRequest> heldRequests = new ArrayDeque<>(0);
+    private final Queue<PendingRequest> heldRequests = new ShrinkingQueue<>();
 
     /** The namespaces of the writes with an unknown outcome, each with its latest, in the order of their decisions. */
     private final LinkedHashMap<Long, WriteDecision> undecidedWrites = new LinkedHashMap<>();
@@ -75,6 +79,7 @@ final class NamespaceOrder {
     private boolean linkRequest(PendingRequest request) {
         isListingStarted = request.kind == RequestKind.NAMESPACES;
         PendingRequest last = lastRequests.put(request.namespaceHash, request);
+        hasLargeTable |= lastRequests.size() > ShrinkingQueue.MAX_RETAINED_COUNT;
         if (last != null) {
             last.successor = request;
             request.predecessor = last;
@@ -102,6 +107,10 @@ final class NamespaceOrder {
             lastRequests.put(request.namespaceHash, predecessor);
         } else {
             lastRequests.remove(request.namespaceHash);
+            if (hasLargeTable && lastRequests.isEmpty()) {
+                lastRequests = new LongObjectHashMap<>();
+                hasLargeTable = false;
+            }
             if (!heldRequests.isEmpty()) {
                 releaseHeldRequests(unblocked);
             }
