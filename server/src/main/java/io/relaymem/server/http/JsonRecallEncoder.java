@@ -73,6 +73,15 @@ final class JsonRecallEncoder implements ReplyFormat.RecallEncoder {
     }
 
     @Override
+    public int computeMinimumBytes(MemoryView memory) {
+        int byteCount = JsonValues.computeEscapedLength(memory.getText());
+        for (int index = 0; index < memory.getTagCount(); index++) {
+            byteCount += JsonValues.computeEscapedLength(memory.getTag(index));
+        }
+        return byteCount + (memory.hasMetadata() ? memory.getMetadata().getLength() : 0);
+    }
+
+    @Override
     public void onCount(long index, long memoryCount) {
         writeIntegerField(INDEX, index);
         writeIntegerField(COUNT, memoryCount);

@@ -43,6 +43,19 @@ final class JsonValues {
         finishString(buffer, start, start + text.getLength());
     }
 
+    /** Returns the number of bytes that {@link #writeString} writes between the quotation marks. */
+    static int computeEscapedLength(ByteView text) {
+        int byteCount = 0;
+        for (byte value : text.toByteArray()) {
+            byteCount += value < 0 ? 1 : getEscapeLength(ESCAPES[value]);
+        }
+        return byteCount;
+    }
+
+    private static int getEscapeLength(long escape) {
+        return Long.BYTES - (Long.numberOfLeadingZeros(escape) >>> 3);
+    }
+
     static void writeFloats(ReplyBuffer buffer, float[] values) {
         buffer.write('[');
         for (int index = 0; index < values.length; index++) {
@@ -114,7 +127,7 @@ final class JsonValues {
             if (index < end) {
                 long escape = ESCAPES[text[index++]];
                 WORD.set(array, position, escape);
-                position += Long.BYTES - (Long.numberOfLeadingZeros(escape) >>> 3);
+                position += getEscapeLength(escape);
             }
         }
         buffer.commitRange(position);

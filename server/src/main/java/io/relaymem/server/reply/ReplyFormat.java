@@ -1,5 +1,6 @@
 package io.relaymem.server.reply;
 
+import io.relaymem.engine.MemoryView;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.engine.RecallSink;
 import io.relaymem.server.config.NodeAddress;
@@ -25,6 +26,11 @@ public interface ReplyFormat {
 
     /** Encodes a recall's result while the engine produces it. */
     interface RecallEncoder extends RecallSink {
+        /** Returns a lower bound of the size of {@code memory}, or 0 if no reply in this format can be too large. */
+        default int computeMinimumBytes(MemoryView memory) {
+            return 0;
+        }
+
         /** Called after the last memory. */
         void finishReply();
     }

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one recall against the engine, and stops encoding once a large reply may not grow. */
 final class BoundedRecall implements RecallSink {
+    /** A larger reply could not reliably be encoded within the timeout. Only the escapes and numbers of JSON can reach it. */
+    static final int MAX_REPLY_BYTES = 128 << 20;
+
     /** The size above which a reply is encoded by a worker, and only while the node has buffer space. */
     private static final int LARGE_REPLY_BYTES = 1 << 20;
 
@@ -24,6 +27,9 @@ final class BoundedRecall implements RecallSink {
     private final @Nullable ReplyReservation reservation;
     private final long encodingEndNanos;
     private boolean truncated;
+
+    /** A lower bound of the size of the memories that a worker did not encode. */
+    private long skippedBytes;
 
     private BoundedRecall(
             PendingRecall recall, ReplyBuffer buffer, @Nullable ReplyReservation reservation, long encodingEndNanos) {
@@ -47,6 +53,10 @@ final class BoundedRecall implements RecallSink {
 
     private boolean tryExecute(MemoryEngine engine) {
         engine.recall(recall.request, this);
+        if (exceedsLimit()) {
+            buffer.clear();
+            throw Refusals.REPLY_TOO_LARGE;
+        }
         if (truncated) {
             // Frees the direct memory now, because the thread's next reply may be much later.
             buffer.clear();
@@ -56,8 +66,12 @@ final class BoundedRecall implements RecallSink {
         return true;
     }
 
+    private boolean exceedsLimit() {
+        return buffer.getByteCount() + skippedBytes > MAX_REPLY_BYTES;
+    }
+
     private boolean tryContinueReply(int byteCount) {
-        return !hasPassed(encodingEndNanos)
+        return !exceedsLimit() && !hasPassed(encodingEndNanos)
                 && (byteCount <= LARGE_REPLY_BYTES || (reservation != null && reservation.tryReserveBytes(byteCount)));
     }
 
@@ -77,6 +91,9 @@ final class BoundedRecall implements RecallSink {
         }
         if (!truncated) {
             encoder.onMemory(memory);
+        } else if (reservation != null && !exceedsLimit()) {
+            // A reply that no retry can deliver must not get a retryable error.
+            skippedBytes += encoder.computeMinimumBytes(memory);
         }
     }
 

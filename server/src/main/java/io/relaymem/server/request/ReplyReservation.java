@@ -1,7 +1,7 @@
 package io.relaymem.server.request;
 
 /**
- * Counts a large reply against the {@link ClientBudget} while a worker encodes it. One reply can have 400 MB, so the
+ * Counts a large reply against the {@link ClientBudget} while a worker encodes it. One reply can have 128 MiB, so the
  * workers together could otherwise take the direct memory that the log and the peer connections need.
  */
 final class ReplyReservation {
