@@ -36,6 +36,13 @@ class LargeReplyTest extends SingleNodeTestBase {
     }
 
     @Test
+    void halfClosedConnectionGetsTheWholeReply() throws IOException {
+        try (Socket socket = beginList(/* halfClose= */ true)) {
+            assertCompleteReply(socket.getInputStream());
+        }
+    }
+
+    @Test
     void replyAboveTheLimitGetsAFinalError() throws IOException {
         SocketClient client = cluster.connectHttp(1);
         SocketClient.Response response = null;

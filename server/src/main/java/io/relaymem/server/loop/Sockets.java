@@ -49,9 +49,12 @@ public final class Sockets {
     private Sockets() {}
 
     static IoHandlerFactory createIoHandlerFactory() {
-        return USE_EPOLL
-                ? EpollIoHandler.newFactory(MAX_EVENTS_PER_ITERATION, DefaultSelectStrategyFactory.INSTANCE)
-                : NioIoHandler.newFactory();
+        if (!USE_EPOLL) {
+            return NioIoHandler.newFactory();
+        }
+        IoHandlerFactory factory =
+                EpollIoHandler.newFactory(MAX_EVENTS_PER_ITERATION, DefaultSelectStrategyFactory.INSTANCE);
+        return executor -> new RetainingEpollHandler(factory.newHandler(executor));
     }
 
     public static Bootstrap createBootstrap(IoLoop loop) {

@@ -1,0 +1,73 @@
+package io.relaymem.server.loop;
+
+import io.netty.channel.IoHandle;
+import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerContext;
+import io.netty.channel.IoOps;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.EpollIoOps;
+
+/**
+ * Keeps a descriptor in the epoll set while it waits for no event, as after a half-close. Netty 4.2.21 removes it, and
+ * then fails to wait for writability, which closes the channel in the middle of a reply.
+ */
+record RetainingEpollHandler(IoHandler delegate) implements IoHandler {
+    @Override
+    public IoRegistration register(IoHandle handle) throws Exception {
+        return new Registration(delegate.register(handle));
+    }
+
+    @Override
+    public void initialize() {
+        delegate.initialize();
+    }
+
+    @Override
+    public int run(IoHandlerContext context) {
+        return delegate.run(context);
+    }
+
+    @Override
+    public void prepareToDestroy() {
+        delegate.prepareToDestroy();
+    }
+
+    @Override
+    public void destroy() {
+        delegate.destroy();
+    }
+
+    @Override
+    public void wakeup() {
+        delegate.wakeup();
+    }
+
+    @Override
+    public boolean isCompatible(Class<? extends IoHandle> handleType) {
+        return delegate.isCompatible(handleType);
+    }
+
+    private record Registration(IoRegistration delegate) implements IoRegistration {
+        /** A hang-up cannot be masked. With {@code EPOLLET}, it wakes the loop once instead of in every iteration. */
+        @Override
+        public long submit(IoOps operations) {
+            return delegate.submit(operations.equals(EpollIoOps.NONE) ? EpollIoOps.EPOLLET : operations);
+        }
+
+        @Override
+        @SuppressWarnings("TypeParameterUnusedInFormals") // The signature is Netty's.
+        public <T> T attachment() {
+            return delegate.attachment();
+        }
+
+        @Override
+        public boolean isValid() {
+            return delegate.isValid();
+        }
+
+        @Override
+        public boolean cancel() {
+            return delegate.cancel();
+        }
+    }
+}
