@@ -43,6 +43,18 @@ class LargeReplyTest extends SingleNodeTestBase {
     }
 
     @Test
+    void slowReaderGetsTheWholeReply() throws Exception {
+        try (Socket socket = beginList(/* halfClose= */ false)) {
+            for (int count = 0; count < 130; count++) {
+                socket.getInputStream().skipNBytes(4 << 10);
+                TimeUnit.MILLISECONDS.sleep(100);
+            }
+
+            assertCompleteReply(socket.getInputStream());
+        }
+    }
+
+    @Test
     void replyAboveTheLimitGetsAFinalError() throws IOException {
         SocketClient client = cluster.connectHttp(1);
         SocketClient.Response response = null;

@@ -1,5 +1,6 @@
 package io.relaymem.server.connection;
 
+import io.relaymem.server.loop.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -346,7 +347,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter impl
             stalls.recordInputProgress(nowNanos);
         }
         stalls.recordOutput(output.getSentBytes(), output.getQueuedBytes() != 0 || state == State.LINGERING, nowNanos);
-        if (stalls.isOutputStalled(nowNanos)) {
+        if (stalls.isOutputStalled(nowNanos) && !Sockets.hasSentDataWithin(channel, StallDetector.TIMEOUT_SECONDS)) {
             closeNow();
         } else if (state == State.OPEN && stalls.isInputStalled(nowNanos)) {
             failConnection(RequestErrors.createInvalid(

@@ -1,5 +1,6 @@
 package io.relaymem.server.loop;
 
+import java.util.concurrent.TimeUnit;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -55,6 +56,16 @@ public final class Sockets {
         IoHandlerFactory factory =
                 EpollIoHandler.newFactory(MAX_EVENTS_PER_ITERATION, DefaultSelectStrategyFactory.INSTANCE);
         return executor -> new RetainingEpollHandler(factory.newHandler(executor));
+    }
+
+    /**
+     * Returns whether the kernel has sent data of {@code channel} in the last {@code periodSeconds}; with NIO, false. A slow
+     * reader can need longer than that to make a full socket buffer writable again.
+     */
+    public static boolean hasSentDataWithin(Channel channel, int periodSeconds) {
+        return channel instanceof EpollSocketChannel socket
+                && socket.isOpen()
+                && socket.tcpInfo().lastDataSent() < TimeUnit.SECONDS.toMillis(periodSeconds);
     }
 
     public static Bootstrap createBootstrap(IoLoop loop) {
