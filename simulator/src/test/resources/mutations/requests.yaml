@@ -46,6 +46,14 @@
       from: "position.isAtLeast(acceptedBarriers.getFirst().logEnd)"
       to: "position != null"
 
+- name: stopping_node_keeps_the_credit
+  rule: A stopping node answers a long pipeline before it exits
+  test: request.DeadlineTest#stoppingNodeAnswersALongPipelineInTime
+  edits:
+    - in: server.request.RequestTimeout
+      from: "isStopping = true;"
+      to: ""
+
 - name: stream_keeps_its_credit
   rule: A request sent without backpressure cancels the credit of a step
   test: request.DeadlineTest#streamThatOutrunsTheNodeIsRefusedInTime

@@ -23,7 +23,7 @@ final class GracefulStop {
     /** How long a former leader keeps redirecting writes, so that active clients learn its successor from it. */
     private static final Duration REDIRECT_PERIOD = Duration.ofMillis(200);
 
-    /** Every data request is answered within 2 s. */
+    /** Once a loop stops reading, it answers every data request within 2 s, also in a long pipeline. */
     private static final Duration DRAIN_TIMEOUT = Duration.ofMillis(2_500);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);

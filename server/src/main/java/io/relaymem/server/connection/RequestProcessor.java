@@ -139,6 +139,7 @@ public final class RequestProcessor {
 
     /** Stops reading requests, and closes each connection once its admitted requests are answered. */
     public void closeConnectionsAfterReplies() {
+        scheduler.beginStop();
         connections.closeAfterReplies();
     }
 

@@ -74,7 +74,8 @@ abstract sealed class PendingRequest implements ClientSubmission permits Pending
 
     /** Applies the connection's {@link PipelineCredit} to the deadline. */
     final void updateDeadline() {
-        deadlineNanos = receivedNanos + timeoutNanos + Math.max(0, session.credit.getTotalNanos() - initialCreditNanos);
+        long creditNanos = Math.max(0, session.credit.getTotalNanos() - initialCreditNanos);
+        deadlineNanos = session.scheduler.timeout.limitDeadline(receivedNanos + timeoutNanos + creditNanos);
     }
 
     /** Updates the deadline, and returns whether it has passed. */

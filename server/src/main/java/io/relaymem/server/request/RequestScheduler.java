@@ -111,6 +111,11 @@ public final class RequestScheduler {
         }
     }
 
+    /** Makes every admitted request end within the longest timeout from now, whatever its {@link PipelineCredit}. */
+    public void beginStop() {
+        timeout.beginStop(refreshTime());
+    }
+
     /** Passes this iteration's new requests to the replica. */
     public void flushSubmissions() {
         refreshTime();

@@ -28,6 +28,8 @@ final class RequestTimeout {
     private long slowestIterationNanos;
     private long slowestIterationEndNanos;
     private int remainingBacklogIterations;
+    private boolean isStopping;
+    private long stopDeadlineNanos;
 
     RequestTimeout(long nowNanos) {
         // The loop may be started much later.
@@ -54,6 +56,19 @@ final class RequestTimeout {
         // The limit keeps differences of times from overflowing.
         iterationStartNanos = nowNanos + Math.min(waitNanos, Long.MAX_VALUE / 2);
         remainingBacklogIterations = Math.max(0, remainingBacklogIterations - 1);
+    }
+
+    /** Only the first call has an effect. */
+    void beginStop(long nowNanos) {
+        if (!isStopping) {
+            isStopping = true;
+            stopDeadlineNanos = nowNanos + MAX_TIMEOUT_NANOS;
+        }
+    }
+
+    /** Returns {@code deadlineNanos}, or the earlier time by which a stopping node must have answered. */
+    long limitDeadline(long deadlineNanos) {
+        return isStopping && deadlineNanos - stopDeadlineNanos > 0 ? stopDeadlineNanos : deadlineNanos;
     }
 
     long getTimeoutNanos() {

@@ -66,6 +66,10 @@ public final class SimulatedServer implements ClusterObserver {
         meanWorkerNanos = value;
     }
 
+    public void beginStop() {
+        loops.forEach(loop -> loop.scheduler.beginStop());
+    }
+
     /** Takes the CPU from a random loop, as a collection or another process does. */
     public void stallLoop(long durationNanos) {
         random.drawElement(loops).stallFor(durationNanos);

@@ -71,6 +71,16 @@ class DeadlineTest extends RequestScenario {
     }
 
     @Test
+    void stoppingNodeAnswersALongPipelineInTime() {
+        setMeanNetworkDelay(10 * MILLISECOND);
+        List<Call> calls = sendCalls(connection, 2_000, this::createChainCall);
+        script.runFor(100 * MILLISECOND);
+        server.beginStop();
+
+        assertPartlyServed(calls);
+    }
+
+    @Test
     void longPipelineWithoutAQuorumIsRefusedInTime() {
         script.getNetwork().isolateNodes(LEADER_ID);
         List<Call> calls = sendCalls(connection, 10_000, this::createChainCall);
