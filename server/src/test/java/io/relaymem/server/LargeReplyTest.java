@@ -86,7 +86,8 @@ class LargeReplyTest extends SingleNodeTestBase {
         Socket socket = new Socket();
         socket.setReceiveBufferSize(32 << 10);
         socket.setSoTimeout((int) Conditions.TIMEOUT.toMillis());
-        socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), cluster.getAddress(1).httpPort()));
+        socket.connect(new InetSocketAddress(
+                InetAddress.getLoopbackAddress(), cluster.getAddress(1).httpPort()));
         socket.getOutputStream().write(LIST_OF_12_MB.getBytes(UTF_8));
         return socket;
     }

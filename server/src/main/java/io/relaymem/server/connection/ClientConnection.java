@@ -1,6 +1,5 @@
 package io.relaymem.server.connection;
 
-import io.relaymem.server.loop.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -16,10 +15,12 @@ import io.relaymem.api.ErrorCode;
 import io.relaymem.api.Request;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.parse.RequestErrors;
+import io.relaymem.server.loop.Sockets;
 import io.relaymem.server.reply.PacedOutput;
 import io.relaymem.server.reply.ReplyBuffer;
 import io.relaymem.server.reply.ReplyFormat;
 import io.relaymem.server.reply.ReplyQueue;
+import io.relaymem.server.request.BufferOwners;
 import io.relaymem.server.request.ClientSession;
 import io.relaymem.server.security.ClientIdentity;
 import java.io.IOException;
@@ -33,10 +34,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What RESP and HTTP connections share: the input buffer, reply order, backpressure, timeouts and closing. A subclass parses the input.
- * All methods run on the connection's loop.
+ * All methods but those of {@link BufferOwners.Owner} run on the connection's loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a failed close.
-public abstract class ClientConnection extends ChannelInboundHandlerAdapter implements ClientSession.Transport {
+public abstract class ClientConnection extends ChannelInboundHandlerAdapter
+        implements ClientSession.Transport, BufferOwners.Owner {
     /** A larger request goes through {@link #parseInBackground}. */
     protected static final int MAX_LOOP_PARSE_BYTES = 128 << 10;
 
@@ -67,7 +69,8 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter impl
     private int parsedSinceFlush;
     private int immediateReplyCount;
     private @Nullable BackgroundParse backgroundParse;
-    private long bufferedBytes;
+    private volatile long bufferedBytes;
+    private volatile boolean wakeupRequested;
 
     private enum State {
         OPEN,
@@ -273,12 +276,24 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter impl
         return inputPaused;
     }
 
-    final long getBufferedBytes() {
+    @Override
+    public final long getBufferedBytes() {
         return bufferedBytes;
     }
 
+    @Override
+    public final void requestEviction() {
+        if (channel.eventLoop().inEventLoop()) {
+            LOGGER.warn("Client buffers are full; closing a connection with {} buffered bytes", bufferedBytes);
+            evictConnection();
+        } else if (!wakeupRequested) {
+            wakeupRequested = true;
+            processor.getLoop().execute(() -> wakeupRequested = false);
+        }
+    }
+
     /** Frees the connection's buffers and closes it. The client learns why, unless it has not read earlier replies. */
-    final void evictConnection() {
+    private void evictConnection() {
         if (state != State.OPEN || requests.getUnsentBytes() > 0) {
             closeNow();
             return;

@@ -1,10 +1,10 @@
 package io.relaymem.server.reply;
 
-import java.util.Queue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
 import io.netty.channel.Channel;
 import io.relaymem.server.loop.ChannelOutput;
+import java.util.Queue;
 
 /**
  * Passes replies to a channel, a bounded number of bytes for each flush. Netty would otherwise encrypt a whole reply, and

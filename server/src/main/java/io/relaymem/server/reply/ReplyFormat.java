@@ -1,7 +1,7 @@
 package io.relaymem.server.reply;
 
-import io.relaymem.engine.MemoryView;
 import io.relaymem.api.ErrorCode;
+import io.relaymem.engine.MemoryView;
 import io.relaymem.engine.RecallSink;
 import io.relaymem.server.config.NodeAddress;
 

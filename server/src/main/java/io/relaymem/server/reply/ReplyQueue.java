@@ -1,8 +1,8 @@
 package io.relaymem.server.reply;
 
-import java.util.Queue;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.ReferenceCountUtil;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one connection's replies, and holds those that are ready before an earlier ordered reply. */

@@ -71,7 +71,8 @@ final class BoundedRecall implements RecallSink {
     }
 
     private boolean tryContinueReply(int byteCount) {
-        return !exceedsLimit() && !hasPassed(encodingEndNanos)
+        return !exceedsLimit()
+                && !hasPassed(encodingEndNanos)
                 && (byteCount <= LARGE_REPLY_BYTES || (reservation != null && reservation.tryReserveBytes(byteCount)));
     }
 

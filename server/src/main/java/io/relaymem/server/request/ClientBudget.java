@@ -15,6 +15,7 @@ public final class ClientBudget {
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final AtomicLong bufferedBytes = new AtomicLong();
     private final AtomicLong reservedReplyBytes = new AtomicLong();
+    private final BufferOwners bufferOwners = new BufferOwners(this::getExcessBufferedBytes);
     private final long maxConnections;
     private final int loopCount;
     private final long budgetBytes;
@@ -59,6 +60,10 @@ public final class ClientBudget {
 
     public void removeConnection() {
         connectionCount.decrementAndGet();
+    }
+
+    public BufferOwners getBufferOwners() {
+        return bufferOwners;
     }
 
     public void addBufferedBytes(long byteCount) {

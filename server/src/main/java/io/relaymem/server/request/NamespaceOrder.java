@@ -1,14 +1,14 @@
 package io.relaymem.server.request;
 
-import io.relaymem.server.reply.ShrinkingQueue;
-import java.util.Queue;
 import io.netty.util.collection.LongObjectHashMap;
 import io.relaymem.api.parse.RequestKind;
 import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.request.WriteDecision;
+import io.relaymem.server.reply.ShrinkingQueue;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.OptionalLong;
+import java.util.Queue;
 
 /**
  * Makes one connection's requests on a namespace take effect in order. The unfinished requests of a namespace form a

@@ -20,7 +20,8 @@ public final class Refusals {
             "this node lacks the buffer space or the time for a reply of this size; lower limit or k, or retry");
     static final RequestException REPLY_TOO_LARGE = new RequestException(
             ErrorCode.TOO_LARGE,
-            "the reply exceeds the limit of " + BoundedRecall.MAX_REPLY_BYTES + " bytes; lower limit or k, or use RESP");
+            "the reply exceeds the limit of " + BoundedRecall.MAX_REPLY_BYTES
+                    + " bytes; lower limit or k, or use RESP");
     static final RequestException SCAN_TIMEOUT =
             new RequestException(ErrorCode.OVERLOADED, "the scan did not finish within the request's timeout");
     static final RequestException PREDECESSOR_UNDECIDED = new RequestException(

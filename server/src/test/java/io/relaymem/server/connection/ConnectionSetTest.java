@@ -33,6 +33,7 @@ class ConnectionSetTest {
 
     private final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
     private final IoLoop loop = new IoLoop("test", fatalErrors::add);
+    private final IoLoop otherLoop = new IoLoop("other", fatalErrors::add);
     private final List<SocketClient> clients = new ArrayList<>();
 
     @AfterEach
@@ -41,6 +42,7 @@ class ConnectionSetTest {
             client.close();
         }
         loop.stop();
+        otherLoop.stop();
         assertThat(fatalErrors).isEmpty();
     }
 
@@ -48,7 +50,7 @@ class ConnectionSetTest {
     void returnsToTheBudgetInOneIteration(@TempDir Path directory) throws Exception {
         NodeConfig config =
                 TestConfigs.createConfigs(directory, 1, CONNECTION_COUNT).getFirst();
-        RequestProcessor processor = startListener(config);
+        RequestProcessor processor = startListener(config, loop, new ClientBudget(config.settings()));
         ClientBudget budget = processor.budget;
         budget.addBufferedBytes(-budget.getExcessBufferedBytes());
         while (clients.size() < CONNECTION_COUNT) {
@@ -69,14 +71,50 @@ class ConnectionSetTest {
         waitUntil("one connection remains", () -> budget.getConnectionCount() == 1);
     }
 
-    private RequestProcessor startListener(NodeConfig config) {
+    @Test
+    void keepsASmallConnectionWhileAnotherLoopHasLargerOnes(@TempDir Path directory) throws Exception {
+        NodeConfig config =
+                TestConfigs.createConfigs(directory, 1, CONNECTION_COUNT).getFirst();
+        NodeConfig otherConfig =
+                TestConfigs.createConfigs(directory, 1, CONNECTION_COUNT).getFirst();
+        ClientBudget budget = new ClientBudget(CONNECTION_COUNT, 2, 150_000);
+        RequestProcessor processor = startListener(config, loop, budget);
+        RequestProcessor otherProcessor = startListener(otherConfig, otherLoop, budget);
+        SocketClient smallClient = new SocketClient(config.getNode(1).respPort());
+        clients.add(smallClient);
+        smallClient.sendText(INCOMPLETE_COMMAND);
+        waitUntil("the small command is buffered", () -> budget.getBufferedBytes() > 0);
+        while (clients.size() <= 10) {
+            clients.add(new SocketClient(otherConfig.getNode(1).respPort()));
+            clients.getLast().sendText(INCOMPLETE_COMMAND.repeat(60));
+        }
+        waitUntil("the large commands are buffered", () -> budget.getBufferedBytes() > 600_000);
+
+        BlockingQueue<Boolean> flushes = new LinkedBlockingQueue<>();
+        loop.execute(() -> {
+            processor.connections.flushConnections();
+            flushes.add(true);
+        });
+        takeNext(flushes);
+        smallClient.sendText("\r\n");
+        waitUntil("the small command is answered", () -> {
+            loop.execute(processor.connections::flushConnections);
+            return smallClient.hasInput();
+        });
+        assertThat(smallClient.readValue()).isEqualTo("x".repeat(1_000));
+
+        otherLoop.execute(otherProcessor.connections::flushConnections);
+        waitUntil("large connections are closed", () -> budget.getBufferedBytes() < 300_000);
+    }
+
+    private RequestProcessor startListener(NodeConfig config, IoLoop loop, ClientBudget budget) {
         Map<String, Object> resultsByMethod = Map.of("getConfig", config, "getLoop", loop);
         Object host = Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {ReplicaGateway.class, StatusSource.class},
                 (proxy, method, arguments) -> resultsByMethod.get(method.getName()));
-        RequestProcessor processor = new RequestProcessor(
-                loop, (ReplicaGateway) host, new ClientBudget(config.settings()), new RecallWorkers(fatalErrors::add));
+        RequestProcessor processor =
+                new RequestProcessor(loop, (ReplicaGateway) host, budget, new RecallWorkers(fatalErrors::add));
         loop.start(() -> Long.MAX_VALUE);
         Sockets.bindListener(
                 "RESP",

@@ -37,14 +37,19 @@ class RequestAdmissionTest {
                 Reflection.newProxy(ReplicaPort.class, (_, _, _) -> true),
                 new ClientBudget(2, 1, 600_000),
                 new RequestPorts(() -> 0, Runnable::run, Runnable::run, Runnable::run, new WorkerQueue(1, 1)));
-        ClientSession session = new ClientSession(scheduler, Reflection.newProxy(ClientSession.Transport.class, (_, _, _) -> false), new PacedOutput(new EmbeddedChannel()));
+        ClientSession session = new ClientSession(
+                scheduler,
+                Reflection.newProxy(ClientSession.Transport.class, (_, _, _) -> false),
+                new PacedOutput(new EmbeddedChannel()));
         ReplyFormat format = Reflection.newProxy(ReplyFormat.class, (_, _, _) -> true);
-        Operation remember = new Operation.Remember(NAME, NAME, tags, vector, null, Operation.NO_TTL, Operation.ANY_VERSION);
+        Operation remember =
+                new Operation.Remember(NAME, NAME, tags, vector, null, Operation.NO_TTL, Operation.ANY_VERSION);
         assertThat(scheduler.findRefusal(session, RequestKind.BATCH, NAME)).isNull();
 
         scheduler.acceptRequest(
                 new RequestContext(session, RequestKind.BATCH, format, 180_000, 0, AccessCheck.UNRESTRICTED),
-                new WriteRequest(NAME, NAME, Collections.nCopies(400, remember)), null);
+                new WriteRequest(NAME, NAME, Collections.nCopies(400, remember)),
+                null);
 
         assertThat(scheduler.findRefusal(session, RequestKind.BATCH, NAME)).isSameAs(Refusals.OVERLOADED);
     }
