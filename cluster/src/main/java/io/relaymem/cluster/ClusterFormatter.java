@@ -12,6 +12,8 @@ import io.relaymem.server.config.NodeSettings;
 import io.relaymem.server.config.PathChecks;
 import io.relaymem.server.config.PrivateFiles;
 import io.relaymem.server.config.SecurityConfig;
+import io.relaymem.server.security.RevocationFile;
+import io.relaymem.server.security.Revocations;
 import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.StorageConfig;
 import io.relaymem.storage.file.LocalDisk;
@@ -69,6 +71,7 @@ final class ClusterFormatter {
             for (ClusterNode node : nodes) {
                 formatNode(node, settings, diskFormatter);
             }
+            copyFleetRevocations();
             Files.writeString(directory.getInitializationMarker(), Objects.toString(backupMaxMemoryBytes, ""));
         } catch (IOException e) {
             throw ClusterException.fromIoFailure("create a cluster in " + directory.root(), e);
@@ -77,6 +80,14 @@ final class ClusterFormatter {
         ClusterDirectory.deletePath(directory.getFormattingMarker());
         // Last, because this file marks the cluster as created.
         directory.writeOptions(options);
+    }
+
+    /** A backup lacks the revocations that were made after it, and the fleet's tokens file may be outdated. */
+    private void copyFleetRevocations() {
+        if (options.tokens() && FleetDirectory.findEntry(directory).isPresent()) {
+            Revocations revocations = FleetDirectory.ofCluster(directory).readRevocations();
+            nodes.forEach(node -> new RevocationFile(node.dataDir()).addRevocations(revocations));
+        }
     }
 
     private NodeSettings createSettings() {

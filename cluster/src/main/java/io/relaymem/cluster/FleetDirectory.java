@@ -1,11 +1,14 @@
 package io.relaymem.cluster;
 
 import io.relaymem.cluster.support.JsonFiles;
+import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.FleetCluster;
 import io.relaymem.server.config.FleetMap;
 import io.relaymem.server.config.FleetNode;
 import io.relaymem.server.config.PathChecks;
 import io.relaymem.server.config.SlotRange;
+import io.relaymem.server.security.RevocationFile;
+import io.relaymem.server.security.Revocations;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -69,6 +72,22 @@ record FleetDirectory(Path root) {
                     root + " has no fleet (fleet.json is missing); create one with `relaymem fleet up`");
         }
         return FleetMap.readFile(getFleetFile());
+    }
+
+    /** Returns the revocations that the fleet's nodes have stored. */
+    Revocations readRevocations() {
+        Revocations revocations = Revocations.NONE;
+        for (FleetCluster cluster : readMap().clusters()) {
+            for (FleetNode node : cluster.nodes()) {
+                try {
+                    Path dataDirectory = getCluster(cluster.name()).getDataDirectory(node.id());
+                    revocations = revocations.merge(new RevocationFile(dataDirectory).readRevocations());
+                } catch (ConfigException _) {
+                    // Every node stores every revocation, and this one reports its damaged file in its status.
+                }
+            }
+        }
+        return revocations;
     }
 
     /** The caller holds the lock. */

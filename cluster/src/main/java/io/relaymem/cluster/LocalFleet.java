@@ -212,7 +212,7 @@ public final class LocalFleet {
         }
     }
 
-    private static List<ClusterOptions> listClusterOptions(int clusterCount, ClusterOptions.Builder template) {
+    static List<ClusterOptions> listClusterOptions(int clusterCount, ClusterOptions.Builder template) {
         int basePort = template.build().basePort();
         int maxClusterCount = (ClusterOptions.MAX_BASE_PORT - basePort) / ClusterOptions.PORT_COUNT + 1;
         if (clusterCount < 1 || clusterCount > maxClusterCount) {
@@ -226,7 +226,7 @@ public final class LocalFleet {
                 .toList();
     }
 
-    private static void formatFleet(FleetDirectory directory, List<ClusterOptions> clusterOptions) {
+    static void formatFleet(FleetDirectory directory, List<ClusterOptions> clusterOptions) {
         if (new ClusterDirectory(directory.root()).hasCluster()) {
             throw new ClusterException(directory.root() + " holds a single cluster; use another directory for a fleet");
         }

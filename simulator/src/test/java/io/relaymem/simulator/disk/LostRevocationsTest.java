@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node of five whose tokens file still lists a revoked token. Each token's text is its name. */
 class LostRevocationsTest {
@@ -164,6 +165,22 @@ class LostRevocationsTest {
 
     @Test
     void restoredNodeRefusesTheRevokedTokensOfItsBackup() {
+        assertRestoredNodeRefusesRevokedToken(REVOCATIONS);
+    }
+
+    @Test
+    void restoreKeepsTheListThatWasCopiedFromTheLostCluster() throws IOException {
+        new RevocationFile(Files.createDirectory(createConfig().dataDirectory())).writeRevocations(REVOCATIONS);
+        assertRestoredNodeRefusesRevokedToken(Revocations.NONE);
+    }
+
+    @Test
+    @ExpectedToFail("neither the backup, the disk nor the tokens file holds the revocation")
+    void restoredNodeRefusesATokenThatWasRevokedAfterItsBackup() {
+        assertRestoredNodeRefusesRevokedToken(Revocations.NONE);
+    }
+
+    private void assertRestoredNodeRefusesRevokedToken(Revocations backupRevocations) {
         StorageProcess source = new StorageFixture(1).restartProcess();
         SnapshotDescriptor snapshot = source.createSnapshot(100);
         BackupFile backup = new BackupFile(directory.resolve("backup"));
@@ -174,7 +191,7 @@ class LostRevocationsTest {
                         1 << 20,
                         snapshot,
                         null,
-                        REVOCATIONS.fingerprints().asList()),
+                        backupRevocations.fingerprints().asList()),
                 offset -> source.awaitResult(
                         callback -> source.storage.getSnapshots().readChunk(snapshot.id(), offset, 300, callback)));
 
