@@ -40,7 +40,7 @@
 
 - name: partial_revocations_get_a_checksum
   rule: A list that replaces a damaged one is not intact before a majority has reported
-  test: disk.LostRevocationsTest#damagedListIsNotTrustedAfterLaterRevocationsAndRestarts
+  test: disk.LostRevocationsTest#damagedListIsNotTrustedAfterLaterRevocationsAndRestarts(java.lang.String)
   edits:
     - in: server.security.TokenStore
       from: "isStoredListIntact || recovery.isComplete()"
