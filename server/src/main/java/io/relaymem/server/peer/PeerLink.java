@@ -216,6 +216,7 @@ final class PeerLink {
             LOGGER.info("Connected to node {}", hello.receiver());
         }
         connection = authenticated;
+        transport.onAuthenticated(authenticated);
         sentRevocationCount = 0;
         sendNewRevocations();
         dialedChannel = null;

@@ -1,6 +1,7 @@
 package io.relaymem.server.peer;
 
 import io.netty.channel.Channel;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.ClientAuth;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.port.Transport;
@@ -34,6 +35,7 @@ public final class PeerTransport implements Transport {
     private final SecureRandom random = new SecureRandom();
     private final InetSocketAddress listenAddress;
     private final List<PeerLink> links = new ArrayList<>();
+    private final PendingHandshakes pendingHandshakes = new PendingHandshakes();
     private long nextRejectionLogNanos = MonotonicClock.getNanos();
 
     public PeerTransport(NodeConfig config, IoLoop loop, PeerListener listener) {
@@ -108,11 +110,21 @@ public final class PeerTransport implements Transport {
         channel.pipeline().addLast(new PeerConnection(this, channel, link));
     }
 
-    private void initializeAcceptedChannel(Channel channel) {
+    private void initializeAcceptedChannel(SocketChannel channel) {
         if (tls != null) {
             channel.pipeline().addLast(tls.createServerHandler());
         }
-        channel.pipeline().addLast(new PeerConnection(this, channel, null));
+        PeerConnection connection = new PeerConnection(this, channel, null);
+        channel.pipeline().addLast(connection);
+        // Null if the connection was reset before it was accepted.
+        InetSocketAddress remoteAddress = channel.remoteAddress();
+        pendingHandshakes.addConnection(
+                connection, (remoteAddress == null ? listenAddress : remoteAddress).getAddress());
+        var _ = channel.closeFuture().addListener(_ -> pendingHandshakes.removeConnection(connection));
+    }
+
+    void onAuthenticated(PeerConnection connection) {
+        pendingHandshakes.removeConnection(connection);
     }
 
     IoLoop getLoop() {
