@@ -14,3 +14,12 @@ rejected: they would overtake the entries that they name, and cause retransmissi
 **Tests.** `SlowLinkTest.slowEntryDeposesNoLeaseHolder` and `slowEntryDeposesNoRaftLeader`.
 
 **Cost.** A leader whose links to a majority are slow but work is no longer replaced by chance; `leader transfer` moves it.
+
+## Its retries never got a result
+
+The entry outlasts the request's 1.4 s, and each retry was replicated whole, with the same outcome. The leader now keeps the SHA-256 and
+the result of up to 64 abandoned writes above 256 KiB until its epoch ends, and answers an equal command from them. It keeps only
+successes, because the retry of a failed write can succeed. A lookup in the engine's request ids was rejected: apply threads own them.
+Test: `SlowLinkTest.retryOfASlowEntryGetsItsResultWithoutAnotherEntry`.
+
+**Not fixed.** Writes behind such an entry can still miss their own deadline, and a slow write that fails is replicated at each retry.

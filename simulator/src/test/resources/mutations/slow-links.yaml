@@ -37,3 +37,11 @@
     - in: consensus.handoff.Handoff
       from: "if (resignIfFetchIsSlow(nowNanos)) {"
       to: "if (false) {"
+
+- name: slow_retry_replicated_again
+  rule: The retry of a large write that missed its deadline gets the first result
+  test: scenario.SlowLinkTest#retryOfASlowEntryGetsItsResultWithoutAnotherEntry
+  edits:
+    - in: consensus.write.WriteRouter
+      from: "abandoned.addWrite(write.largeEntryPosition, write.submission.getCommand());"
+      to: ""

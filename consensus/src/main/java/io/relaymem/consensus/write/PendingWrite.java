@@ -1,8 +1,10 @@
 package io.relaymem.consensus.write;
 
+import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.consensus.request.WriteSubmission;
+import org.jspecify.annotations.Nullable;
 
 /** A write that this node has not answered yet. */
 final class PendingWrite {
@@ -17,6 +19,10 @@ final class PendingWrite {
 
     /** The index of the write's entry in its layer, while it is appended. */
     long index;
+
+    /** The position of that entry if it is larger than a batch. */
+    @Nullable
+    Position largeEntryPosition;
 
     /** Whether an earlier forward went unanswered, so that a refusal could be false. */
     boolean possiblyCommitted;

@@ -44,6 +44,7 @@ public final class WriteRouter {
     private final PeerTable peers;
     private final Function<Layer, Leader> leaders;
     private final WriteForwarder forwarder;
+    private final AbandonedWrites abandoned = new AbandonedWrites();
     private final Deque<PendingWrite> held = new ArrayDeque<>();
 
     /** The writes in this node's log, in order. All were appended in the layer and epoch of {@link #batchEnd}. */
@@ -105,15 +106,19 @@ public final class WriteRouter {
                 if (state.isQuarantined()) {
                     write.refuse(Refusal.OUTCOME_UNKNOWN);
                 } else {
+                    if (write.isAnswered) {
+                        abandoned.recordResult(position, result);
+                    }
                     write.answer(result);
                 }
             };
         }
-        return null;
+        return abandoned.containsWrite(position) ? result -> abandoned.recordResult(position, result) : null;
     }
 
     /** A snapshot does not tell which of the appended writes it contains. */
     public void onSnapshotInstalled() {
+        abandoned.clear();
         while (!appended.isEmpty()) {
             appended.removeFirst().refuse(Refusal.OUTCOME_UNKNOWN);
         }
@@ -176,13 +181,21 @@ public final class WriteRouter {
         // A node that accepts writes holds them only until its next batch.
         Refusal refusal = view.acceptsWrites() ? Refusal.OVERLOADED : unavailability;
         held.removeIf(write -> write.refuseIfHeldTooLong(nowNanos, refusal));
-        appended.removeIf(write -> write.abandonIfPastDeadline(nowNanos));
-        committed.removeIf(write -> write.isAnswered || write.abandonIfPastDeadline(nowNanos));
+        appended.removeIf(write -> abandonIfPastDeadline(write, nowNanos));
+        committed.removeIf(write -> write.isAnswered || abandonIfPastDeadline(write, nowNanos));
         forwarder.expireWrites(nowNanos);
         acceptedBarriers.removeIf(accepted -> accepted.write.abandonIfPastDeadline(nowNanos));
         if (barrier.tryStartRound(nowNanos + context.getTimeouts().holdNanos())) {
             submit(barrier);
         }
+    }
+
+    private boolean abandonIfPastDeadline(PendingWrite write, long nowNanos) {
+        boolean isAbandoned = write.abandonIfPastDeadline(nowNanos);
+        if (isAbandoned && write.largeEntryPosition != null) {
+            abandoned.addWrite(write.largeEntryPosition, write.submission.getCommand());
+        }
+        return isAbandoned;
     }
 
     private void hold(WriteSubmission submission, long requiredEpoch) {
@@ -210,6 +223,7 @@ public final class WriteRouter {
         if (appliedEpoch > reconciledEpoch) {
             reconciledEpoch = appliedEpoch;
             pacer = new BatchPacer();
+            abandoned.clear();
             while (!appended.isEmpty()) {
                 held.addFirst(appended.removeLast());
             }
@@ -250,8 +264,12 @@ public final class WriteRouter {
         List<WriteSubmission> batch = new ArrayList<>(held.size());
         while (!held.isEmpty()) {
             PendingWrite write = held.removeFirst();
+            boolean isLarge = write.submission.getCommand().length > context.getLimits().batchBytes();
+            WriteOutcome firstOutcome = isLarge ? abandoned.findOutcome(write.submission.getCommand()) : null;
             if (write.requiredEpoch != PendingWrite.ANY_EPOCH && write.requiredEpoch != toHistoryEpoch(view)) {
                 write.refuse(Refusal.NO_LEADER);
+            } else if (firstOutcome != null) {
+                write.answer(firstOutcome);
             } else if (WriteBarrier.isBarrier(write.submission)) {
                 Position logEnd = new Position(layer, state.getEpoch(layer), log.getLastIndex() + batch.size());
                 acceptedBarriers.add(new AcceptedBarrier(write, logEnd));
@@ -264,6 +282,7 @@ public final class WriteRouter {
                 unappliedBytes += write.submission.getCommand().length;
                 freeWalBytes -= write.submission.getCommand().length;
                 write.index = log.getLastIndex() + batch.size();
+                write.largeEntryPosition = isLarge ? new Position(layer, state.getEpoch(layer), write.index) : null;
                 appended.add(write);
             }
         }

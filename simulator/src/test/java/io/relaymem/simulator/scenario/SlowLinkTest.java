@@ -9,11 +9,16 @@ import io.relaymem.api.Operation;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.request.MigrationStep;
+import io.relaymem.consensus.request.Refusal;
+import io.relaymem.consensus.request.WriteOutcome;
+import io.relaymem.consensus.request.WriteSubmission;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.WriteAttempt;
 import io.relaymem.simulator.model.Requests;
 import io.relaymem.simulator.network.MessageFilter;
 import io.relaymem.simulator.script.Script;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +28,34 @@ class SlowLinkTest extends Scenario {
 
     /** The size of a text that takes 3 s on a slow link. */
     private static final int LARGE_TEXT_BYTES = 3 * BYTES_PER_SECOND;
+
+    /** Has the same bytes as {@code first}, as a client's retry does. Each {@link WriteAttempt} has its own trailer. */
+    private record Retry(WriteAttempt first, long deadlineNanos, List<WriteOutcome> outcomes) implements WriteSubmission {
+        @Override
+        public long getNamespaceHash() {
+            return first.getNamespaceHash();
+        }
+
+        @Override
+        public byte[] getCommand() {
+            return first.getCommand().clone();
+        }
+
+        @Override
+        public boolean isForwardable() {
+            return false;
+        }
+
+        @Override
+        public long getDeadlineNanos() {
+            return deadlineNanos;
+        }
+
+        @Override
+        public void complete(WriteOutcome outcome) {
+            outcomes.add(outcome);
+        }
+    }
 
     @Test
     void slowEntryDeposesNoLeaseHolder() {
@@ -34,6 +67,23 @@ class SlowLinkTest extends Scenario {
     void slowEntryDeposesNoRaftLeader() {
         script.enterRaftPhase(A);
         assertSlowEntryKeepsTheEpoch();
+    }
+
+    @Test
+    void retryOfASlowEntryGetsItsResultWithoutAnotherEntry() {
+        script.enterRaftPhase(A);
+        limitLinksFrom(A);
+        WriteAttempt first = script.waitForAnswer(script.getCluster().submitWrite(A, createLargeWrite(), false));
+        assertThat(first.getOutcome()).isEqualTo(new WriteOutcome.Refused(Refusal.OUTCOME_UNKNOWN));
+        script.runFor(3 * SECOND);
+
+        Retry retry = new Retry(first, getNode(A).getClock().getMonotonicNanos() + SECOND, new ArrayList<>());
+        getNode(A).callReplica(replica -> replica.submitWrite(retry));
+        script.runFor(SECOND / 2);
+
+        assertThat(retry.outcomes).singleElement().isInstanceOfSatisfying(
+                WriteOutcome.Applied.class,
+                result -> assertThat(result.index()).isEqualTo(first.getCommittedEntries().getFirst().index()));
     }
 
     @Test
