@@ -46,7 +46,7 @@
   test: scenario.ApplyThreadsTest#slowApplyingCausesNoElectionAndEndsWritesAtTheirDeadline
   edits:
     - in: consensus.write.WriteRouter
-      from: "write.isAnswered || write.abandonIfPastDeadline(nowNanos)"
+      from: "write.isAnswered || abandonIfPastDeadline(write, nowNanos)"
       to: "write.isAnswered"
 
 - name: pending_growth_is_not_counted

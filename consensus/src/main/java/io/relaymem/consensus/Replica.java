@@ -211,6 +211,7 @@ public final class Replica {
             case Message.ChunkReply reply -> snapshots.onChunkReply(reply);
             case Message.ControlRequest request -> controlRequests.onRequest(request);
             case Message.DigestConflict conflict -> digests.onConflict(conflict);
+            case Message.KnownVerdicts verdicts -> digests.onKnownVerdicts(verdicts);
             case Message.DigestReport report -> digests.onReport(sender, report);
         }
     }

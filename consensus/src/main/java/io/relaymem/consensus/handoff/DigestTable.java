@@ -13,6 +13,7 @@ import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.Owner;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -26,9 +27,11 @@ import java.util.stream.IntStream;
 /**
  * Derives verdicts from the nodes' digest reports, and records in the Raft log those that begin, repeat or end a difference.
  * No snapshot replaces that log before the fence, so every node knows them when it applies the handoff's intent.
+ * From then on, each node keeps the verdicts in its hard state, and sends them with its reports.
  */
 public final class DigestTable {
     private static final int MAX_CHECK_COUNT = 64;
+    private static final long CHECK_INTERVAL_NANOS = 60_000_000_000L;
 
     private final ReplicaState state;
     private final ReplicaContext context;
@@ -47,6 +50,10 @@ public final class DigestTable {
     /** Whether this process started without a usable disk, and has not applied a check of its own. */
     private boolean hasUncheckedDisk;
 
+    private int unsyncedChangeCount;
+    private long lastCheckIndex;
+    private long lastCheckNanos;
+
     public DigestTable(ReplicaState state, ControlRequests controlRequests) {
         this.state = state;
         this.context = state.getContext();
@@ -55,12 +62,21 @@ public final class DigestTable {
         this.recorded = new DigestVerdicts(context.getNodeCount());
         this.known = new DigestVerdicts(context.getNodeCount());
         this.hasUncheckedDisk = state.getHardState().getLowestStatus() == DiskStatus.STALE;
+        this.lastCheckNanos = context.getNowNanos();
+        if (hasStoredVerdicts()) {
+            known.mergeEncoded(state.getHardState().knownVerdicts().duplicate());
+        }
     }
 
     /** Reports this node's digest, just after it applied the check at {@code index}. */
     public void onCheckApplied(long index, long token) {
         hasUncheckedDisk &= token != context.incarnation();
         quarantine.onCheckApplied(token);
+        lastCheckIndex = index;
+        lastCheckNanos = context.getNowNanos();
+        if (hasStoredVerdicts()) {
+            context.broadcast(new Message.KnownVerdicts(known.encode()));
+        }
         Message.DigestReport report =
                 new Message.DigestReport(index, context.ports().stateMachine().getDigest());
         context.broadcast(report);
@@ -83,6 +99,11 @@ public final class DigestTable {
 
     public void onConflict(Message.DigestConflict conflict) {
         known.mergeVerdict(context.getNodeId(), new Verdict(conflict.generation(), conflict.index(), Result.DIFFERENT));
+        updateQuarantine();
+    }
+
+    public void onKnownVerdicts(Message.KnownVerdicts verdicts) {
+        known.mergeEncoded(ByteBuffer.wrap(verdicts.encoded()));
         updateQuarantine();
     }
 
@@ -112,8 +133,12 @@ public final class DigestTable {
         updateQuarantine();
     }
 
-    /** Asks for the unrecorded verdicts, and for a check of a state that may have replaced one with a difference. */
+    /** Asks for the periodic check, the unrecorded verdicts, and a check of a state that may have replaced a differing one. */
     public void requestEntries() {
+        storeVerdicts();
+        if (isPeriodicCheckDue()) {
+            controlRequests.requestEntry(controlRequests.getHistoryLayer(), EntryType.DIGEST_CHECK, lastCheckIndex);
+        }
         if (hasUnrecordedVerdict()) {
             if (state.isRaftKnownEnabled()) {
                 byte[] payload = known.encode();
@@ -155,6 +180,11 @@ public final class DigestTable {
                 .orElse(0);
     }
 
+    /** Returns whether a crash of this node could still lose a verdict of its hard state. */
+    boolean hasUnsyncedVerdict() {
+        return unsyncedChangeCount > 0;
+    }
+
     List<Integer> listUnresolvedNodes() {
         return IntStream.rangeClosed(1, context.getNodeCount())
                 .filter(nodeId -> getKnownVerdict(nodeId).isBlocking())
@@ -184,7 +214,37 @@ public final class DigestTable {
         return new MigrationOutcome.Checked(index, nodes, listUnresolvedNodes());
     }
 
+    /**
+     * A check waits for all pending entries and blocks the later ones, so it starts only while none is pending. Before the
+     * handoff, each check that repeats a difference would add an entry to a log that is not compacted.
+     */
+    private boolean isPeriodicCheckDue() {
+        return context.getNowNanos() - lastCheckNanos > CHECK_INTERVAL_NANOS
+                && state.isLeader(controlRequests.getHistoryLayer())
+                && state.getApplied().getClientIndex() > lastCheckIndex
+                && context.ports().stateMachine().getPendingBytes() == 0
+                && (state.getApplied().hasFence() || findKnownDifference() == 0);
+    }
+
+    private boolean hasStoredVerdicts() {
+        return state.getHardState().knownVerdicts().hasRemaining();
+    }
+
+    /** The verdicts that end a difference are kept too, so that a peer's older ones cannot begin it again. */
+    private void storeVerdicts() {
+        if (hasStoredVerdicts()
+                || (state.getRecordedPhase().getOwner() != Owner.LEGACY && known.hasBlockingVerdict())) {
+            ByteBuffer encoded = ByteBuffer.wrap(known.encode());
+            if (!encoded.equals(state.getHardState().knownVerdicts())) {
+                state.recordHardState(state.getHardState().withKnownVerdicts(encoded));
+                unsyncedChangeCount++;
+                state.getSyncQueue().runWhenDurable(() -> unsyncedChangeCount--);
+            }
+        }
+    }
+
     private void updateQuarantine() {
+        storeVerdicts();
         quarantine.onVerdict(getKnownVerdict(context.getNodeId()));
     }
 

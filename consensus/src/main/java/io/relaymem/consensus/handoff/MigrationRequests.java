@@ -205,12 +205,23 @@ public final class MigrationRequests {
         boolean isReportExpected = result.nodes().stream()
                 .anyMatch(node -> node.comparison() == MigrationOutcome.Comparison.UNVERIFIED
                         && peers.isReachable(node.nodeId(), nowNanos));
-        return isReportExpected
-                        && !isTimedOut
-                        && nowNanos - request.appliedNanos
-                                < 2 * context.getTimeouts().holdNanos()
-                ? null
-                : result;
+        long reportCount = result.nodes().stream()
+                .filter(node -> node.comparison() != MigrationOutcome.Comparison.UNVERIFIED)
+                .count();
+        // Equal digests of a minority prove nothing.
+        boolean isConclusive = reportCount >= context.config().getMajority()
+                || !result.unresolvedNodeIds().isEmpty();
+        boolean isRecent =
+                nowNanos - request.appliedNanos < 2 * context.getTimeouts().holdNanos();
+        if (!isTimedOut && (!isConclusive || (isReportExpected && isRecent) || digests.hasUnsyncedVerdict())) {
+            return null;
+        }
+        return isConclusive
+                ? result
+                : new MigrationOutcome.Unavailable(
+                        Refusal.NO_QUORUM,
+                        "only " + reportCount + " of " + context.getNodeCount()
+                                + " nodes reported a digest; repeat the check");
     }
 
     private String describeDifference() {

@@ -124,6 +124,9 @@ public sealed interface Message {
     /** The sender's state digest at the client-visible {@code index} of a digest check. */
     record DigestReport(long index, long digest) implements Message {}
 
+    /** The sender's stored verdicts on all nodes' digests, if it has any. They precede each {@link DigestReport}. */
+    record KnownVerdicts(byte[] encoded) implements Message {}
+
     /** Tells the receiver's machine {@code generation} that a majority contradicted its digest at {@code index}. */
     record DigestConflict(int generation, long index) implements Message {}
 

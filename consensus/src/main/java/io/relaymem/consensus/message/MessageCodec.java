@@ -52,7 +52,8 @@ public final class MessageCodec {
         TRANSFER_REQUEST,
         HISTORY_CONFLICT,
         DIGEST_CONFLICT,
-        APPEND_PROGRESS
+        APPEND_PROGRESS,
+        KNOWN_VERDICTS
     }
 
     private MessageCodec() {}
@@ -69,6 +70,7 @@ public final class MessageCodec {
                     case Message.Append append -> append.entries().getByteCount();
                     case Message.Forward forward -> forward.command().length;
                     case Message.ControlRequest request -> request.payload().length;
+                    case Message.KnownVerdicts verdicts -> verdicts.encoded().length;
                     case Message.Copy copy -> copy.entries().getByteCount();
                     case Message.FetchReply reply -> reply.entries().getByteCount();
                     case Message.ChunkReply reply -> reply.bytes().length;
@@ -255,6 +257,8 @@ public final class MessageCodec {
                         .putInt(request.targetId());
             case Message.DigestConflict conflict ->
                 out.putEnum(Tag.DIGEST_CONFLICT).putInt(conflict.generation()).putLong(conflict.index());
+            case Message.KnownVerdicts verdicts ->
+                out.putEnum(Tag.KNOWN_VERDICTS).putBytes(verdicts.encoded());
             case Message.DigestReport report ->
                 out.putEnum(Tag.DIGEST_REPORT).putLong(report.index()).putLong(report.digest());
         }
@@ -350,6 +354,7 @@ public final class MessageCodec {
             case HISTORY_CONFLICT -> new Message.HistoryConflict(in.getLong());
             case TRANSFER_REQUEST -> new Message.TransferRequest(in.getLayer(), in.getLong(), in.getInt());
             case DIGEST_CONFLICT -> new Message.DigestConflict(in.getInt(), in.getLong());
+            case KNOWN_VERDICTS -> new Message.KnownVerdicts(in.getBytes());
             case DIGEST_REPORT -> new Message.DigestReport(in.getLong(), in.getLong());
         };
     }

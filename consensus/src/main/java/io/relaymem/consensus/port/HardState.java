@@ -4,9 +4,15 @@ import io.relaymem.consensus.config.DiskGenerations;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.view.DiskStatus;
+import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 
-/** The durable state of a node apart from its logs. {@code votedFor} is 0 if the node has not voted in the term. */
+/**
+ * The durable state of a node apart from its logs.
+ *
+ * @param votedFor 0 if the node has not voted in the term
+ * @param knownVerdicts the encoded verdicts on all nodes' digests; empty until a difference is known after the handoff began
+ */
 public record HardState(
         long legacyEpoch,
         long raftTerm,
@@ -17,7 +23,8 @@ public record HardState(
         DiskStatus raftStatus,
         Generations generations,
         DiskGenerations diskGenerations,
-        DigestVerdict digestVerdict) {
+        DigestVerdict digestVerdict,
+        ByteBuffer knownVerdicts) {
     /** The state of a newly formatted disk. */
     public static final HardState INITIAL = new HardState(
             0,
@@ -29,7 +36,8 @@ public record HardState(
             DiskStatus.CURRENT,
             Generations.INITIAL,
             DiskGenerations.INITIAL,
-            DigestVerdict.NONE);
+            DigestVerdict.NONE,
+            ByteBuffer.allocate(0));
 
     public long getEpoch(Layer layer) {
         return layer == Layer.LEGACY ? legacyEpoch : raftTerm;
@@ -89,6 +97,10 @@ public record HardState(
         return copyWith(copy -> copy.digestVerdict = value);
     }
 
+    public HardState withKnownVerdicts(ByteBuffer value) {
+        return copyWith(copy -> copy.knownVerdicts = value);
+    }
+
     private HardState copyWith(Consumer<Builder> change) {
         Builder copy = new Builder();
         change.accept(copy);
@@ -107,6 +119,7 @@ public record HardState(
         Generations generations = generations();
         DiskGenerations diskGenerations = diskGenerations();
         DigestVerdict digestVerdict = digestVerdict();
+        ByteBuffer knownVerdicts = knownVerdicts();
 
         HardState build() {
             return new HardState(
@@ -119,7 +132,8 @@ public record HardState(
                     raftStatus,
                     generations,
                     diskGenerations,
-                    digestVerdict);
+                    digestVerdict,
+                    knownVerdicts);
         }
     }
 }

@@ -36,7 +36,8 @@ final class AbandonedWrites {
     /** Keeps only a success, because the retry of a failed write can have another result. */
     void recordResult(Position position, WriteOutcome.Applied result) {
         writesByPosition.computeIfPresent(
-                position, (_, write) -> result.status() == 0 ? new Write(write.commandLength, write.commandHash, result) : null);
+                position,
+                (_, write) -> result.status() == 0 ? new Write(write.commandLength, write.commandHash, result) : null);
     }
 
     /** Returns the answer to {@code command} if it repeats one of these writes. */

@@ -264,7 +264,8 @@ public final class WriteRouter {
         List<WriteSubmission> batch = new ArrayList<>(held.size());
         while (!held.isEmpty()) {
             PendingWrite write = held.removeFirst();
-            boolean isLarge = write.submission.getCommand().length > context.getLimits().batchBytes();
+            boolean isLarge =
+                    write.submission.getCommand().length > context.getLimits().batchBytes();
             WriteOutcome firstOutcome = isLarge ? abandoned.findOutcome(write.submission.getCommand()) : null;
             if (write.requiredEpoch != PendingWrite.ANY_EPOCH && write.requiredEpoch != toHistoryEpoch(view)) {
                 write.refuse(Refusal.NO_LEADER);

@@ -141,6 +141,7 @@ class MessageCodecTest {
                 new Message.ForwardReply(1, new WriteOutcome.Redirected(2)),
                 new Message.ForwardReply(1, new WriteOutcome.Refused(Refusal.OVERLOADED)),
                 new Message.DigestReport(1, 2),
+                new Message.KnownVerdicts(new byte[] {1}),
                 new Message.AppendProgress(Layer.RAFT, 1, DiskStatus.UNVERIFIED),
                 new Message.TransferRequest(Layer.LEGACY, 1, 2),
                 new Message.Resignation(Layer.RAFT, 1, 2),

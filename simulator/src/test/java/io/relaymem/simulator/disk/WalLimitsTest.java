@@ -54,7 +54,8 @@ class WalLimitsTest {
                 DiskStatus.STALE,
                 Generations.INITIAL.merge(7, new Generation(2, "host 1 2 3")),
                 DiskGenerations.INITIAL.withGeneration(3, 1L << 33),
-                new DigestVerdict(11, true));
+                new DigestVerdict(11, true),
+                ByteBuffer.wrap(new byte[] {1, 2}));
         process.storage.getWal().appendHardState(expected);
         process.syncWal();
 

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Messages that take longer than every timeout, or never arrive because of their size, cause no lasting outage. */
 class SlowLinkTest extends Scenario {
@@ -30,7 +31,8 @@ class SlowLinkTest extends Scenario {
     private static final int LARGE_TEXT_BYTES = 3 * BYTES_PER_SECOND;
 
     /** Has the same bytes as {@code first}, as a client's retry does. Each {@link WriteAttempt} has its own trailer. */
-    private record Retry(WriteAttempt first, long deadlineNanos, List<WriteOutcome> outcomes) implements WriteSubmission {
+    private record Retry(WriteAttempt first, long deadlineNanos, List<WriteOutcome> outcomes)
+            implements WriteSubmission {
         @Override
         public long getNamespaceHash() {
             return first.getNamespaceHash();
@@ -81,9 +83,25 @@ class SlowLinkTest extends Scenario {
         getNode(A).callReplica(replica -> replica.submitWrite(retry));
         script.runFor(SECOND / 2);
 
-        assertThat(retry.outcomes).singleElement().isInstanceOfSatisfying(
-                WriteOutcome.Applied.class,
-                result -> assertThat(result.index()).isEqualTo(first.getCommittedEntries().getFirst().index()));
+        assertThat(retry.outcomes)
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        WriteOutcome.Applied.class,
+                        result -> assertThat(result.index())
+                                .isEqualTo(
+                                        first.getCommittedEntries().getFirst().index()));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a write waits for all earlier entries of the log", withExceptions = AssertionError.class)
+    void slowEntryFailsNoOtherWrite() {
+        script.enterRaftPhase(A);
+        limitLinksFrom(A);
+        script.getCluster().submitWrite(A, createLargeWrite(), false);
+
+        WriteAttempt other = script.getCluster().submitWrite(A, script.createWrite("other"), false);
+
+        assertThat(script.waitForAnswer(other).isAcknowledged()).isTrue();
     }
 
     @Test

@@ -22,6 +22,10 @@ final class RecordCodec {
 
     private static final byte ENTRIES = 2;
     private static final byte HARD_STATE = 3;
+
+    /** Like {@link #HARD_STATE}, followed by the length and the bytes of {@link HardState#knownVerdicts}. */
+    private static final byte HARD_STATE_WITH_VERDICTS = 4;
+
     private static final int HARD_STATE_BYTES = 5 + 4 * Long.BYTES + Integer.BYTES;
 
     private RecordCodec() {}
@@ -29,11 +33,15 @@ final class RecordCodec {
     static int getEncodedSize(HardState state) {
         return HARD_STATE_BYTES
                 + state.generations().getEncodedSize()
-                + state.diskGenerations().getEncodedSize();
+                + state.diskGenerations().getEncodedSize()
+                + (state.knownVerdicts().hasRemaining()
+                        ? Integer.BYTES + state.knownVerdicts().remaining()
+                        : 0);
     }
 
     static void encodeHardState(HardState state, ByteBuffer output) {
-        output.put(HARD_STATE);
+        ByteBuffer verdicts = state.knownVerdicts().duplicate();
+        output.put(verdicts.hasRemaining() ? HARD_STATE_WITH_VERDICTS : HARD_STATE);
         output.putLong(state.legacyEpoch()).putLong(state.raftTerm());
         output.putInt(state.votedFor()).putLong(state.votedIncarnation());
         output.put((byte) (state.sealed() ? 1 : 0));
@@ -43,6 +51,9 @@ final class RecordCodec {
         state.diskGenerations().encode(output);
         output.putLong(state.digestVerdict().index());
         output.put((byte) (state.digestVerdict().different() ? 1 : 0));
+        if (verdicts.hasRemaining()) {
+            output.putInt(verdicts.remaining()).put(verdicts);
+        }
     }
 
     static void encodeEntries(Position previous, long commitIndex, EntryBatch entries, ByteBuffer output) {
@@ -58,7 +69,8 @@ final class RecordCodec {
         while (input.hasRemaining()) {
             byte type = input.get();
             switch (type) {
-                case HARD_STATE, HARD_STATE_V1 -> sink.appendHardState(decodeHardState(input, type));
+                case HARD_STATE, HARD_STATE_WITH_VERDICTS, HARD_STATE_V1 ->
+                    sink.appendHardState(decodeHardState(input, type));
                 case ENTRIES -> decodeEntries(input, sink);
                 default -> throw new IllegalArgumentException("unknown record type " + type);
             }
@@ -76,8 +88,15 @@ final class RecordCodec {
                 statuses[input.get()],
                 statuses[input.get()],
                 Generations.decode(input),
-                type == HARD_STATE ? DiskGenerations.decode(input) : DiskGenerations.INITIAL,
-                type == HARD_STATE ? new DigestVerdict(input.getLong(), input.get() != 0) : DigestVerdict.NONE);
+                type != HARD_STATE_V1 ? DiskGenerations.decode(input) : DiskGenerations.INITIAL,
+                type != HARD_STATE_V1 ? new DigestVerdict(input.getLong(), input.get() != 0) : DigestVerdict.NONE,
+                copyBytes(input, type == HARD_STATE_WITH_VERDICTS ? input.getInt() : 0));
+    }
+
+    private static ByteBuffer copyBytes(ByteBuffer input, int length) {
+        byte[] bytes = new byte[length];
+        input.get(bytes);
+        return ByteBuffer.wrap(bytes);
     }
 
     private static void decodeEntries(ByteBuffer input, WalRecordSink sink) {
