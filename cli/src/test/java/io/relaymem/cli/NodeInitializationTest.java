@@ -20,7 +20,6 @@ import io.relaymem.server.config.NodeConfigFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +29,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code fleet init-node} for three hosts that are loopback addresses. Their nodes run in this process. */
 class NodeInitializationTest {
@@ -128,22 +126,31 @@ class NodeInitializationTest {
     }
 
     @Test
-    @ExpectedToFail("only the node with the higher id keeps a connection that it has dialed")
     void replacementMachineReachesAPeerWhoseFileListsItsOldAddress() {
         editConfig(1, config -> config.withObject("/nodes/0").put("generation", 1));
-        editConfig(2, config -> config.withObject("/nodes/0").put("host", "127.0.0.11"));
-        List.of(1, 2).forEach(nodeId -> initializeNode(nodeId).requireOutput());
-        List.of(1, 2).forEach(this::startNode);
+        List.of(2, 3)
+                .forEach(nodeId -> editConfig(
+                        nodeId, config -> config.withObject("/nodes/0").put("host", "127.0.0.11")));
+        NODE_IDS.forEach(nodeId -> initializeNode(nodeId).requireOutput());
+        NODE_IDS.forEach(this::startNode);
+        waitUntilAllCurrent();
+        sendUntilSuccess(1, "remember", MemoryRequests.createRemember("m1", "acknowledged"));
+    }
 
-        assertThat(Polling.pollUntil(
-                        Duration.ofSeconds(6),
-                        () -> createAdmin(1)
-                                .findStatus()
-                                .filter(status -> status.json()
-                                        .findValuesAsText("reachable")
-                                        .contains("true"))
-                                .isPresent()))
-                .isTrue();
+    @Test
+    void wipedNodeJoinsAlthoughItsFileListsOnlyReplacedMachines() {
+        for (int nodeId : List.of(1, 2)) {
+            for (String node : List.of("/nodes/0", "/nodes/1")) {
+                editConfig(nodeId, config -> config.withObject(node).put("generation", 1));
+            }
+            editConfig(3, config -> config.withObject("/nodes/" + (nodeId - 1)).put("host", "127.0.0.1" + nodeId));
+            initializeNode(nodeId).requireOutput();
+        }
+        NODE_IDS.forEach(this::startNode);
+        Polling.retryAdminCall(ClusterFixture.TIMEOUT, () -> createAdmin(1).declareCurrent());
+        Polling.retryAdminCall(ClusterFixture.TIMEOUT, () -> createAdmin(2).declareCurrent());
+
+        waitUntilAllCurrent();
     }
 
     private void waitUntilAllCurrent() {

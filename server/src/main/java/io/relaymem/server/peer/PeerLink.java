@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * does not wait for TCP's retransmission backoff.
  *
  * <p>Without a connection, the node with the lower id also dials, but only to exchange hellos. A replaced machine, which
- * nobody dials any more, learns from such a probe that it must stop.
+ * nobody dials any more, learns from such a probe that it must stop. A probe becomes the connection if it comes from a
+ * replacement that the other node does not know yet, and so cannot dial.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // addListener returns its receiver.
 final class PeerLink {
@@ -143,7 +144,7 @@ final class PeerLink {
     }
 
     /**
-     * Adopts an authenticated connection and returns true, unless it is a probe or this machine has been replaced.
+     * Adopts an authenticated connection and returns true, unless it is only a probe or this machine has been replaced.
      *
      * @throws IllegalArgumentException if the remote machine has been replaced
      */
@@ -159,7 +160,11 @@ final class PeerLink {
                     "the peer is a replaced machine of node %d: its generation is %d, expected %d"
                             .formatted(hello.receiver(), remote.senderGeneration(), hello.receiverGeneration()));
         }
-        if (dialed != isDialer()) {
+        // Both nodes compare the same two numbers.
+        boolean isFromUnknownReplacement = dialed
+                ? hello.senderGeneration() > remote.receiverGeneration()
+                : remote.senderGeneration() > hello.receiverGeneration();
+        if (dialed != isDialer() && !isFromUnknownReplacement) {
             return false;
         }
         hello = hello.withReceiverGenerationAtLeast(remote.senderGeneration());
