@@ -161,7 +161,8 @@ final class ClusterFormatter {
         return new SecurityConfig(
                 options.tokens() ? nodeDirectory.relativize(files.getTokensFile()) : null,
                 options.tls() ? files.issueCertificate(List.of(node.host(), "localhost"), nodeDirectory) : null,
-                List.of());
+                List.of(),
+                /* allowPlaintext= */ !options.tls() && !ClusterOptions.areLoopbackHosts(List.of(node.host())));
     }
 
     private @Nullable FleetMembership createMembership(Path nodeDirectory) {

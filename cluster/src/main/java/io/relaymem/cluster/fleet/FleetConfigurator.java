@@ -104,7 +104,8 @@ public record FleetConfigurator(int nodeCount, int basePort, Path dataDirectory,
             SecurityConfig securityConfig = new SecurityConfig(
                     TOKENS_FILE,
                     tls ? security.issueCertificate(List.of(node.host()), hostDirectory) : null,
-                    List.of());
+                    List.of(),
+                    /* allowPlaintext= */ !tls);
             NodeConfigFile.writeConfig(
                     hostDirectory.resolve("node.json"), createConfig(cluster, clusterId, node.id(), securityConfig));
         }

@@ -61,6 +61,18 @@ class SecurityFilesTest {
     }
 
     @Test
+    void nodeBeyondLoopbackOmitsTlsOnlyIfItsFileAllowsThat() throws IOException {
+        Path file = directory.resolve("plaintext.json");
+        String tlsPattern = ",\\s*\"tls\": \\{.*?}";
+        Files.writeString(file, CONFIG.replaceFirst(tlsPattern, ""));
+        assertThatThrownBy(() -> new ClientSecurity(NodeConfigFile.readConfig(file)).close())
+                .hasMessageContainingAll("security.tls is required", "security.allow_plaintext");
+
+        Files.writeString(file, CONFIG.replaceFirst(tlsPattern, ", \"allow_plaintext\": true"));
+        new ClientSecurity(NodeConfigFile.readConfig(file)).close();
+    }
+
+    @Test
     void revocationReachesNodesThatReadALinksTargetThroughTheirGroup(@TempDir Path otherDirectory) throws IOException {
         Path target = Files.copy(directory.resolve("tokens.json"), otherDirectory.resolve("shared.json"));
         Files.setPosixFilePermissions(target, PosixFilePermissions.fromString("rw-r-----"));

@@ -27,7 +27,7 @@ public final class ClientSecurity implements AutoCloseable {
     private final @Nullable NodeTls tls;
     private final @Nullable TokenStore tokens;
 
-    /** Throws {@link ConfigException} if a file is invalid, or if other machines could connect without a token. */
+    /** Throws {@link ConfigException} if a file is invalid, or if other machines could connect without a token or TLS. */
     public ClientSecurity(NodeConfig config) {
         checkExposure(config);
         tls = NodeTls.loadIfConfigured(config, ClientAuth.NONE);
@@ -109,6 +109,11 @@ public final class ClientSecurity implements AutoCloseable {
                             + " is not a loopback address, so security.tokens_file is required; create one with `relaymem token add`");
         }
         if (config.security().tls() == null) {
+            if (!config.security().allowPlaintext()) {
+                throw new ConfigException("host " + host
+                        + " is not a loopback address, so security.tls is required; create its files with `relaymem certificate`,"
+                        + " or set security.allow_plaintext to true if the network encrypts by itself");
+            }
             LOGGER.warn("security.tls is not set, so tokens and memories cross the network unencrypted");
         }
     }
