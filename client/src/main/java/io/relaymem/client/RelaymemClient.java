@@ -252,12 +252,20 @@ public final class RelaymemClient implements AutoCloseable {
 
         @Override
         public void onRecalled(RecallReply reply) {
-            Object result = switch (request) {
+            try {
+                future.complete(resultType.cast(copyResult(reply)));
+            } catch (RuntimeException | Error e) {
+                // The call has finished, so no timeout would complete the future.
+                future.completeExceptionally(e);
+            }
+        }
+
+        private Object copyResult(RecallReply reply) {
+            return switch (request) {
                 case RecallRequest.Count _ -> new Count(reply.getIndex(), reply.getMatchCount());
                 case RecallRequest.ListNamespaces _ -> new NamespacePage(reply.copyNamespaces(), reply.getCursor());
                 default -> Recall.copyOf(reply);
             };
-            future.complete(resultType.cast(result));
         }
 
         @Override

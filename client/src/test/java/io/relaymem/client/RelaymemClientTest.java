@@ -3,12 +3,24 @@ package io.relaymem.client;
 import static io.relaymem.client.ScriptedNode.DISCONNECT;
 import static io.relaymem.client.ScriptedNode.NO_REPLY;
 import static io.relaymem.client.ScriptedNode.formatBulk;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.ChannelException;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.relaymem.api.Request;
+import io.relaymem.api.WriteRequest;
+import io.relaymem.client.core.OutputBuffer;
+import io.relaymem.client.core.Protocol;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.HashSlots;
 import io.relaymem.api.RequestException;
@@ -138,6 +150,80 @@ class RelaymemClientTest {
         } finally {
             var _ = loop.shutdownGracefully();
         }
+    }
+
+    @Test
+    void partlyEncodedCommandIsNeverSent() {
+        first.setReply(WRITTEN);
+        second.setReply(WRITTEN);
+        ClientOptions options = OPTIONS.withTimeout(Duration.ofSeconds(10));
+        EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+        ClientCore core = new ClientCore(
+                group.next(),
+                NioSocketChannel::new,
+                new FailingProtocol(new RespProtocol(options)),
+                List.of(ClusterLayout.ofAllSlots(List.of(Addresses.parseAddress(first.getAddress())))),
+                options);
+
+        try {
+            String firstOutcome = submitWrite(group, core, FailingProtocol.FAILING_NAMESPACE);
+            String secondOutcome = submitWrite(group, core, "bob");
+
+            assertThat(first.dataCommands).extracting(command -> command.get(1)).containsExactly("bob");
+            assertThat(firstOutcome).startsWith("NO_LEADER").contains("OutOfMemoryError");
+            assertThat(secondOutcome).isEqualTo("written");
+        } finally {
+            group.execute(core::close);
+            var _ = group.shutdownGracefully();
+        }
+    }
+
+    /** Runs out of heap within the first bulk string of a command for {@link #FAILING_NAMESPACE}. */
+    private record FailingProtocol(Protocol delegate) implements Protocol {
+        static final String FAILING_NAMESPACE = "alice";
+
+        @Override
+        public void initializePipeline(ChannelPipeline pipeline, ReplyListener listener) {
+            delegate.initializePipeline(pipeline, listener);
+        }
+
+        @Override
+        public void encodeRequest(Request request, InetSocketAddress node, OutputBuffer output) {
+            if (new String(request.namespace(), UTF_8).equals(FAILING_NAMESPACE)) {
+                output.appendBytes("*2\r\n$12\r\nMEM.REMEMBER\r\n$2\r\n".getBytes(UTF_8));
+                throw new OutOfMemoryError("Java heap space");
+            }
+            delegate.encodeRequest(request, node, output);
+        }
+
+        @Override
+        public boolean isWriteForwarded() {
+            return false;
+        }
+    }
+
+    /** Returns "written", or the error's code and message. */
+    private static String submitWrite(EventLoopGroup group, ClientCore core, String namespace) {
+        CompletableFuture<String> outcome = new CompletableFuture<>();
+        Request request = new WriteRequest(
+                namespace.getBytes(UTF_8),
+                namespace.getBytes(UTF_8),
+                List.of(Change.remember("m1", "tea").toOperation()));
+        group.execute(() -> core.submitRequest(request, new Callback() {
+            @Override
+            public void onWritten(WriteResult result) {
+                outcome.complete("written");
+            }
+
+            @Override
+            public void onRecalled(RecallReply reply) {}
+
+            @Override
+            public void onFailed(ErrorCode code, String message) {
+                outcome.complete(code + ": " + message);
+            }
+        }));
+        return outcome.completeOnTimeout("no outcome", 20, TimeUnit.SECONDS).join();
     }
 
     @Test

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,10 @@ public final class ClientCore {
     private @Nullable ClusterRouter lastRouter;
     private @Nullable KnownClusters knownClusters;
     private Runnable disconnectListener = () -> {};
+
+    /** What ended the latest {@link #runSendingTask} early; null once its output has been discarded. */
+    private @Nullable Throwable sendFailure;
+
     private long nowNanos;
     private boolean flushScheduled;
     private boolean timerScheduled;
@@ -195,32 +200,60 @@ public final class ClientCore {
 
     private void scheduleFlush() {
         if (!flushScheduled && !closed) {
-            flushScheduled = true;
             nowNanos = System.nanoTime();
             loop.execute(this::flushCalls);
+            flushScheduled = true;
         }
     }
 
     private void flushCalls() {
         flushScheduled = false;
         nowNanos = System.nanoTime();
+        runSendingTask(ClientCore::flushRouters);
+        if (!timerScheduled && pendingCalls.getCount() > 0) {
+            var _ = loop.schedule(this::runTimers, TIMER_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
+            timerScheduled = true;
+        }
+    }
+
+    private void flushRouters() {
         // A callback may activate another router.
         for (ClusterRouter router : List.copyOf(activeRouters)) {
             router.flushCalls(nowNanos);
-        }
-        if (!timerScheduled && pendingCalls.getCount() > 0) {
-            timerScheduled = true;
-            var _ = loop.schedule(this::runTimers, TIMER_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
         }
     }
 
     private void runTimers() {
         timerScheduled = false;
         if (!closed) {
-            long now = getNowNanos();
-            activeRouters.forEach(router -> router.runTimers(now));
-            retries.sendDueCalls(now);
-            pendingCalls.expireCalls(now, timeoutMessage);
+            scheduleFlush();
+            runSendingTask(ClientCore::runDueTimers);
+        }
+    }
+
+    private void runDueTimers() {
+        long now = nowNanos;
+        activeRouters.forEach(router -> router.runTimers(now));
+        retries.sendDueCalls(now);
+        pendingCalls.expireCalls(now, timeoutMessage);
+    }
+
+    /**
+     * Runs {@code task}, which may send commands. If it throws, as when the heap is exhausted, a buffer may hold a part of
+     * a command, or commands that their connection has not counted. Nothing is sent until those are discarded. That needs
+     * memory itself, so it is left to the next task, and repeated until it succeeds.
+     */
+    private void runSendingTask(Consumer<ClientCore> task) {
+        try {
+            if (sendFailure != null) {
+                activeRouters.forEach(ClusterRouter::abortOutput);
+                // The limit excludes the calls that the callbacks submit.
+                pendingCalls.expireCalls(nowNanos + timeoutNanos - 1, "the client could not send: " + sendFailure);
+                sendFailure = null;
+            }
+            task.accept(this);
+        } catch (RuntimeException | Error e) {
+            sendFailure = e;
         }
     }
 

@@ -90,6 +90,12 @@ final class ClusterRouter {
         nodes.forEach(Node::flushOutput);
     }
 
+    /** Discards whatever an incomplete {@link #flushCalls} or {@link #runTimers} has left unsent. */
+    void abortOutput() {
+        probeSender.discardOpenRound();
+        nodes.forEach(Node::abortOutput);
+    }
+
     private void drainQueue(ArrayDeque<Call> queue, Function<Call, @Nullable Node> selector, long nowNanos) {
         for (Call call = queue.pollFirst(); call != null; call = queue.pollFirst()) {
             if (!call.finished) {

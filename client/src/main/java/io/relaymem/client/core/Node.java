@@ -20,6 +20,9 @@ final class Node {
     private static final long MIN_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int LIVENESS_CHECK_DELAY_DIVISOR = 4;
 
+    /** With the largest request, this bounds {@link #output}, which never shrinks. */
+    private static final int FLUSH_THRESHOLD_BYTES = 1 << 20;
+
     private final ClientCore core;
     private final ClusterRouter router;
     private final InetSocketAddress address;
@@ -124,15 +127,15 @@ final class Node {
                             0));
             return;
         }
+        Connection connection = availableConnections.getFirst();
+        connection.addAttempt(attempt);
         if (inFlightCount++ == 0) {
             lastProgressNanos = attempt.sentNanos();
         }
         getLimit(call).addAttempt();
         call.inFlightCount++;
         call.lastNode = this;
-        Connection connection = availableConnections.getFirst();
-        connection.addAttempt(attempt);
-        if (connection.isFull()) {
+        if (connection.isFull() || output.getLength() >= FLUSH_THRESHOLD_BYTES) {
             flushOutput();
         }
     }
@@ -219,6 +222,13 @@ final class Node {
 
     void closeConnections() {
         connections.forEach(connection -> connection.close("was closed by the client"));
+    }
+
+    /** Discards the unsent bytes, and closes the connections, whose sequence numbers may already count them. */
+    void abortOutput() {
+        output.truncate(0);
+        availableConnections.clear();
+        closeConnections();
     }
 
     void onConnectionReady(Connection connection) {

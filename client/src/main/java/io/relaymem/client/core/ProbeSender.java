@@ -61,6 +61,12 @@ final class ProbeSender {
         }
     }
 
+    /** Requires that the connections of the open round's attempts are closed. */
+    void discardOpenRound() {
+        openRound = null;
+        namespaces.clear();
+    }
+
     /** Sends a probe without namespaces to each connected node that is not known to report. */
     void detectReporters(long nowNanos) {
         for (Node node : nodes) {
