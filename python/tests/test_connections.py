@@ -130,6 +130,68 @@ def test_uuids_numpy_integers_and_whole_floats_are_accepted(cluster):
     assert b'"ttl_ms":86400000,"if_version":3' in batch[-1]
 
 
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"tags": b"food"},
+        {"tags": bytearray(b"food")},
+        {"vector": {0: 0.5, 1: 0.5}},
+        {"vector": {1.0, 2.0}},
+        {"vector": b"12"},
+        {"vector": "12"},
+    ],
+    ids=repr,
+)
+def test_collection_whose_elements_are_not_the_values_is_refused(cluster, fields):
+    with Client(cluster.nodes[0].address) as client:
+        for request in (
+            lambda: client.remember("u1", "m1", "tea", **fields),
+            lambda: client.write_batch("u1", [Remember("m1", "tea", **fields)]),
+            lambda: client.search("u1", **{"vector": [1.0], **fields}),
+        ):
+            with pytest.raises(RequestError, match=f"INVALID_ARGUMENT: {next(iter(fields))}"):
+                request()
+
+    assert cluster.commands == []
+
+
+def test_close_lets_the_call_of_another_thread_finish(cluster, monkeypatch):
+    create_reply = cluster.create_reply
+    client = Client(cluster.nodes[0].address)
+    pool = vars(vars(client)["_topology"].clusters[0].nodes[0])["_pool"]
+    connection = pool.get_connection()
+    pool.release(connection)
+    open_states = []
+
+    def close_before_reply(receiver, command):
+        if command[0] == b"MEM.FORGET" and not open_states:
+            client.close()
+            open_states.append(vars(connection)["_sock"] is not None)
+        return create_reply(receiver, command)
+
+    monkeypatch.setattr(cluster, "create_reply", close_before_reply)
+
+    assert client.forget("u1", "m1").count == 1
+    assert open_states == [True]
+    assert vars(connection)["_sock"] is None
+
+
+def test_silent_name_server_ends_at_the_timeout(cluster, monkeypatch):
+    call_ended, lookup_ended = threading.Event(), threading.Event()
+
+    def block_lookup(*_):
+        call_ended.wait(10)
+        lookup_ended.set()
+        raise socket.gaierror
+
+    with Client(cluster.nodes[0].address, timeout_s=0.2) as client:
+        monkeypatch.setattr(socket, "getaddrinfo", block_lookup)
+        with pytest.raises(RequestError, match=r"NO_LEADER.*timeout_s"):
+            client.forget("u1", "m1")
+        assert not lookup_ended.is_set()
+        call_ended.set()
+
+
 def test_empty_iterator_of_tags_removes_all_tags(cluster):
     with Client(cluster.nodes[0].address) as client:
         client.update("u1", "m1", tags=iter([]))

@@ -1,6 +1,6 @@
 """The changes that a write applies."""
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Set
 from contextlib import suppress
 from dataclasses import KW_ONLY, dataclass
 from typing import TypeAlias
@@ -14,6 +14,12 @@ Vector: TypeAlias = Collection[float]
 Metadata: TypeAlias = Mapping[str, object]
 """A JSON object."""
 
+_REFUSED_TYPES: dict[str, tuple[type, ...]] = {
+    "tags": (bytes, bytearray, memoryview),
+    "vector": (str, bytes, bytearray, Mapping, Set),
+}
+"""Iterating over these yields bytes, characters, keys or an arbitrary order instead of the field's elements."""
+
 
 class _Content:
     """Copies the collections of a change, so that the caller can reuse them for the next change of a batch."""
@@ -21,8 +27,8 @@ class _Content:
     def __post_init__(self) -> None:
         fields = vars(self)
         # Encoding reports an invalid value, such as a zero-dimensional array or circular metadata.
-        for name in ("tags", "vector"):
-            if isinstance(fields[name], Iterable) and not isinstance(fields[name], str):
+        for name, refused_types in _REFUSED_TYPES.items():
+            if isinstance(fields[name], Iterable) and not isinstance(fields[name], (str, *refused_types)):
                 with suppress(TypeError):
                     fields[name] = list(fields[name])
         with suppress(RecursionError):
@@ -71,6 +77,12 @@ class Forget:
 
 
 Change: TypeAlias = Remember | Update | Forget
+
+
+def check_collection_type(name: str, value: object) -> None:
+    """Raise `TypeError` if `value` is iterable, but not over the elements that the field `name` needs."""
+    if isinstance(value, _REFUSED_TYPES.get(name, ())):
+        raise TypeError(f"expected a list, got {type(value).__name__}")
 
 
 def list_tags(tags: Tags) -> list[str]:

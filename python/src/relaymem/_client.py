@@ -61,7 +61,7 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Close all connections. A later request opens a new one."""
+        """Close all connections, those of requests in progress when these end. A later request opens a new one."""
         self._topology.close()
 
     def remember(

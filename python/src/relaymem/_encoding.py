@@ -7,7 +7,7 @@ from numbers import Integral, Real
 from typing import Any, TypeAlias
 from uuid import UUID
 
-from ._changes import Change, Update, Vector, list_tags
+from ._changes import Change, Update, Vector, check_collection_type, list_tags
 from ._errors import ErrorCode, RequestError
 
 Arguments: TypeAlias = list[str | bytes | float]
@@ -78,6 +78,7 @@ def _create_operation(change: Change) -> dict[str, object]:
 
 def _convert_field(name: str, value: Any, convert: Callable[[str, Any], Any]) -> Any:
     try:
+        check_collection_type(name, value)
         if name in _INTEGER_FIELDS:
             value = convert_scalar(value)
             if isinstance(value, float) and value.is_integer() and abs(value) < _MAX_EXACT_FLOAT:

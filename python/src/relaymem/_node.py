@@ -124,6 +124,8 @@ class Node:
             raise self.translate_error(error, may_commit=True) from None
         finally:
             pool.release(connection)
+            if pool is not self._pool:
+                pool.disconnect(inuse_connections=False)
 
     def is_excluded(self, *, is_write: bool) -> bool:
         """Writes return to a node sooner than recalls, because only the leader can serve them."""
@@ -144,8 +146,8 @@ class Node:
         self._exclusion_s = 0.0
 
     def close(self) -> None:
-        self._pool.disconnect()
-        self.probe_pool.close_connections()
+        """Close the idle connections now, and the others when their attempts end."""
+        self.replace_connections()
 
     def _exchange_messages(self, connection: redis.Connection, arguments: Arguments, timeout_s: float) -> Any:
         try:

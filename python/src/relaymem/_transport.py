@@ -2,7 +2,10 @@
 
 import math
 import socket
+import threading
 import time
+from collections.abc import Callable
+from concurrent.futures import Future
 from contextlib import suppress
 from contextvars import ContextVar
 from typing import Any
@@ -53,14 +56,42 @@ class PlainConnection(redis.Connection):
     """A TCP connection that obeys `request_deadline`."""
 
     def _connect(self) -> _DeadlineSocket:
-        return _DeadlineSocket(super()._connect())  # type: ignore[no-untyped-call]
+        return _connect_before_deadline(super()._connect)
 
 
 class TlsConnection(redis.SSLConnection):
     """A TLS connection that obeys `request_deadline`."""
 
     def _connect(self) -> _DeadlineSocket:
-        return _DeadlineSocket(super()._connect())  # type: ignore[no-untyped-call]
+        return _connect_before_deadline(super()._connect)
+
+
+def _connect_before_deadline(connect: Callable[[], socket.socket]) -> _DeadlineSocket:
+    """Call `connect` on another thread, because its name lookup has no timeout and cannot be interrupted."""
+    result: Future[socket.socket] = Future()
+
+    def store_result() -> None:
+        try:
+            result.set_result(connect())
+        except Exception as error:
+            result.set_exception(error)
+
+    try:
+        threading.Thread(target=store_result, name="relaymem-lookup", daemon=True).start()
+    except RuntimeError:
+        # Python refuses new threads in an atexit handler, where requests must still work.
+        store_result()
+    remaining_s = request_deadline.get() + _GRACE_PERIOD_S - time.monotonic()
+    try:
+        return _DeadlineSocket(result.result(remaining_s if remaining_s < math.inf else None))
+    except BaseException:
+        result.add_done_callback(_close_abandoned_socket)
+        raise
+
+
+def _close_abandoned_socket(result: Future[socket.socket]) -> None:
+    if result.exception() is None:
+        result.result().close()
 
 
 def _check_deadline() -> None:
