@@ -64,5 +64,4 @@ probability of 10%, so this does not show that the tests can no longer fail.
   busy loops. CPU pinning was a wrong guess: they are as long without it. Up to 20 ms of the first collection under load is system time, probably
   page faults. `-XX:+AlwaysPreTouch` was not tried, because it would add about 85 MB to each node and at best halve that one pause.
 - A client loop without open requests does not notice a late wake-up, and a backlog that takes more than three iterations to parse may wait 0.9 s again.
-- A node that halts prints the reason first, and so waits for a blocked standard error.
 - The `power-loss` recorder writes its history synchronously, so a stall of the history's disk can count against a node.

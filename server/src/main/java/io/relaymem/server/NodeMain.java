@@ -1,5 +1,6 @@
 package io.relaymem.server;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.util.ResourceLeakDetector;
 import io.relaymem.consensus.recovery.DivergedException;
 import io.relaymem.consensus.recovery.SupersededException;
@@ -13,6 +14,7 @@ import io.relaymem.storage.StorageException;
 import io.relaymem.storage.WitnessDirectory;
 import io.relaymem.storage.file.LocalDisk;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +31,9 @@ public final class NodeMain {
 
     /** The cluster contradicts this node's data, so a supervisor should not restart the process. */
     private static final int EXIT_DIVERGED = 65;
+
+    /** How long the report of a failure may delay the exit. */
+    private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
 
     private NodeMain() {}
 
@@ -62,7 +67,7 @@ public final class NodeMain {
             node.startWithWarmup(warmup);
         } catch (ConfigException | StorageException | DivergedException e) {
             AsyncLogging.stopAppenders();
-            System.err.println("relaymem: " + e.getMessage());
+            printFailure(String.valueOf(e.getMessage()));
             return e instanceof DivergedException ? EXIT_DIVERGED : EXIT_FAILURE;
         } catch (RuntimeException | Error e) {
             haltProcess(e);
@@ -88,6 +93,12 @@ public final class NodeMain {
         }
     }
 
+    /** Prints on another thread, because a full pipe or a stalled disk must not keep a failed node running. */
+    private static void printFailure(String message) {
+        Thread printer = Thread.ofPlatform().daemon().start(() -> System.err.println("relaymem: " + message));
+        Uninterruptibles.joinUninterruptibly(printer, REPORT_TIMEOUT);
+    }
+
     /** Skips the shutdown hook: the replica's state is not trustworthy, and a restart recovers as after a crash. */
     private static void haltProcess(Throwable error) {
         try {
@@ -96,9 +107,12 @@ public final class NodeMain {
                 case SupersededException _, DivergedException _ -> "learning that " + error.getMessage();
                 default -> "an internal error: " + error;
             };
-            System.err.println("relaymem: the node halts after " + reason);
-            LOGGER.error("The node halts after {}", reason, error);
-            AsyncLogging.stopAppenders();
+            try {
+                printFailure("the node halts after " + reason);
+            } finally {
+                LOGGER.error("The node halts after {}", reason, error);
+                AsyncLogging.stopAppenders();
+            }
         } finally {
             Runtime.getRuntime()
                     .halt(
