@@ -287,3 +287,11 @@
     - in: consensus.time.TimeSupport
       from: "&& elapsedIfRevertedMs <= -stepMs / MIN_STEP_TO_DOWNTIME_RATIO"
       to: ""
+
+- name: offset_from_disagreeing_anchor
+  rule: A node's wall offset is measured against the median time, not against its own anchor
+  test: scenario.MinorityClocksTest#threeCorrectWallClocksSetTheOffsetAlthoughTheirAnchorsDisagree
+  edits:
+    - in: consensus.time.SampleSet
+      from: "Math.max(0, clusterTime.minMs() - clusterTimeMs)"
+      to: "0"

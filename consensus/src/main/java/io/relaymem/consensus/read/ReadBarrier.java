@@ -36,6 +36,7 @@ public final class ReadBarrier {
     private final ReplicaState state;
     private final ReplicaContext context;
     private final AppliedState applied;
+    private final RoundTrips roundTrips;
     private final BooleanSupplier isLoadingSnapshot;
 
     private final List<BlockedRead> blockedReads = new ArrayList<>();
@@ -60,6 +61,7 @@ public final class ReadBarrier {
         this.state = state;
         this.context = state.getContext();
         this.applied = state.getApplied();
+        this.roundTrips = roundTrips;
         this.isLoadingSnapshot = isLoadingSnapshot;
         this.rounds = new BarrierRounds(state, roundTrips, this::createReply);
         this.namespaceRoundNanos = context.getNowNanos();
@@ -233,7 +235,8 @@ public final class ReadBarrier {
         Message.Barrier request = namespaceRound.createRequest();
         namespaceRound.onReply(context.getNodeId(), createReply(request));
         context.broadcast(request);
-        namespaceRoundNanos = nowNanos + context.getTimeouts().heartbeatNanos() / 2;
+        // The next round discards the replies to this one.
+        namespaceRoundNanos = nowNanos + context.getTimeouts().heartbeatNanos() / 2 + 2 * roundTrips.getMajorityNanos();
         return namespaceRoundNanos - nowNanos;
     }
 

@@ -144,7 +144,8 @@ public final class ClusterClock {
         long wallOffsetMs = stateMachine.getWallOffsetMs();
         long wallClockMs = samples.estimateWallClock(timeMs + wallOffsetMs).clampTime(own.wallClockMs());
         wallClockCorrectionMs = wallClockMs - own.wallClockMs();
-        measuredWallOffsetMs = samples.estimateWallOffset(timeMs, wallOffsetMs).clampTime(wallOffsetMs);
+        measuredWallOffsetMs = samples.estimateWallOffset(timeMs, own.wallClockMs(), wallOffsetMs)
+                .clampTime(wallOffsetMs);
         maxTimestampMs = support.findReportedTimeMs(samples) + MAX_EXTRAPOLATION_MS;
         SampleSet confirming = samples.selectConfirmingSamples(timeMs + wallOffsetMs);
         if (confirming.hasMajority()) {

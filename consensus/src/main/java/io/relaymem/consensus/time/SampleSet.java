@@ -74,15 +74,29 @@ record SampleSet(ReplicaConfig config, List<ClockSample> samples, long uptimeMs)
      * the local clock's rate affects its offset. Any other node is compared with the local {@code clusterTimeMs}. Each node
      * without a sample counts as {@code tieBreakMs}.
      */
-    TimeInterval estimateWallOffset(long clusterTimeMs, long tieBreakMs) {
+    TimeInterval estimateWallOffset(long clusterTimeMs, long wallClockMs, long tieBreakMs) {
         List<TimeInterval> offsets = new ArrayList<>(samples.size());
         for (ClockSample sample : samples) {
             ClockReading reading = sample.reading();
             offsets.add(
                     reading.hasClusterTime()
-                            ? TimeInterval.of(reading.wallClockMs() - reading.clusterTimeMs())
+                            ? TimeInterval.of(reading.wallClockMs()
+                                    - reading.clusterTimeMs()
+                                    + findAnchorLeadMs(sample, clusterTimeMs, wallClockMs))
                             : sample.extrapolateClock(reading.wallClockMs() - clusterTimeMs, uptimeMs));
         }
         return TimeInterval.computeMedian(offsets, config.nodeCount(), tieBreakMs);
+    }
+
+    /**
+     * Returns by how much a node's anchor leads {@code clusterTimeMs}, as it can for good if that node hears other peers. It is 0
+     * unless the node's wall clock agrees with the local {@code wallClockMs}, which shows that the extrapolation is accurate.
+     */
+    private long findAnchorLeadMs(ClockSample sample, long clusterTimeMs, long wallClockMs) {
+        TimeInterval wallClock = sample.extrapolateClock(sample.reading().wallClockMs(), uptimeMs);
+        TimeInterval clusterTime = sample.extrapolateClock(sample.reading().clusterTimeMs(), uptimeMs);
+        return ClusterClock.isStep(wallClock.clampTime(wallClockMs), wallClockMs)
+                ? 0
+                : Math.max(0, clusterTime.minMs() - clusterTimeMs);
     }
 }

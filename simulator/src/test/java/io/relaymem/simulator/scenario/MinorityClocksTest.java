@@ -34,6 +34,24 @@ class MinorityClocksTest extends ClockScenario {
     }
 
     @Test
+    void threeCorrectWallClocksSetTheOffsetAlthoughTheirAnchorsDisagree() {
+        script.enterRaftPhase(A);
+        script.runFor(SECOND);
+        getNode(E).crashProcess(CrashKind.PROCESS);
+        // Only C hears D, so C keeps its anchor against the two that stop during the freeze.
+        script.getNetwork().blockLink(D, A);
+        script.getNetwork().blockLink(D, B);
+        getNode(A).freezeProcess();
+        getNode(B).freezeProcess();
+        script.runFor(20 * SECOND);
+        getNode(A).resumeProcess();
+        getNode(B).resumeProcess();
+        script.runFor(3 * SECOND);
+
+        assertNewWritesAreCorrect();
+    }
+
+    @Test
     void offsetMovesOnlyAsFarAsEachNodeOfAMajoritySupports() {
         script.enterRaftPhase(A);
         crashNodes(CrashKind.PROCESS, B, C);

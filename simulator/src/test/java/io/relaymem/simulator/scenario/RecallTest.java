@@ -1,6 +1,8 @@
 package io.relaymem.simulator.scenario;
 
 import static io.relaymem.consensus.log.Layer.RAFT;
+import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
+import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.RecallRequest;
@@ -12,7 +14,9 @@ import io.relaymem.simulator.cluster.RecallAttempt;
 import io.relaymem.simulator.model.Requests;
 import io.relaymem.simulator.network.Interceptor;
 import io.relaymem.simulator.network.MessageFilter;
+import io.relaymem.simulator.network.NetworkFaults;
 import io.relaymem.simulator.script.Script;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Schedules that made other systems return stale reads, and those particular to a leaderless read barrier. */
@@ -87,6 +91,17 @@ class RecallTest extends Scenario {
                 .isEqualTo(new RecallAttempt.Refused(Refusal.REPLICA_BEHIND));
         assertThat(isServed(E, Script.NAMESPACE, getState(A).getApplied().getClientIndex()))
                 .isFalse();
+        assertThat(isServed(E, "another", RecallRequest.LINEARIZABLE)).isTrue();
+    }
+
+    @Test
+    void distantFollowerThatLacksAWriteAnswersForOtherNamespaces() {
+        script.enterRaftPhase(A);
+        script.getNetwork().setFaults(new NetworkFaults(40 * MILLISECOND, 0, 0, 0, 0, Map.of(), 0));
+        script.runFor(5 * SECOND);
+        holdMessages(selectAppends(RAFT).to(E));
+        script.commitWrite(A);
+
         assertThat(isServed(E, "another", RecallRequest.LINEARIZABLE)).isTrue();
     }
 
