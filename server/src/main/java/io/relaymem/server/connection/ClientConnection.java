@@ -46,6 +46,10 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
     private static final long LINGER_MS = 1_000;
+
+    /** Clients without a token must not use up the buffers that all clients share. */
+    private static final int MAX_ANONYMOUS_REPLY_BYTES = 4 << 10;
+
     private static final int REQUESTS_PER_CLOCK_CHECK = 32;
     private static final int MAX_IMMEDIATE_REPLIES_PER_FLUSH = 16;
 
@@ -436,7 +440,10 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
     }
 
     private boolean isSaturated() {
-        return requests.checkBackpressure() || backgroundParse != null || (awaitsReplies && requests.hasOpenReplies());
+        return (requests.getUnsentBytes() > MAX_ANONYMOUS_REPLY_BYTES && identity.isAnonymous())
+                || requests.checkBackpressure()
+                || backgroundParse != null
+                || (awaitsReplies && requests.hasOpenReplies());
     }
 
     private void setInputPaused(boolean paused) {

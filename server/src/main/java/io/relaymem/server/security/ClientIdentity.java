@@ -17,11 +17,10 @@ public final class ClientIdentity {
 
     private final @Nullable TokenStore tokens;
     private @Nullable String tokenHash;
-    private boolean anonymous;
+    private @Nullable String lastAcceptedHash;
 
     public ClientIdentity(@Nullable TokenStore tokens) {
         this.tokens = tokens;
-        anonymous = tokens != null;
     }
 
     /** Replaces the connection's token, even by an invalid or absent one, and checks it. */
@@ -29,13 +28,13 @@ public final class ClientIdentity {
         if (tokens != null) {
             tokenHash = token == null ? null : TokenEntry.hashToken(token);
             checkToken();
-            anonymous = false;
+            lastAcceptedHash = tokenHash;
         }
     }
 
-    /** Returns whether the node requires tokens and the connection has never presented a valid one. */
+    /** Returns whether the node requires tokens and the connection has presented no valid one, or has lost it since. */
     public boolean isAnonymous() {
-        return anonymous;
+        return tokens != null && (lastAcceptedHash == null || tokens.findPermissions(lastAcceptedHash) == null);
     }
 
     /** Requires any valid token, for a request that reveals no memory and changes nothing. */

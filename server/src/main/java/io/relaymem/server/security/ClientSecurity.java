@@ -9,8 +9,6 @@ import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.loop.Sockets;
 import io.relaymem.server.reply.ReplyFormat;
 import java.nio.file.Path;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +19,6 @@ public final class ClientSecurity implements AutoCloseable {
     public static final ClientSecurity UNRESTRICTED = new ClientSecurity();
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ClientSecurity.class);
-    private static final long AUTHENTICATION_TIMEOUT_SECONDS = 10;
     private static final int TLS_ACCEPT_BATCH_SIZE = 8;
 
     private final @Nullable NodeTls tls;
@@ -58,7 +55,7 @@ public final class ClientSecurity implements AutoCloseable {
         }
         ClientIdentity identity = new ClientIdentity(tokens);
         if (identity.isAnonymous()) {
-            scheduleAuthenticationTimeout(channel, identity);
+            AuthenticationTimeout.startChecks(channel, identity);
         }
         return identity;
     }
@@ -84,18 +81,6 @@ public final class ClientSecurity implements AutoCloseable {
         if (tokens != null) {
             tokens.close();
         }
-    }
-
-    /** Otherwise clients without a token could keep all of {@code max_connections}. */
-    private static void scheduleAuthenticationTimeout(SocketChannel channel, ClientIdentity identity) {
-        Runnable closeIfAnonymous = () -> {
-            if (identity.isAnonymous()) {
-                var _ = channel.close();
-            }
-        };
-        Future<?> timeout =
-                channel.eventLoop().schedule(closeIfAnonymous, AUTHENTICATION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-        var _ = channel.closeFuture().addListener(_ -> timeout.cancel(false));
     }
 
     private static void checkExposure(NodeConfig config) {
