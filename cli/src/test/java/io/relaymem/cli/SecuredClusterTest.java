@@ -32,12 +32,14 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Uses three node processes with tokens and TLS through the commands, the Java client, curl and redis-cli. */
 class SecuredClusterTest {
@@ -109,6 +111,25 @@ class SecuredClusterTest {
                 socket.shutdownOutput();
                 assertThat(socket.getInputStream().read()).isEqualTo(handshakeRecordType);
             }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "Netty's BoringSSL engine closes its output too", withExceptions = AssertionError.class)
+    void answersARequestThatPrecedesCloseNotify() throws IOException {
+        ClusterNode node = cluster.getNode(1);
+        SSLContext context = Objects.requireNonNull(cluster.getCredentials().tlsContext());
+        try (HoldingSocket socket = new HoldingSocket(node.host(), node.respPort());
+                SSLSocket tls = (SSLSocket)
+                        context.getSocketFactory().createSocket(socket, node.host(), node.respPort(), false)) {
+            tls.setSoTimeout((int) ClusterFixture.TIMEOUT.toMillis());
+            tls.startHandshake();
+            socket.holdOutput();
+            tls.getOutputStream().write(("AUTH " + agentToken + "\r\nMEM.COUNT team/none\r\n").getBytes(UTF_8));
+            tls.shutdownOutput();
+            socket.sendHeldOutput();
+
+            assertThat(new String(tls.getInputStream().readAllBytes(), UTF_8)).startsWith("+OK\r\n*2\r\n");
         }
     }
 

@@ -10,6 +10,7 @@ import io.relaymem.simulator.cluster.WriteAttempt;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which waits count towards a request's timeout. Each connection checks the 2 s bound of the calls that are not exempt. */
 class DeadlineTest extends RequestScenario {
@@ -68,6 +69,37 @@ class DeadlineTest extends RequestScenario {
         connection.exemptOpenCalls();
 
         assertPartlyServed(calls);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A pipeline earns credit from 64 commands", withExceptions = AssertionError.class)
+    void mediumPipelineBesideAnotherClientIsAnsweredInTime() {
+        setMeanNetworkDelay(40 * MILLISECOND);
+        SimulatedConnection otherConnection = server.openConnection(Protocol.RESP_ORDERED);
+        List<Call> calls = sendCalls(connection, 64, this::createChainCall);
+        connection.exemptOpenCalls();
+        while (!calls.getLast().isAnswered()) {
+            otherConnection.sendCall(createRecall("b"));
+            script.runFor(10 * MILLISECOND);
+        }
+
+        assertThat(calls.getLast().getLatencyNanos()).isLessThanOrEqualTo(2 * SECOND);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Each refill cancels credit, as in a stream", withExceptions = AssertionError.class)
+    void clientThatRefillsADeepWindowGetsNoError() {
+        setMeanNetworkDelay(10 * MILLISECOND);
+        List<Call> calls = new ArrayList<>();
+        while (calls.size() < 1_000) {
+            while (connection.getOpenCallCount() < 500) {
+                calls.add(connection.sendCall(createChainCall(calls.size())));
+            }
+            connection.exemptOpenCalls();
+            script.runFor(MILLISECOND);
+        }
+
+        assertAllServed(calls);
     }
 
     @Test
