@@ -19,6 +19,7 @@ import io.relaymem.simulator.network.Packet;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A witness that stayed on a host neither makes an old copy current nor an intact disk stale. */
 class MovedDiskTest extends Scenario {
@@ -189,6 +190,28 @@ class MovedDiskTest extends Scenario {
         startOnHost(B, FIRST_HOST);
 
         assertThat(getNode(B).getLowestStatus()).isEqualTo(DiskStatus.UNVERIFIED);
+    }
+
+    @Test
+    @ExpectedToFail("a disk generation does not show whether its rejoin was committed")
+    void abandonedStartOnAnotherDiskDemotesNoCurrentNode() {
+        script.enterRaftPhase(A);
+        getNode(B).crashProcess(CrashKind.PROCESS);
+        DiskImage intactDisk = getNode(B).getDisk().copyImage();
+        script.runOnly(A, B);
+        getNode(B).getDisk().moveToHost(SECOND_HOST);
+        requestRejoinWithEmptyDisk();
+        getNode(A).crashProcess(CrashKind.PROCESS);
+        script.runOnly(B, C, D, E);
+        startCopyOnFirstHost(intactDisk);
+        script.runFor(SECOND);
+        script.requireStep("B is current again", getNode(B).getLowestStatus() == DiskStatus.CURRENT);
+
+        script.runOnly(A, B);
+        getNode(A).startProcess();
+        script.runFor(SECOND);
+
+        assertThat(getNode(B).getLowestStatus()).isEqualTo(DiskStatus.CURRENT);
     }
 
     private void startOnHost(int nodeId, int hostId) {
