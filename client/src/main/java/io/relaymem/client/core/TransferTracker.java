@@ -1,5 +1,6 @@
 package io.relaymem.client.core;
 
+import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
 /** Tells a connection that is moving a large request or reply over a slow link from one whose node is silent. */
@@ -14,7 +15,12 @@ final class TransferTracker {
 
     private static final long MAX_DOWNLOAD_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private long uploadEndSequence;
+    /** The commands before {@code endSequence}, which may take {@code gapNanos} after each progress. */
+    private record Upload(long endSequence, long gapNanos) {}
+
+    /** The unanswered uploads. Only the oldest counts, because the socket of a paused node accepts many later ones. */
+    private final ArrayDeque<Upload> uploads = new ArrayDeque<>();
+
     private long uploadDeadlineNanos;
     private long downloadDeadlineNanos;
 
@@ -24,8 +30,12 @@ final class TransferTracker {
 
     /** The socket has accepted a part of {@code totalBytes}, which hold the commands before {@code endSequence}. */
     void recordUpload(long endSequence, long totalBytes, long nowNanos) {
-        uploadEndSequence = endSequence;
-        uploadDeadlineNanos = nowNanos + Math.min(totalBytes * NANOS_PER_BYTE, MAX_UPLOAD_GAP_NANOS);
+        if (uploads.isEmpty() || uploads.getLast().endSequence() != endSequence) {
+            uploads.addLast(new Upload(endSequence, Math.min(totalBytes * NANOS_PER_BYTE, MAX_UPLOAD_GAP_NANOS)));
+        }
+        if (uploads.size() == 1) {
+            uploadDeadlineNanos = nowNanos + uploads.getFirst().gapNanos();
+        }
     }
 
     void recordDownload(int partialBytes, long nowNanos) {
@@ -33,7 +43,12 @@ final class TransferTracker {
     }
 
     boolean isActive(long oldestSequence, long nowNanos) {
-        return nowNanos - downloadDeadlineNanos < 0
-                || (oldestSequence < uploadEndSequence && nowNanos - uploadDeadlineNanos < 0);
+        while (!uploads.isEmpty() && uploads.getFirst().endSequence() <= oldestSequence) {
+            uploads.removeFirst();
+            if (!uploads.isEmpty()) {
+                uploadDeadlineNanos = nowNanos + uploads.getFirst().gapNanos();
+            }
+        }
+        return nowNanos - downloadDeadlineNanos < 0 || (!uploads.isEmpty() && nowNanos - uploadDeadlineNanos < 0);
     }
 }
