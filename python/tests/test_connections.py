@@ -17,13 +17,20 @@ from scripted_cluster import ACKNOWLEDGEMENT, CommandHandler, ScriptedCluster, e
 
 
 @numbers.Integral.register
-class ForeignInteger:
-    """Like a NumPy integer, it is registered as `Integral` but is no `int`."""
+class ForeignDuration:
+    """Like `numpy.timedelta64`, it is registered as `Integral`, and `int` drops its unit."""
 
     def __init__(self, value):
         self.value = value
 
     def __int__(self):
+        return self.value
+
+
+class ForeignInteger(ForeignDuration):
+    """Like a NumPy integer, it is registered as `Integral` but is no `int`."""
+
+    def __index__(self):
         return self.value
 
 
@@ -153,6 +160,14 @@ def test_collection_whose_elements_are_not_the_values_is_refused(cluster, fields
                 request()
 
     assert cluster.commands == []
+
+
+def test_duration_with_a_unit_is_refused(cluster):
+    with Client(cluster.nodes[0].address) as client:
+        with pytest.raises(RequestError, match="INVALID_ARGUMENT"):
+            client.remember("u1", "m1", "tea", ttl_ms=ForeignDuration(1))
+        with pytest.raises(RequestError, match="INVALID_ARGUMENT"):
+            client.write_batch("u1", [Remember("m1", "tea", ttl_ms=ForeignDuration(1))])
 
 
 def test_close_lets_the_call_of_another_thread_finish(cluster, monkeypatch):

@@ -4,7 +4,7 @@ import json
 import struct
 from collections.abc import Callable, Iterable, Mapping
 from numbers import Integral, Real
-from typing import Any, TypeAlias
+from typing import Any, SupportsIndex, TypeAlias
 from uuid import UUID
 
 from ._changes import Change, Update, Vector, check_collection_type, list_tags
@@ -41,7 +41,8 @@ def convert_scalar(value: Any) -> Any:
     if isinstance(value, UUID):
         return str(value)
     if isinstance(value, Integral):
-        return int(value)
+        # `numpy.timedelta64` is an `Integral` without `__index__`, and `int` would drop its unit.
+        return int(value) if isinstance(value, SupportsIndex) else value
     return float(value) if isinstance(value, Real) else value
 
 
