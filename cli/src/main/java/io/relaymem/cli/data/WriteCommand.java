@@ -1,6 +1,8 @@
 package io.relaymem.cli.data;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.relaymem.api.ErrorCode;
+import io.relaymem.api.RequestException;
 import io.relaymem.api.RequestIds;
 import io.relaymem.api.WriteResult;
 import io.relaymem.client.Change;
@@ -34,12 +36,25 @@ abstract class WriteCommand extends DataCommand {
     final void runCommand(RelaymemClient client) {
         Change change =
                 expectedVersion == null ? createChange() : createChange().ifVersion(expectedVersion);
-        WriteResult result =
-                client.write(namespace, Objects.requireNonNullElseGet(requestId, RequestIds::generateId), change);
+        WriteResult result = applyChange(client, change);
         printLine(
                 json
                         ? JsonNodeFactory.instance.pojoNode(result)
                         : "memories changed: %d (epoch %d, index %d)"
                                 .formatted(result.count(), result.epoch(), result.index()));
+    }
+
+    private WriteResult applyChange(RelaymemClient client, Change change) {
+        String effectiveId = Objects.requireNonNullElseGet(requestId, RequestIds::generateId);
+        try {
+            return client.write(namespace, effectiveId, change);
+        } catch (RequestException e) {
+            if (e.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
+                throw e;
+            }
+            throw new RequestException(
+                    e.getCode(),
+                    e.getMessage() + "; to apply it exactly once, repeat the command with --request-id " + effectiveId);
+        }
     }
 }
