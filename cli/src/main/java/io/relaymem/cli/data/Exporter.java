@@ -22,6 +22,9 @@ final class Exporter {
     /** Most namespaces have one page, so reading ahead hides nearly all round trips. */
     private static final int READ_AHEAD_COUNT = 16;
 
+    /** The pages that are read ahead together hold no more memories than one full page. */
+    private static final int READ_AHEAD_PAGE_SIZE = PAGE_SIZE / READ_AHEAD_COUNT;
+
     private record PendingNamespace(String name, CompletableFuture<Recall> firstPage) {}
 
     private final BiFunction<String, Query, CompletableFuture<Recall>> recall;
@@ -36,7 +39,7 @@ final class Exporter {
     }
 
     void addNamespace(String namespace) {
-        pendingNamespaces.add(new PendingNamespace(namespace, requestPage(namespace, null)));
+        pendingNamespaces.add(new PendingNamespace(namespace, requestPage(namespace, READ_AHEAD_PAGE_SIZE, null)));
         exportPending(READ_AHEAD_COUNT);
     }
 
@@ -48,7 +51,12 @@ final class Exporter {
         try {
             while (pendingNamespaces.size() > remainingCount) {
                 PendingNamespace namespace = pendingNamespaces.remove();
-                exportNamespace(namespace.name(), Futures.waitForResult(namespace.firstPage()));
+                Recall page = Futures.waitForResult(namespace.firstPage());
+                // A namespace that fits in a full page needs no spool.
+                if (page.memories().size() == READ_AHEAD_PAGE_SIZE && page.cursor() != null) {
+                    page = Futures.waitForResult(requestPage(namespace.name(), PAGE_SIZE, null));
+                }
+                exportNamespace(namespace.name(), page);
             }
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write the export: " + e, e);
@@ -69,7 +77,7 @@ final class Exporter {
     }
 
     private void spoolNamespace(String namespace, Recall firstPage, LineSpool spool) throws IOException {
-        for (Recall page = firstPage; ; page = Futures.waitForResult(requestPage(namespace, page.cursor()))) {
+        for (Recall page = firstPage; ; page = Futures.waitForResult(requestPage(namespace, PAGE_SIZE, page.cursor()))) {
             for (Memory memory : page.memories()) {
                 spool.addLine(memory, encodeLine(namespace, memory));
             }
@@ -79,9 +87,9 @@ final class Exporter {
         }
     }
 
-    private CompletableFuture<Recall> requestPage(String namespace, @Nullable String cursor) {
+    private CompletableFuture<Recall> requestPage(String namespace, int limit, @Nullable String cursor) {
         return recall.apply(
-                namespace, Query.list().withLimit(PAGE_SIZE).withCursor(cursor).withAllFields());
+                namespace, Query.list().withLimit(limit).withCursor(cursor).withAllFields());
     }
 
     private String encodeLine(String namespace, Memory memory) {
