@@ -108,6 +108,20 @@ class ExistingFileTest {
     }
 
     @Test
+    void exportKeepsAnotherClustersExportWhoseVersionsAnImportHasReproduced() throws IOException {
+        Path file = directory.resolve("source.jsonl");
+        String attribute = "user:relaymem.cluster_ids";
+        runOnCluster("export", file, "--namespace=u1").requireOutput();
+        assertThat((byte[]) Files.getAttribute(file, attribute))
+                .asString(StandardCharsets.UTF_8)
+                .isEqualTo(cluster.getStatuses().getFirst().getClusterId());
+
+        Files.setAttribute(file, attribute, UUID.randomUUID().toString().getBytes(StandardCharsets.UTF_8));
+
+        assertOneLineError(runOnCluster("export", file), "another cluster");
+    }
+
+    @Test
     void exportReplacesItsPredecessorAfterEveryMemoryWasRewritten() {
         Path file = directory.resolve("profile.jsonl");
         for (String text : new String[] {"first", "second"}) {

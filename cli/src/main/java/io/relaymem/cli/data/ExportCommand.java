@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Collection;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -83,8 +84,10 @@ public final class ExportCommand extends DataCommand {
             throw new IllegalArgumentException("FILE must be a regular file in an existing directory, got " + path);
         }
         boolean replacesFile = overwrite || Files.exists(target);
+        Collection<String> clusterIds = client.fetchClusterIds().values();
         ExportReplacement replacement = new ExportReplacement(
                 target,
+                clusterIds,
                 this::isSelected,
                 namespace -> client.count(namespace, Query.list()).count() > 0,
                 client::recallAsync);
@@ -99,6 +102,7 @@ public final class ExportCommand extends DataCommand {
                     client,
                     line -> writer.append(TerminalText.escapeControls(line)).append('\n'));
             writer.flush();
+            ExportClusterIds.recordIds(temporaryFile, clusterIds);
             channel.force(true);
             if (!overwrite) {
                 replacement.requireLines(lineCount);

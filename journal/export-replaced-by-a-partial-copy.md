@@ -1,0 +1,17 @@
+# A partial copy replaced its source's export
+
+Found by a model that tested the connectors.
+
+**Symptom.** A new cluster imported 104 of an export's 300 memories. Its own export then replaced that file without `--overwrite`.
+
+**Cause.** [Equal versions and times](export-of-another-cluster.md) counted as proof of a common origin. New clusters count versions from the same
+start, so an import often reproduces them.
+
+**Fix.** An export records its cluster ids in an extended attribute, and a file that names only other clusters is kept.
+
+**Rejected on paper.** A field in the lines fails the imports of earlier releases. An import that avoids the file's versions still leaves them
+if it is interrupted.
+
+**Test.** `ExistingFileTest.exportKeepsAnotherClustersExportWhoseVersionsAnImportHasReproduced`.
+
+**Cost.** One status request for each cluster. A restored cluster needs `--overwrite` once. A file without the attribute has only the earlier check.
