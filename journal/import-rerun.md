@@ -14,7 +14,7 @@ cluster makes the import delete the later lines that it has just created.
 **Rejected on paper.** Request ids derived from the file leave 8 bytes a line for ever, and disable a deliberate second import.
 Continuing after the last line that exists would stop an import from restoring one forgotten memory.
 
-**Tests.** `ImportCommandTest.rerunKeepsTheOrderAndRevivesNothing` and `rerunFromAPipeKeepsTheOrder`. A rerun from a pipe still
-revives memories: `rerunFromAPipeRevivesNothing` is expected to fail.
+**Tests.** `ImportCommandTest.rerunKeepsTheOrderAndRevivesNothing` and `rerunFromAPipeKeepsTheOrder`. Pipes have
+[their own fix](import-rerun-from-a-pipe.md).
 
 **Cost.** One more read of the file, and one fsync for each window. A repeated id ends a window. Not measured.

@@ -5,21 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.relaymem.cli.support.FakeClock;
 import io.relaymem.cli.support.ProgramResult;
 import io.relaymem.client.Change;
+import io.relaymem.client.Memory;
 import io.relaymem.client.Query;
 import io.relaymem.client.Recall;
 import io.relaymem.client.RelaymemClient;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
+import io.relaymem.cluster.support.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -28,7 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Expiry times, and reruns of an import that stopped because the cluster was full. */
 class ImportCommandTest {
@@ -138,6 +142,8 @@ class ImportCommandTest {
 
     @Test
     void rerunFromAPipeKeepsTheOrder() throws IOException {
+        // A file in place of the directory prevents a checkpoint.
+        Files.createFile(file.resolveSibling("state"));
         List<String> ids = writeLargeFile();
         runUntilFull(this::importFromPipe);
 
@@ -147,21 +153,79 @@ class ImportCommandTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A pipe has no checkpoint", withExceptions = AssertionError.class)
     void rerunFromAPipeRevivesNothing() throws IOException {
-        writeLargeFile();
+        List<String> ids = writeLargeFile();
         runUntilFull(this::importFromPipe);
         client.write(NAMESPACE, Change.forget("m0"));
 
         importFromPipe().requireOutput();
 
         assertThat(client.get(NAMESPACE, "m0")).isEmpty();
+        assertThat(listIds()).isEqualTo(ids.subList(1, ids.size()));
+    }
+
+    @Test
+    void pipeWithOtherLinesDoesNotResume() throws IOException {
+        List<String> ids = writeLargeFile();
+        runUntilFull(this::importFromPipe);
+        client.write(NAMESPACE, Change.forgetAll());
+        Files.writeString(file, Files.readString(file).replace("\"m1\"", "\"n1\""));
+
+        importFromPipe().requireOutput();
+
+        assertThat(listIds()).hasSameSizeAs(ids).startsWith("m0", "n1");
+    }
+
+    @Test
+    void rerunKeepsAnUpdateOfALineThatHasExpiredSince() throws IOException {
+        long expiresAtMs = System.currentTimeMillis() + 8_000;
+        Files.writeString(file, formatLine("plan", "trial", ",\"expires_at_ms\":" + expiresAtMs));
+        for (int i = 0; i < 25; i++) {
+            Files.writeString(file, formatLine("m" + i, "x".repeat(60_000), ""), StandardOpenOption.APPEND);
+        }
+        runUntilFull(() -> runOnCluster("import", file, "--overwrite"));
+        client.write(NAMESPACE, Change.remember("plan", "permanent"));
+        Polling.waitUntil(
+                "the line's expiry time",
+                Duration.ofSeconds(60),
+                () -> client.fetchStatus().at("/clock/time_ms").asLong() > expiresAtMs + 1_000);
+
+        runOnCluster("import", file, "--overwrite").requireOutput();
+
+        assertThat(client.get(NAMESPACE, "plan").map(Memory::text)).contains("permanent");
+    }
+
+    @Test
+    void exportOfManyLargeNamespacesFitsASmallHeap() throws IOException {
+        Change[] changes = IntStream.range(0, 60)
+                .mapToObj(i -> Change.remember("m" + i, "\u20ac" + "x".repeat(60_000)))
+                .toArray(Change[]::new);
+        List<String> namespaces = IntStream.range(0, 17).mapToObj(i -> "large/" + i).toList();
+        namespaces.forEach(namespace -> client.write(namespace, changes));
+        try {
+            Commands.runWithEnvironment(
+                            Map.of("JAVA_TOOL_OPTIONS", "-Xmx96m"),
+                            "export",
+                            file,
+                            "--prefix=large/",
+                            "--dir",
+                            cluster.getDirectory())
+                    .requireOutput();
+        } finally {
+            namespaces.forEach(namespace -> client.write(namespace, Change.forgetAll()));
+        }
+
+        try (Stream<String> lines = Files.lines(file)) {
+            assertThat(lines.count()).isEqualTo(17 * 60);
+        }
     }
 
     private ProgramResult importFromPipe() {
         List<String> command = new ArrayList<>(List.of("bash", "-c", "cat \"$0\" | \"$@\"", file.toString()));
         command.addAll(Commands.buildJavaCommand("import", "-", "--dir", cluster.getDirectory()));
-        return ProgramResult.runProgram(new ProcessBuilder(command));
+        ProcessBuilder builder = new ProcessBuilder(command);
+        builder.environment().put("XDG_STATE_HOME", file.resolveSibling("state").toString());
+        return ProgramResult.runProgram(builder);
     }
 
     private List<String> writeLargeFile() throws IOException {

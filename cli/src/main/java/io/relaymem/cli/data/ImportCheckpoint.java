@@ -4,54 +4,89 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import io.relaymem.cluster.support.StateDirectory;
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The file beside an imported file that records its latest window, until that import is complete. */
+/**
+ * The file that records the latest window of an import, until that is complete. It is beside the imported file if possible, and
+ * otherwise in the {@link StateDirectory}.
+ */
 final class ImportCheckpoint {
     private static final ObjectMapper JSON = new ObjectMapper();
 
-    private record Content(Map<String, String> clusterIds, ImportWindow window) {}
+    private record Content(Map<String, String> clusterIds, ImportWindow window, PipeInput.@Nullable Prefix prefix) {}
 
     private final Map<String, String> clusterIds;
     private final Consumer<String> notices;
+    private final @Nullable PipeInput pipe;
     private Path path;
     private @Nullable ImportWindow interruptedWindow;
     private boolean hasFailed;
 
     /** Finds the checkpoint of an interrupted import of the same content, with the same {@code options} and clusters. */
-    ImportCheckpoint(Path importedFile, String options, Map<String, String> clusterIds, Consumer<String> notices)
+    static ImportCheckpoint openForFile(
+            Path importedFile, String options, Map<String, String> clusterIds, Consumer<String> notices)
             throws IOException {
+        Path parent = importedFile.toAbsolutePath().resolveSibling("");
+        String key = MoreFiles.asByteSource(importedFile).hash(Hashing.sha256()) + options;
+        return new ImportCheckpoint(
+                Files.isWritable(parent) ? parent : StateDirectory.getPath(), key, null, clusterIds, notices);
+    }
+
+    /** Like {@link #openForFile}, but the content must be the same only as far as the interrupted import had read it. */
+    static ImportCheckpoint openForPipe(
+            PipeInput pipe, String options, Map<String, String> clusterIds, Consumer<String> notices)
+            throws IOException {
+        String key = "pipe" + Hashing.sha256().hashBytes(pipe.peekFirstLine()) + options;
+        return new ImportCheckpoint(StateDirectory.getPath(), key, pipe, clusterIds, notices);
+    }
+
+    private ImportCheckpoint(
+            Path directory,
+            String key,
+            @Nullable PipeInput pipe,
+            Map<String, String> clusterIds,
+            Consumer<String> notices)
+            throws IOException {
+        this.pipe = pipe;
         this.clusterIds = clusterIds;
         this.notices = notices;
-        String key = MoreFiles.asByteSource(importedFile).hash(Hashing.sha256()) + options;
         String prefix = "relaymem-import-"
                 + Long.toHexString(Hashing.sha256().hashString(key, UTF_8).asLong()) + "-";
-        path = importedFile.toAbsolutePath().resolveSibling(prefix + UUID.randomUUID() + ".checkpoint");
-        try (DirectoryStream<Path> candidates = Files.newDirectoryStream(path.getParent(), prefix + "*.checkpoint")) {
-            for (Path candidate : candidates) {
-                adoptIfSameClusters(candidate);
-            }
-        } catch (AccessDeniedException e) {
-            reportFailure(e);
+        path = directory.resolve(prefix + UUID.randomUUID() + ".checkpoint");
+        for (Path candidate : listCandidates(directory, prefix)) {
+            adoptIfSameClusters(candidate);
         }
         if (interruptedWindow != null) {
             notices.accept(
                     "import: resuming at line %d; to store the earlier lines again, run the import once more afterwards"
                             .formatted(interruptedWindow.firstLine()));
+        }
+    }
+
+    private List<Path> listCandidates(Path directory, String prefix) {
+        try (DirectoryStream<Path> candidates =
+                Files.newDirectoryStream(Files.createDirectories(directory), prefix + "*.checkpoint")) {
+            return ImmutableList.copyOf(candidates);
+        } catch (IOException e) {
+            reportFailure(e);
+            return List.of();
         }
     }
 
@@ -66,7 +101,7 @@ final class ImportCheckpoint {
         try {
             Files.write(
                     temporaryFile,
-                    JSON.writeValueAsBytes(new Content(clusterIds, window)),
+                    JSON.writeValueAsBytes(new Content(clusterIds, window, pipe == null ? null : pipe.getConsumedPrefix())),
                     StandardOpenOption.CREATE,
                     StandardOpenOption.TRUNCATE_EXISTING,
                     StandardOpenOption.SYNC);
@@ -79,7 +114,9 @@ final class ImportCheckpoint {
     }
 
     void deleteFile() throws IOException {
-        Files.deleteIfExists(path);
+        if (Files.exists(path)) {
+            Files.deleteIfExists(path);
+        }
     }
 
     /** Either run may lack the id of a cluster that was down at its start. */
@@ -94,7 +131,8 @@ final class ImportCheckpoint {
         if (difference.entriesDiffering().isEmpty()
                 && !difference.entriesInCommon().isEmpty()) {
             path = candidate;
-            interruptedWindow = content.window();
+            boolean isSameInput = pipe == null || pipe.startsWith(Objects.requireNonNull(content.prefix()));
+            interruptedWindow = isSameInput ? content.window() : null;
         }
     }
 

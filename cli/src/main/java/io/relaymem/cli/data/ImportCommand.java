@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -50,29 +51,25 @@ public final class ImportCommand extends DataCommand {
         long nowMs =
                 Math.min(System.currentTimeMillis(), status.at("/clock/time_ms").asLong());
         Importer importer = new Importer(client::writeAsync, overwrite, nowMs);
-        ImportCheckpoint checkpoint = null;
         boolean isStandardInput = file.toString().equals("-");
-        if (!isStandardInput && Files.isRegularFile(file)) {
+        boolean isPipe = isStandardInput || !Files.isRegularFile(file);
+        if (!isPipe) {
             progress.setTotalCount(validateFile(dimension));
-            checkpoint = new ImportCheckpoint(
-                    file,
-                    overwrite + Objects.toString(targetNamespace, ""),
-                    client.fetchClusterIds(),
-                    command.commandLine().getErr()::println);
-            importer.useCheckpoint(checkpoint);
         }
-        try (InputStream input = isStandardInput ? System.in : Files.newInputStream(file)) {
+        Importer.Summary summary;
+        try (InputStream source = isStandardInput ? System.in : Files.newInputStream(file);
+                InputStream input = isPipe ? new PipeInput(source) : source) {
+            ImportCheckpoint checkpoint = openCheckpoint(client, input);
+            importer.useCheckpoint(checkpoint);
             MemoryLineReader reader = new MemoryLineReader(input, dimension, targetNamespace);
             for (MemoryLine line = reader.readMemory(); line != null; line = reader.readMemory()) {
                 progress.countMemory();
                 importer.addLine(line, reader.getLineNumber());
-                if (progress.isFlushDue() || (checkpoint == null && !reader.hasBufferedInput())) {
-                    importer.flushWindow();
+                if (progress.isFlushDue() || (isPipe && !reader.hasBufferedInput())) {
+                    importer.flushEarly();
                 }
             }
-        }
-        Importer.Summary summary = importer.finishImport();
-        if (checkpoint != null) {
+            summary = importer.finishImport();
             checkpoint.deleteFile();
         }
         printLine(
@@ -80,6 +77,14 @@ public final class ImportCommand extends DataCommand {
                         ? JsonNodeFactory.instance.pojoNode(summary)
                         : "memories imported: %d, kept because they exist: %d, skipped because they expired: %d"
                                 .formatted(summary.imported(), summary.existing(), summary.expired()));
+    }
+
+    private ImportCheckpoint openCheckpoint(RelaymemClient client, InputStream input) throws IOException {
+        String options = overwrite + Objects.toString(targetNamespace, "");
+        Consumer<String> notices = command.commandLine().getErr()::println;
+        return input instanceof PipeInput pipe
+                ? ImportCheckpoint.openForPipe(pipe, options, client.fetchClusterIds(), notices)
+                : ImportCheckpoint.openForFile(file, options, client.fetchClusterIds(), notices);
     }
 
     /** Returns the number of memories. A file with a bad line is refused before anything is written. */

@@ -68,7 +68,10 @@ final class Importer {
     void addLine(MemoryLine line, long lineNumber) {
         lineCount++;
         long expiresAtMs = line.memory().times().expiresAtMs();
-        boolean isExpired = expiresAtMs != MemoryTimes.NOT_GIVEN && expiresAtMs <= nowMs;
+        long expiredUntilMs = interruptedWindow != null && interruptedWindow.containsLine(lineNumber)
+                ? interruptedWindow.expiredUntilMs()
+                : nowMs;
+        boolean isExpired = expiresAtMs != MemoryTimes.NOT_GIVEN && expiresAtMs <= expiredUntilMs;
         boolean isSettled = interruptedWindow != null && lineNumber < interruptedWindow.firstLine();
         if (isExpired) {
             expiredCount++;
@@ -101,15 +104,23 @@ final class Importer {
         return new Summary(lineCount - existingCount - expiredCount, existingCount, expiredCount);
     }
 
+    /** An interrupted window is sent whole, because the order is checked only among the writes that are sent together. */
+    void flushEarly() {
+        if (interruptedWindow == null
+                || (!window.isEmpty() && window.getLast().lineNumber() >= interruptedWindow.lastLine())) {
+            flushWindow();
+        }
+    }
+
     /** Each round settles at least the first write of each namespace. */
-    void flushWindow() {
+    private void flushWindow() {
         if (window.isEmpty()) {
             return;
         }
         ImportWindow idSource = interruptedWindow != null
                 ? interruptedWindow
                 : ImportWindow.createWindow(
-                        window.getFirst().lineNumber(), window.getLast().lineNumber());
+                        window.getFirst().lineNumber(), window.getLast().lineNumber(), nowMs);
         boolean isResumable = interruptedWindow != null || saveWindow.test(idSource);
         while (!window.isEmpty()) {
             window = sendWrites(window, idSource, isResumable);

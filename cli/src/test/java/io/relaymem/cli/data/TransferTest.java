@@ -10,11 +10,17 @@ import io.relaymem.api.WriteResult;
 import io.relaymem.api.parse.MemoryLine;
 import io.relaymem.client.Memory;
 import io.relaymem.client.Recall;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scripts the interleavings of an export or import that a real cluster produces only by chance. */
 class TransferTest {
@@ -56,6 +62,31 @@ class TransferTest {
         addLines(importer, 2);
 
         assertThatThrownBy(importer::finishImport).hasMessageStartingWith("line 1: MEMORY_FULL");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Nothing tells a forgotten memory from one that was never stored",
+            withExceptions = AssertionError.class)
+    void rerunAfterEvictionRepeatsNoWrite(@TempDir Path directory) throws IOException {
+        Path file = Files.createFile(directory.resolve("memories.jsonl"));
+        List<String> appliedIds = new ArrayList<>();
+        Importer.Writer writer = (_, requestId, _) -> {
+            if (appliedIds.contains(requestId)) {
+                return CompletableFuture.failedFuture(new RequestException(ErrorCode.REQUEST_ID_EXPIRED, "evicted"));
+            }
+            appliedIds.add(requestId);
+            return CompletableFuture.completedFuture(new WriteResult(1, appliedIds.size(), 1));
+        };
+
+        for (int run = 0; run < 2; run++) {
+            Importer importer = new Importer(writer, false, 0);
+            importer.useCheckpoint(ImportCheckpoint.openForFile(file, "", Map.of("c1", "id"), _ -> {}));
+            addLines(importer, 1);
+            importer.finishImport();
+        }
+
+        assertThat(appliedIds).hasSize(1);
     }
 
     private static void addLines(Importer importer, int lineCount) {
