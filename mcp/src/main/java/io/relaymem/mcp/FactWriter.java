@@ -80,7 +80,7 @@ final class FactWriter {
         return new Result(id, memory.applyChange(change).index(), embeddingWarnings);
     }
 
-    /** An equal text has the closest vector, or else none of this model. */
+    /** An equal text has the closest vector, or else none of this model, or that of the text which another client replaced. */
     private Optional<Memory> findRepeatUnderAnotherId() {
         String modelTag = memory.tags().getModelTag();
         List<Memory> repeats = new ArrayList<>();
@@ -92,9 +92,11 @@ final class FactWriter {
         embedding.ifPresent(vector -> memory.runQuery(Query.search(vector).withTags(modelTag))
                 .memories()
                 .forEach(collector));
-        if (repeats.isEmpty()) {
-            Query untagged = Query.list().withFilter(new MemoryFilter().withoutTags(modelTag));
-            memory.visitMemories(untagged, MemorySearch.MAX_SCANNED_COUNT, collector);
+        Query untagged = Query.list().withFilter(new MemoryFilter().withoutTags(modelTag));
+        for (Query list : List.of(untagged, Query.list().withTags(modelTag))) {
+            if (repeats.isEmpty()) {
+                memory.visitMemories(list, MemorySearch.MAX_SCANNED_COUNT, collector);
+            }
         }
         return repeats.stream().findFirst();
     }

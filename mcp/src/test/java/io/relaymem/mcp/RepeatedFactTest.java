@@ -49,6 +49,18 @@ class RepeatedFactTest extends SharedNamespaceFixture {
     }
 
     @Test
+    void repeatIsFoundInAMemoryThatAnotherClientHasEdited() throws IOException {
+        for (int i = 0; i < 12; i++) {
+            agent.callTool("remember", "{'text':'likes tea number " + i + "'}");
+        }
+        agent.callTool("remember", "{'id':'edited','text':'The train leaves on Monday'}");
+        applyChanges(Change.update("edited").withText("likes tea"));
+
+        assertThat(agent.callTool("remember", "{'text':'likes tea'}").path("id").asText())
+                .isEqualTo("edited");
+    }
+
+    @Test
     void repeatAddsTagsAndMetadataAndReportsAReplacedValue() throws IOException {
         Memory first = rememberFact(",'tags':['a'],'metadata':{'o':{'x':1.50},'list':[1,2],'rank':1}");
 
