@@ -200,7 +200,8 @@ class ImportCommandTest {
         Change[] changes = IntStream.range(0, 60)
                 .mapToObj(i -> Change.remember("m" + i, "\u20ac" + "x".repeat(60_000)))
                 .toArray(Change[]::new);
-        List<String> namespaces = IntStream.range(0, 17).mapToObj(i -> "large/" + i).toList();
+        List<String> namespaces =
+                IntStream.range(0, 17).mapToObj(i -> "large/" + i).toList();
         namespaces.forEach(namespace -> client.write(namespace, changes));
         try {
             Commands.runWithEnvironment(

@@ -36,6 +36,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -87,9 +88,15 @@ public final class RelaymemClient implements AutoCloseable {
     }
 
     public static RelaymemClient connect(ClientOptions options, String... addresses) {
+        return connect(options, _ -> true, addresses);
+    }
+
+    /** Uses only the clusters whose id {@code acceptsClusterId} accepts. It may be called on the client's I/O thread. */
+    public static RelaymemClient connect(
+            ClientOptions options, Predicate<String> acceptsClusterId, String... addresses) {
         List<InetSocketAddress> seeds =
                 Stream.of(addresses).map(Addresses::parseAddress).toList();
-        KnownClusters knownClusters = new KnownClusters();
+        KnownClusters knownClusters = new KnownClusters(acceptsClusterId);
         return new RelaymemClient(
                 seeds, Discovery.discoverClusters(seeds, options, knownClusters), options, knownClusters);
     }
@@ -102,6 +109,19 @@ public final class RelaymemClient implements AutoCloseable {
     /** Returns the status of any one node. */
     public JsonNode fetchStatus() {
         return Discovery.fetchStatus(refresher.listAddresses(), options, knownClusters);
+    }
+
+    /** Returns the id of the cluster that owns {@code namespace}. */
+    public String fetchClusterId(String namespace) {
+        int slot = HashSlots.computeSlot(Utf8.encodeText("namespace", namespace));
+        ClusterLayout owner = clusters.stream()
+                .filter(cluster ->
+                        cluster.slots().stream().anyMatch(range -> range.first() <= slot && slot <= range.last()))
+                .findAny()
+                .orElse(clusters.getFirst());
+        return Discovery.fetchStatus(owner.nodes(), options, knownClusters)
+                .path("cluster_id")
+                .asText();
     }
 
     /** Returns the id of each cluster that answers, by the cluster's name. */

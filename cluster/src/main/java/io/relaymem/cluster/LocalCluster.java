@@ -209,6 +209,14 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
         }
     }
 
+    /** Returns whether the nodes' configurations have {@code clusterId}. */
+    public boolean hasClusterId(String clusterId) {
+        return directory
+                .findConfig(getNodeIds())
+                .filter(config -> config.clusterId().toString().equals(clusterId))
+                .isPresent();
+    }
+
     /** Queries the nodes that are neither stopped nor paused. */
     public ClusterStatus getClusterStatus() {
         List<String> failures = new ArrayList<>();

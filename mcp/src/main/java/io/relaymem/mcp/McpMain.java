@@ -94,7 +94,7 @@ public final class McpMain implements Callable<Void> {
         String[] addresses = connection.listAddresses();
         ClientOptions options = ClientOptions.DEFAULTS.withCredentials(connection.readCredentials());
         if (reindex) {
-            try (RelaymemClient client = RelaymemClient.connect(options, addresses)) {
+            try (RelaymemClient client = RelaymemClient.connect(options, connection::acceptsClusterId, addresses)) {
                 Reindexer reindexer = new Reindexer(
                         openMemory(client, retryTimeout),
                         replacesVectors,
@@ -104,7 +104,8 @@ public final class McpMain implements Callable<Void> {
             return null;
         }
         // The client lasts as long as the process.
-        Supplier<RelaymemClient> client = Suppliers.memoize(() -> RelaymemClient.connect(options, addresses));
+        Supplier<RelaymemClient> client =
+                Suppliers.memoize(() -> RelaymemClient.connect(options, connection::acceptsClusterId, addresses));
         Supplier<MemoryTools> tools = Suppliers.memoize(() -> new MemoryTools(openMemory(client.get(), retryTimeout)));
         try {
             var _ = tools.get();

@@ -1,38 +1,36 @@
 package io.relaymem.mcp;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.RequestIds;
 import io.relaymem.client.Change;
+import io.relaymem.client.Memory;
 import io.relaymem.client.Query;
+import io.relaymem.client.Recall;
+import io.relaymem.mcp.RewritePlan.Position;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Updates memories without changing their list order or times. A write moves its memory to the front of the list, so
- * every newer memory is then rewritten too, oldest first, with no change but its version.
+ * every newer memory is then rewritten too, oldest first, with no change but its version. Further rounds move the
+ * memories that other clients wrote meanwhile back to the front.
  */
 final class OrderedRewrite {
     private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
     private static final int PROGRESS_INTERVAL_COUNT = 500;
+    private static final int PAGE_SIZE = 200;
+    private static final int MAX_ROUND_COUNT = 100;
     private static final String CONFLICT_REASON = "another client has changed or deleted it";
-
-    /** The reverse of the list order. */
-    private static final Comparator<Position> OLDEST_FIRST = Comparator.comparingLong(Position::version)
-            .thenComparing(
-                    position -> position.id().getBytes(UTF_8), (left, right) -> Arrays.compareUnsigned(right, left));
 
     /** A {@code change} that applies only if the memory still has {@code version}. */
     record Update(long version, Change change) {}
@@ -46,7 +44,7 @@ final class OrderedRewrite {
         void onProgress(String message);
     }
 
-    private record Position(String id, long version, Instant updatedAt) {}
+    private record Listing(long index, Map<String, Position> positionsById) {}
 
     private final SemanticMemory memory;
     private final Listener listener;
@@ -57,42 +55,72 @@ final class OrderedRewrite {
     }
 
     void applyUpdates(Map<String, Update> updatesById) {
-        Map<String, Position> positions = readPositions();
+        RewritePlanFile planFile =
+                new RewritePlanFile(memory.client().fetchClusterId(memory.namespace()), memory.namespace());
+        planFile.runLocked(() -> applyUpdates(updatesById, planFile));
+    }
+
+    private void applyUpdates(Map<String, Update> updatesById, RewritePlanFile planFile) {
+        Listing listing = readPositions(0);
         Map<String, Change> changes = new HashMap<>();
         updatesById.forEach((id, update) -> {
-            Position position = positions.get(id);
+            Position position = listing.positionsById().get(id);
             if (position != null && position.version() == update.version()) {
                 changes.put(id, update.change());
             } else {
                 listener.onSkipped(id, CONFLICT_REASON);
             }
         });
-        List<Position> rewritten = positions.values().stream()
-                .sorted(OLDEST_FIRST)
-                .dropWhile(position -> !changes.containsKey(position.id()))
-                .toList();
+        RewritePlan plan = planFile.readPlan()
+                .planNextRound(listing.index(), listing.positionsById().values(), changes.keySet());
         CountDownLatch finished = delayShutdown();
         try {
-            for (int i = 0; i < rewritten.size(); i++) {
-                if (i % PROGRESS_INTERVAL_COUNT == 0) {
-                    listener.onProgress("writing " + (i + 1) + " of " + rewritten.size() + " memories");
+            for (int roundCount = 0; !plan.positions().isEmpty(); roundCount++) {
+                planFile.savePlan(plan);
+                if (roundCount == MAX_ROUND_COUNT) {
+                    throw new IllegalStateException(
+                            "other clients write faster than the reindex restores the list order;"
+                                    + " run it again when they write less");
                 }
-                rewriteMemory(rewritten.get(i), changes.get(rewritten.get(i).id()));
+                rewriteMemories(plan.positions(), roundCount == 0 ? changes : Map.of());
+                Listing written = readPositions(plan.index());
+                plan = plan.planNextRound(
+                        written.index(), written.positionsById().values(), List.of());
             }
+            planFile.deleteFile();
         } finally {
             finished.countDown();
         }
     }
 
-    private Map<String, Position> readPositions() {
-        Map<String, Position> positions = new HashMap<>();
-        memory.visitMemories(
-                Query.list(),
-                Long.MAX_VALUE,
-                stored -> positions.put(
-                        stored.id(),
-                        new Position(stored.id(), stored.version(), Objects.requireNonNull(stored.updatedAt()))));
-        return positions;
+    private void rewriteMemories(List<Position> positions, Map<String, Change> changes) {
+        for (int i = 0; i < positions.size(); i++) {
+            if (i % PROGRESS_INTERVAL_COUNT == 0) {
+                listener.onProgress("writing " + (i + 1) + " of " + positions.size() + " memories");
+            }
+            rewriteMemory(positions.get(i), changes.get(positions.get(i).id()));
+        }
+    }
+
+    /** Lists the memories whose version exceeds {@code afterIndex}. */
+    private Listing readPositions(long afterIndex) {
+        Query list = Query.list().withLimit(PAGE_SIZE);
+        Recall page = runWithRetries(() -> memory.runQuery(list));
+        Listing listing = new Listing(page.index(), new HashMap<>());
+        while (true) {
+            for (Memory stored : page.memories()) {
+                if (stored.version() <= afterIndex) {
+                    return listing;
+                }
+                long updatedAtMs = Objects.requireNonNull(stored.updatedAt()).toEpochMilli();
+                listing.positionsById().put(stored.id(), new Position(stored.id(), stored.version(), updatedAtMs));
+            }
+            String cursor = page.cursor();
+            if (cursor == null) {
+                return listing;
+            }
+            page = runWithRetries(() -> memory.runQuery(list.withCursor(cursor)));
+        }
     }
 
     /** Makes SIGINT and SIGTERM wait for the returned latch, because only the last write restores the order. */
@@ -110,7 +138,7 @@ final class OrderedRewrite {
     private void rewriteMemory(Position position, @Nullable Change change) {
         try {
             writeWithRetries(Objects.requireNonNullElse(change, Change.update(position.id()))
-                    .withUpdatedAt(position.updatedAt())
+                    .withUpdatedAt(Instant.ofEpochMilli(position.updatedAtMs()))
                     .ifVersion(position.version()));
             if (change != null) {
                 listener.onUpdated();
@@ -129,11 +157,14 @@ final class OrderedRewrite {
 
     private void writeWithRetries(Change change) {
         String requestId = RequestIds.generateId();
+        runWithRetries(() -> memory.client().write(memory.namespace(), requestId, change));
+    }
+
+    private <T> T runWithRetries(Supplier<T> request) {
         long deadlineNanos = System.nanoTime() + OUTAGE_TIMEOUT.toNanos();
         while (true) {
             try {
-                memory.client().write(memory.namespace(), requestId, change);
-                return;
+                return request.get();
             } catch (RequestException e) {
                 if (!e.getCode().isRetryable() || System.nanoTime() - deadlineNanos > 0) {
                     throw e;

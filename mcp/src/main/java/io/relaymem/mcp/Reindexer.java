@@ -42,6 +42,7 @@ final class Reindexer implements OrderedRewrite.Listener {
 
     /** Returns the summary. If the model fails, the vectors that it has returned are stored first. */
     String reindexMemories() {
+        writeUpdates(); // An unwritable state directory fails the run before the first embedding.
         SequencedSet<String> ids = new LinkedHashSet<>();
         memory.visitMemories(Query.list(), Long.MAX_VALUE, stored -> {
             if (needsEmbedding(stored)) {
@@ -135,12 +136,11 @@ final class Reindexer implements OrderedRewrite.Listener {
         }
     }
 
+    /** Even without updates, this restores the order that an interrupted run has left. */
     private void writeUpdates() {
-        if (!pendingUpdates.isEmpty()) {
-            new OrderedRewrite(memory, this).applyUpdates(pendingUpdates);
-            pendingUpdates.clear();
-            pendingBytes = 0;
-        }
+        new OrderedRewrite(memory, this).applyUpdates(pendingUpdates);
+        pendingUpdates.clear();
+        pendingBytes = 0;
     }
 
     private String formatSummary() {

@@ -13,6 +13,7 @@ import io.relaymem.cluster.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -152,6 +153,28 @@ class McpServerTest {
             assertThat(server.inputReader().readLine()).isNull();
         } finally {
             server.destroyForcibly();
+        }
+    }
+
+    @Test
+    void refusesAClusterWhoseIdIsNotInItsDirectory() throws IOException {
+        String clusterId = cluster.getStatuses().getFirst().getClusterId();
+        String otherId = UUID.randomUUID().toString();
+        replaceConfiguredId(clusterId, otherId);
+        try (McpAgent agent = McpAgent.connect(cluster, "empty")) {
+            agent.assertToolError("forget", "{'id':'m1'}", "another cluster");
+
+            replaceConfiguredId(otherId, clusterId);
+            agent.callTool("forget", "{'id':'m1'}");
+        } finally {
+            replaceConfiguredId(otherId, clusterId);
+        }
+    }
+
+    private void replaceConfiguredId(String oldId, String newId) throws IOException {
+        for (int nodeId : cluster.getNodeIds()) {
+            Path file = cluster.getConfigFile(nodeId);
+            Files.writeString(file, Files.readString(file).replace(oldId, newId));
         }
     }
 

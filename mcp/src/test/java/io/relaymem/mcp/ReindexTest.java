@@ -3,6 +3,7 @@ package io.relaymem.mcp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.relaymem.client.Change;
 import io.relaymem.client.Memory;
 import io.relaymem.client.RelaymemClient;
@@ -16,10 +17,13 @@ import java.time.Duration;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,11 +34,13 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ReindexTest extends SharedNamespaceFixture {
     private MockEmbeddingEndpoint endpoint;
     private Path outputFile;
+    private Map<String, String> environment;
 
     @BeforeEach
     void startEndpoint(@TempDir Path directory) throws IOException {
         endpoint = new MockEmbeddingEndpoint();
         outputFile = directory.resolve("output.txt");
+        environment = Map.of();
     }
 
     @AfterEach
@@ -160,28 +166,91 @@ class ReindexTest extends SharedNamespaceFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A reindex does not record which memories it has yet to rewrite",
-            withExceptions = AssertionError.class)
     void nextRunRestoresTheOrderAfterAnAbortedRewrite() throws Exception {
         applyChanges(IntStream.range(0, 501)
                 .mapToObj(i -> Change.remember("m" + i, "aaa"))
                 .toArray(Change[]::new));
         List<Memory> before = listMemories();
-        try (RelaymemClient client =
-                RelaymemClient.connect("127.0.0.1:" + cluster.getNode(1).respPort())) {
-            SemanticMemory memory = new SemanticMemory(client, NAMESPACE, Embedder.loadLocalModel(64));
-            Reindexer aborted = new Reindexer(memory, false, message -> {
-                if (message.contains("writing 501 ")) {
-                    throw new CancellationException();
-                }
-            });
-            assertThatThrownBy(aborted::reindexMemories).isInstanceOf(CancellationException.class);
-        }
+        assertThatThrownBy(() -> runReindexInProcess(message -> {
+                    if (message.contains("writing 501 ")) {
+                        throw new CancellationException();
+                    }
+                }))
+                .isInstanceOf(CancellationException.class);
 
         runReindex(0);
 
         assertOnlyEmbeddingsChanged(before);
+    }
+
+    @Test
+    void memoriesThatAreWrittenDuringTheRewriteStayNewest() {
+        applyChanges(Change.remember("a", "aaa"), Change.remember("b", "bbb"), Change.remember("c", "ccc"));
+        AtomicInteger roundCount = new AtomicInteger();
+
+        runReindexInProcess(message -> {
+            if (message.contains("writing 1 ") && roundCount.incrementAndGet() <= 2) {
+                applyChanges(Change.remember("new" + roundCount, "ddd"));
+                applyChanges(Change.update(roundCount.get() == 1 ? "b" : "c").withText("edited"));
+            }
+        });
+
+        assertThat(listMemories()).map(Memory::id).containsExactly("c", "new2", "b", "new1", "a");
+    }
+
+    @Test
+    void overlappingRunWaitsForTheWritesOfTheFirst() {
+        applyChanges(IntStream.range(0, 501)
+                .mapToObj(i -> Change.remember("m" + i, "aaa"))
+                .toArray(Change[]::new));
+        List<Memory> before = listMemories();
+        Thread second = Thread.ofPlatform().unstarted(() -> runReindexInProcess(_ -> {}));
+
+        runReindexInProcess(message -> {
+            if (message.contains("writing 501 ")) {
+                second.start();
+                Polling.waitUntil(
+                        "the second run's end, or its wait for the lock",
+                        McpAgent.TIMEOUT,
+                        () -> !second.isAlive()
+                                || Arrays.toString(second.getStackTrace()).contains("FileLocks.runLocked"));
+                applyChanges(Change.remember("new", "bbb"));
+            }
+        });
+        Uninterruptibles.joinUninterruptibly(second);
+
+        assertThat(listMemories().getFirst().id()).isEqualTo("new");
+        applyChanges(Change.forget("new"));
+        assertOnlyEmbeddingsChanged(before);
+    }
+
+    @Test
+    @ExpectedToFail(value = "The plan of a rewrite is a local file", withExceptions = AssertionError.class)
+    void runOnAnotherMachineRestoresTheOrder() throws Exception {
+        applyChanges(Change.remember("old", "aaa"));
+        AtomicInteger roundCount = new AtomicInteger();
+        try {
+            runReindexInProcess(message -> {
+                if (roundCount.incrementAndGet() > 1) {
+                    throw new CancellationException();
+                }
+                applyChanges(Change.remember("new", "bbb"));
+            });
+        } catch (CancellationException _) {
+            environment = Map.of("XDG_STATE_HOME", outputFile.getParent().toString());
+        }
+
+        waitForExit(startReindex());
+
+        assertThat(listMemories()).map(Memory::id).containsExactly("new", "old");
+    }
+
+    private void runReindexInProcess(Consumer<String> progress) {
+        try (RelaymemClient client =
+                RelaymemClient.connect("127.0.0.1:" + cluster.getNode(1).respPort())) {
+            new Reindexer(new SemanticMemory(client, NAMESPACE, Embedder.loadLocalModel(64)), false, progress)
+                    .reindexMemories();
+        }
     }
 
     private void assertOnlyEmbeddingsChanged(List<Memory> before) {
@@ -212,6 +281,7 @@ class ReindexTest extends SharedNamespaceFixture {
         builder.command().add("--reindex");
         builder.command().addAll(List.of(options));
         builder.environment().putAll(MockEmbeddingEndpoint.ENVIRONMENT);
+        builder.environment().putAll(environment);
         return builder.start();
     }
 

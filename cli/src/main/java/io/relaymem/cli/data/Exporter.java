@@ -77,7 +77,9 @@ final class Exporter {
     }
 
     private void spoolNamespace(String namespace, Recall firstPage, LineSpool spool) throws IOException {
-        for (Recall page = firstPage; ; page = Futures.waitForResult(requestPage(namespace, PAGE_SIZE, page.cursor()))) {
+        for (Recall page = firstPage;
+                ;
+                page = Futures.waitForResult(requestPage(namespace, PAGE_SIZE, page.cursor()))) {
             for (Memory memory : page.memories()) {
                 spool.addLine(memory, encodeLine(namespace, memory));
             }

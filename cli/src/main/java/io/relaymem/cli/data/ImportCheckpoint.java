@@ -101,7 +101,8 @@ final class ImportCheckpoint {
         try {
             Files.write(
                     temporaryFile,
-                    JSON.writeValueAsBytes(new Content(clusterIds, window, pipe == null ? null : pipe.getConsumedPrefix())),
+                    JSON.writeValueAsBytes(
+                            new Content(clusterIds, window, pipe == null ? null : pipe.getConsumedPrefix())),
                     StandardOpenOption.CREATE,
                     StandardOpenOption.TRUNCATE_EXISTING,
                     StandardOpenOption.SYNC);

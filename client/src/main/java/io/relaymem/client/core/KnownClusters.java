@@ -4,11 +4,22 @@ import io.relaymem.client.core.ClusterLayout.SlotRange;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Decides whether a node belongs to a client's cluster or fleet, since an address can pass to another. Thread-safe. */
 public final class KnownClusters {
     private final Map<List<SlotRange>, String> clusterIdsBySlots = new HashMap<>();
     private final Map<List<SlotRange>, List<String>> addressesBySlots = new HashMap<>();
+    private final Predicate<String> acceptsClusterId;
+
+    public KnownClusters() {
+        this(_ -> true);
+    }
+
+    /** {@code acceptsClusterId} is a further condition for each id that is new to the client. */
+    public KnownClusters(Predicate<String> acceptsClusterId) {
+        this.acceptsClusterId = acceptsClusterId;
+    }
 
     /** Requires that {@code clusters} is the reply of an admitted node. */
     synchronized void recordLayout(List<ClusterLayout> clusters) {
@@ -27,9 +38,10 @@ public final class KnownClusters {
         List<String> knownAddresses = addressesBySlots.getOrDefault(identity.slots(), List.of());
         long knownCount =
                 identity.addresses().stream().filter(knownAddresses::contains).count();
-        boolean isAdmitted = addressesBySlots.isEmpty()
-                || identity.clusterId().equals(clusterIdsBySlots.get(identity.slots()))
-                || 2 * knownCount > identity.addresses().size();
+        boolean isAdmitted = identity.clusterId().equals(clusterIdsBySlots.get(identity.slots()))
+                || ((addressesBySlots.isEmpty()
+                                || 2 * knownCount > identity.addresses().size())
+                        && acceptsClusterId.test(identity.clusterId()));
         if (isAdmitted) {
             clusterIdsBySlots.put(identity.slots(), identity.clusterId());
         }

@@ -11,7 +11,7 @@ class TransferTrackerTest {
     @Test
     void laterUploadsDoNotHideAnUnansweredOne() {
         for (int sequence = 0; sequence < 10; sequence++) {
-            tracker.recordUpload(sequence + 1, 65_536, MILLISECONDS.toNanos(100 * sequence));
+            tracker.recordUpload(sequence + 1, 65_536, MILLISECONDS.toNanos(100L * sequence));
         }
 
         assertThat(tracker.isActive(0, MILLISECONDS.toNanos(901))).isFalse();

@@ -10,6 +10,7 @@ import io.relaymem.server.config.FleetMap;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -54,6 +55,22 @@ public final class ConnectionOptions {
                     .toArray(String[]::new);
         }
         return Objects.requireNonNull(addresses);
+    }
+
+    /** Returns false if the options name a directory on this machine, and no cluster there has {@code clusterId}. */
+    public boolean acceptsClusterId(String clusterId) {
+        try {
+            Optional<List<LocalCluster>> localClusters = Optional.ofNullable(directory)
+                    .map(this::openClusters)
+                    .or(() -> Optional.ofNullable(fleetFile)
+                            .flatMap(file -> LocalFleet.findFleet(file, credentials.readCredentials()))
+                            .map(LocalFleet::getClusters));
+            return localClusters.isEmpty()
+                    || localClusters.get().stream().anyMatch(cluster -> cluster.hasClusterId(clusterId));
+        } catch (ClusterException _) {
+            // The directory has been removed, or a restore is replacing it.
+            return false;
+        }
     }
 
     public Credentials readCredentials() {
