@@ -93,8 +93,11 @@ test("plots refused requests as errors", async () => {
 
   // The y coordinate of the value 0 is 130.
   const hasValueAboveZero = (color) =>
-    /,(?!130\b)/.test(document.querySelector(`#rate-chart path[data-color="${color}"]`).getAttribute("d"));
+    /,(?!130(?![\d.]))/.test(document.querySelector(`#rate-chart path[data-color="${color}"]`).getAttribute("d"));
   await page.waitForFunction(hasValueAboveZero, "failure");
+  await page.locator('#latency-chart path[data-color="primary"][d^="M"]').waitFor({ state: "attached" });
+  assert.equal(await page.evaluate(hasValueAboveZero, "primary"), false);
+  assert.equal(await page.evaluate(hasValueAboveZero, "secondary"), true);
 });
 
 test("computes the rate and p99 of an interval, and neither across a restart", async () => {

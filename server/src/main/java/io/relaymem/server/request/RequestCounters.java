@@ -14,6 +14,7 @@ public final class RequestCounters {
 
     private final AtomicLongArray bucketCounts = new AtomicLongArray(RequestKind.values().length * BUCKET_COUNT);
     private final AtomicLongArray totalNanos = new AtomicLongArray(RequestKind.values().length);
+    private final AtomicLongArray successCounts = new AtomicLongArray(RequestKind.values().length);
     private final AtomicLongArray errorCounts = new AtomicLongArray(ErrorCode.values().length);
     private final AtomicLong redirectCount = new AtomicLong();
 
@@ -29,6 +30,10 @@ public final class RequestCounters {
         return totalNanos.getOpaque(kind.ordinal());
     }
 
+    public long getSuccessCount(RequestKind kind) {
+        return successCounts.getOpaque(kind.ordinal());
+    }
+
     public long getErrorCount(ErrorCode code) {
         return errorCounts.getOpaque(code.ordinal());
     }
@@ -41,6 +46,10 @@ public final class RequestCounters {
         int bucket = Long.SIZE - Long.numberOfLeadingZeros((latencyNanos - 1) / FIRST_BOUND_NANOS);
         addValue(bucketCounts, kind.ordinal() * BUCKET_COUNT + Math.min(bucket, BUCKET_COUNT - 1), 1);
         addValue(totalNanos, kind.ordinal(), latencyNanos);
+    }
+
+    void countSuccess(RequestKind kind) {
+        addValue(successCounts, kind.ordinal(), 1);
     }
 
     public void countError(ErrorCode code) {

@@ -205,6 +205,9 @@ public final class RequestScheduler {
         if (request instanceof PendingRecall recall && recall.provisional) {
             gatedRecalls.pollGate(recall);
         } else {
+            if (!(request instanceof PendingWrite write && write.outcome instanceof WriteOutcome.Redirected)) {
+                counters.countSuccess(request.kind);
+            }
             finishRequest(request, /* served= */ true);
         }
     }

@@ -160,10 +160,12 @@ public final class NodeMetrics {
                 .name(PREFIX + "request_duration_seconds")
                 .help("Time from parsing an admitted request to its reply");
         Map<String, Long> requestCounts = new HashMap<>();
+        Map<String, Long> successCounts = new HashMap<>();
         for (RequestKind kind : RequestKind.values()) {
             HistogramDataPointSnapshot histogram = createDurationHistogram(kind);
             durations.dataPoint(histogram);
             requestCounts.put(kind.getLabel(), histogram.getCount());
+            successCounts.put(kind.getLabel(), sumCounters(counters -> counters.getSuccessCount(kind)));
         }
         Map<String, Long> errorCounts = Arrays.stream(ErrorCode.values())
                 .collect(Collectors.toMap(
@@ -171,6 +173,8 @@ public final class NodeMetrics {
         return List.of(
                 durations.build(),
                 createCounters("requests", "Admitted data requests that were answered", "operation", requestCounts),
+                createCounters(
+                        "successful_requests", "Those that got neither an error nor MOVED", "operation", successCounts),
                 createCounters("errors", "Error replies", "code", errorCounts),
                 createCounter("redirects", "MOVED replies", (double) sumCounters(RequestCounters::getRedirectCount)),
                 createGauge("client_connections", "Open client connections", budget.getConnectionCount()),

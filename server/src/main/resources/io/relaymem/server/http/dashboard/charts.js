@@ -1,7 +1,7 @@
 // Plots this node's request rate and latency over the last minute.
 
 import { createBadge, createElement, createSvgElement, setContent } from "./dom.js";
-import { parseErrorCount, parseHistograms, summarizeInterval } from "./metrics.js";
+import { parseCounts, parseHistograms, summarizeInterval } from "./metrics.js";
 
 const WINDOW_SECONDS = 60;
 const COLOR_BY_SERIES = { recalls: "primary", writes: "secondary", errors: "failure" };
@@ -14,7 +14,7 @@ let samples = [];
 
 export function updateCharts(metricsText) {
   const seconds = performance.now() / 1000;
-  const reading = { seconds, ...parseHistograms(metricsText), errorCount: parseErrorCount(metricsText) };
+  const reading = { seconds, ...parseHistograms(metricsText), counts: parseCounts(metricsText) };
   const isContiguous = previousReading !== null && seconds - previousReading.seconds <= MAX_INTERVAL_SECONDS;
   samples = samples.filter((sample) => seconds - sample.seconds <= WINDOW_SECONDS);
   samples.push({ seconds, ...(isContiguous ? summarizeReadings(previousReading, reading) : {}) });
@@ -30,11 +30,14 @@ export function interruptCharts() {
 
 function summarizeReadings(earlier, later) {
   const seconds = later.seconds - earlier.seconds;
-  const errorRate = (later.errorCount - earlier.errorCount) / seconds;
+  const computeRate = (name) => {
+    const count = later.counts[name] - earlier.counts[name];
+    return count < 0 ? null : count / seconds;
+  };
   return {
-    recalls: summarizeInterval(earlier.recalls, later.recalls, seconds),
-    writes: summarizeInterval(earlier.writes, later.writes, seconds),
-    errors: errorRate < 0 ? NO_VALUES : { rate: errorRate },
+    recalls: { ...summarizeInterval(earlier.recalls, later.recalls, seconds), rate: computeRate("recalls") },
+    writes: { ...summarizeInterval(earlier.writes, later.writes, seconds), rate: computeRate("writes") },
+    errors: { rate: computeRate("errors") },
   };
 }
 

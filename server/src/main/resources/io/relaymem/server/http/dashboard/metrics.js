@@ -2,6 +2,7 @@
 
 const BUCKET_LINE = /^relaymem_request_duration_seconds_bucket\{operation="([^"]+)",le="([^"]+)"\} (\S+)$/gm;
 const ERROR_LINE = /^relaymem_errors_total\{[^}]*\} (\S+)$/gm;
+const SUCCESS_LINE = /^relaymem_successful_requests_total\{operation="([^"]+)"\} (\S+)$/gm;
 const WRITE_OPERATIONS = new Set(["remember", "update", "forget", "forget-all", "batch"]);
 
 /** Returns, for recalls and for writes, a map from each upper bound in ms to its cumulative count. */
@@ -15,8 +16,14 @@ export function parseHistograms(metricsText) {
   return histograms;
 }
 
-export function parseErrorCount(metricsText) {
-  return [...metricsText.matchAll(ERROR_LINE)].reduce((sum, [, count]) => sum + Number(count), 0);
+/** Returns the numbers of successful recalls, successful writes and error replies. */
+export function parseCounts(metricsText) {
+  const errors = [...metricsText.matchAll(ERROR_LINE)].reduce((sum, [, count]) => sum + Number(count), 0);
+  const counts = { recalls: 0, writes: 0, errors };
+  for (const [, operation, count] of metricsText.matchAll(SUCCESS_LINE)) {
+    counts[WRITE_OPERATIONS.has(operation) ? "writes" : "recalls"] += Number(count);
+  }
+  return counts;
 }
 
 /** Summarizes the requests between two readings. Both values are null if a restart has reset the counts. */
