@@ -5,7 +5,7 @@
   test: scenario.PagingTest#pagesOnDifferentNodesReturnEachRewrittenMemoryOnce
   edits:
     - in: engine.Transaction
-      from: "keepsVersionHistory ? memory.storedRecord : NULL"
+      from: "keepsVersionHistory(memory) ? memory.storedRecord : NULL"
       to: "NULL"
 
 - name: cursor_without_start_index

@@ -27,6 +27,9 @@ final class Transaction {
         /** 0 if the memory is absent, as in {@code if_version}. */
         long version;
 
+        /** Whether an operation has deleted the memory, so that a later one creates a new memory. */
+        boolean wasDeleted;
+
         long createdAtMs;
         long updatedAtMs;
         long expiresAtMs = MemoryRecord.NO_EXPIRY;
@@ -51,6 +54,7 @@ final class Transaction {
         void markAbsent() {
             version = 0;
             body = null;
+            wasDeleted = true;
         }
 
         int computeLogicalBytes() {
@@ -72,7 +76,7 @@ final class Transaction {
     private final EngineState state;
     private final MemoryStore memories;
     private final byte[] namespaceName;
-    private final boolean keepsVersionHistory;
+    private final int commandVersion;
     private final long index;
     private final long timestampMs;
     private final long wallClockMs;
@@ -88,7 +92,7 @@ final class Transaction {
         this.state = state;
         this.memories = memories;
         this.namespaceName = command.namespace();
-        this.keepsVersionHistory = command.version() != Command.VERSION_2;
+        this.commandVersion = command.version();
         this.index = index;
         this.timestampMs = timestampMs;
         this.wallClockMs = state.getWallOffset().toWallClockMs(timestampMs);
@@ -223,6 +227,10 @@ final class Transaction {
         return namespace == NULL && addedBytes > 0 ? addedBytes + namespaceName.length : addedBytes;
     }
 
+    private boolean keepsVersionHistory(StagedMemory memory) {
+        return commandVersion == Command.VERSION_3 || (commandVersion > Command.VERSION_3 && !memory.wasDeleted);
+    }
+
     private void storeChanges() {
         for (StagedMemory memory : staged) {
             if (memory.body != null) {
@@ -234,7 +242,7 @@ final class Transaction {
                         memories.getRecordAllocator(),
                         mergedBody,
                         index,
-                        keepsVersionHistory ? memory.storedRecord : NULL,
+                        keepsVersionHistory(memory) ? memory.storedRecord : NULL,
                         memory.createdAtMs,
                         memory.updatedAtMs,
                         memory.expiresAtMs);

@@ -143,6 +143,7 @@ final class PagingModelTest {
                 applyRandomWrite();
                 Map<String, StoredMemory> memories = getMemories();
                 writeCountById.keySet().retainAll(memories.keySet());
+                reference.getDeletedIds(driver.engine.getAppliedIndex()).forEach(writeCountById::remove);
                 for (String id : List.copyOf(writeCountById.keySet())) {
                     if (memories.get(id).version() == driver.engine.getAppliedIndex()
                             && writeCountById.merge(id, 1, Integer::sum) > VersionHistory.RECENT_VERSION_COUNT) {

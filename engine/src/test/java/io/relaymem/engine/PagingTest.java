@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RecallRequest;
+import io.relaymem.engine.format.Command;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Loops that write while they follow a list's cursors. */
 final class PagingTest {
@@ -66,11 +68,36 @@ final class PagingTest {
     }
 
     @Test
-    void memoryThatOneBatchForgetsAndRemembersExistsThroughout() {
-        List<String> ids = rememberAll(5);
+    void memoryThatOneBatchForgetsAndRemembersIsNew() {
+        rememberAll(5);
 
         assertThat(visitPages(1, _ -> driver.applyOperations("n", createForget("m0"), createRemember("m0", "", null))))
-                .isEqualTo(ids.reversed());
+                .containsExactly("m4", "m3", "m2", "m1");
+    }
+
+    @Test
+    void commandOfVersion3KeepsTheHistoryOfAMemoryThatItForgetsAndRemembers() {
+        List<String> ids = rememberAll(5);
+
+        List<String> visitedIds = visitPages(1, id -> {
+            byte[] command = WriteCodec.encode(
+                    Requests.createWrite("n", "after " + id, createForget("m0"), createRemember("m0", "", null)));
+            command[0] = Command.VERSION_3;
+            driver.applyCommand(command);
+        });
+
+        assertThat(visitedIds).isEqualTo(ids.reversed());
+    }
+
+    @Test
+    @ExpectedToFail(value = "A record keeps 12 earlier versions", withExceptions = AssertionError.class)
+    void memoryThatIsRewrittenConstantlyIsReturnedOnce() {
+        List<String> ids = rememberAll(40);
+        SplittableRandom random = new SplittableRandom(1);
+        for (int run = 0; run < 10; run++) {
+            assertThat(visitPages(2, _ -> random.ints(100, 0, ids.size()).forEach(i -> rememberMemory(ids.get(i)))))
+                    .doesNotHaveDuplicates();
+        }
     }
 
     @ParameterizedTest

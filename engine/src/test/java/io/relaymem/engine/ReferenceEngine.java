@@ -7,6 +7,7 @@ import io.relaymem.api.HashSlots;
 import io.relaymem.api.MemoryTimes;
 import io.relaymem.api.Operation;
 import io.relaymem.api.WriteRequest;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -21,6 +22,7 @@ final class ReferenceEngine {
 
     private final EngineOptions options;
     private final Map<String, Map<String, StoredMemory>> namespaces = new HashMap<>();
+    private final Map<Long, List<String>> deletedIdsByIndex = new HashMap<>();
     private final Map<String, Long> logicalBytes = new HashMap<>();
     private final Map<List<String>, FirstAttempt> attempts = new HashMap<>();
 
@@ -99,9 +101,15 @@ final class ReferenceEngine {
         }
     }
 
+    /** Returns the ids that the write at {@code index} deleted, including those that it created again. */
+    List<String> getDeletedIds(long index) {
+        return deletedIdsByIndex.getOrDefault(index, List.of());
+    }
+
     private ApplyResult applyOperations(long epoch, long index, long timestampMs, WriteRequest request) {
         String name = toText(request.namespace());
         Map<String, StoredMemory> memories = new HashMap<>(namespaces.getOrDefault(name, Map.of()));
+        List<String> deletedIds = new ArrayList<>();
         int count = 0;
         for (int i = 0; i < request.operations().size(); i++) {
             Operation operation = request.operations().get(i);
@@ -111,13 +119,20 @@ final class ReferenceEngine {
                         ? new ApplyResult(WriteStatus.MEMORY_FULL.getCode(), epoch, index, 0)
                         : new ApplyResult(status.getCode(), epoch, index, i);
             }
+            int previousSize = memories.size();
             count += applyOperation(memories, operation, index, timestampMs);
+            if (memories.size() < previousSize) {
+                deletedIds.addAll(namespaces.getOrDefault(name, Map.of()).keySet().stream()
+                        .filter(id -> !memories.containsKey(id))
+                        .toList());
+            }
         }
         long addedBytes = computeLogicalBytes(name, memories) - logicalBytes.getOrDefault(name, 0L);
         if (exceedsMaxMemory(addedBytes)) {
             return new ApplyResult(WriteStatus.MEMORY_FULL.getCode(), epoch, index, 0);
         }
         namespaces.put(name, memories);
+        deletedIdsByIndex.put(index, deletedIds);
         logicalBytes.merge(name, addedBytes, Long::sum);
         return new ApplyResult(WriteStatus.OK.getCode(), epoch, index, count);
     }

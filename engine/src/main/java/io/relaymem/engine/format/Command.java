@@ -29,7 +29,10 @@ public record Command(
     /** The version that release 0.1.0 wrote. Replicas replay it from different indexes, so its rules never change. */
     public static final byte VERSION_2 = 2;
 
-    private static final byte FORMAT_VERSION = 3;
+    /** The version that release c1a6d1b wrote. A memory that its batch deletes and creates again keeps its version history. */
+    public static final byte VERSION_3 = 3;
+
+    private static final byte FORMAT_VERSION = 4;
 
     /** The request-id table stores a batch's count in 10 bits. */
     private static final int MAX_MUTATION_COUNT = 1_023;

@@ -3,6 +3,7 @@ package io.relaymem.simulator.model;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.relaymem.api.HashSlots;
+import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.engine.WriteStatus;
@@ -28,6 +29,9 @@ public final class MemoryModel {
     /** Namespace to the index of a change to the memories, by id, after that change. */
     private final Map<String, NavigableMap<Long, Map<String, Memory>>> states = new TreeMap<>();
 
+    /** The ids that each write forgot. It may have remembered them again, as new memories. */
+    private final Map<Long, List<String>> forgottenIdsByIndex = new TreeMap<>();
+
     /** The wall offset from each index on. */
     private final NavigableMap<Long, Long> wallOffsetsMs = new TreeMap<>(Map.of(0L, 0L));
 
@@ -49,6 +53,12 @@ public final class MemoryModel {
         Result result = transaction.applyOperations(request.operations());
         if (result.status() == WriteStatus.OK) {
             getStates(namespace).put(index, transaction.memories());
+            forgottenIdsByIndex.put(
+                    index,
+                    request.operations().stream()
+                            .filter(Operation.Forget.class::isInstance)
+                            .map(operation -> Memory.toText(((Operation.Forget) operation).id()))
+                            .toList());
         }
         return result;
     }
@@ -102,11 +112,11 @@ public final class MemoryModel {
         getMemories(name, firstIndex).values().stream()
                 .sorted(LIST_ORDER)
                 .forEach(memory -> versionsById.put(memory.id(), new ArrayList<>(List.of(memory))));
-        for (Map<String, Memory> memories :
-                getStates(name).subMap(firstIndex, false, lastIndex, true).values()) {
+        getStates(name).subMap(firstIndex, false, lastIndex, true).forEach((index, memories) -> {
             versionsById.keySet().retainAll(memories.keySet());
+            forgottenIdsByIndex.getOrDefault(index, List.of()).forEach(versionsById::remove);
             versionsById.forEach((id, versions) -> versions.add(Objects.requireNonNull(memories.get(id))));
-        }
+        });
         return versionsById.values().stream()
                 .map(versions -> versions.stream().distinct().toList())
                 .toList();
