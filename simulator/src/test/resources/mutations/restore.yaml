@@ -127,3 +127,11 @@
     - in: consensus.state.PeerOrigins
       from: "return startedStale &&"
       to: "return false &&"
+
+- name: index_above_a_lagging_node_is_lost
+  rule: A min_index above a restored history is lost only after a barrier
+  test: scenario.RestoreTest#nodeThatLagsBehindAJumpDoesNotReportItsIndexAsLost
+  edits:
+    - in: consensus.read.ReadBarrier
+      from: "rounds.addRead(new UnassignedIndexRead(read, applied));"
+      to: "read.refuse(Refusal.INDEX_LOST);"

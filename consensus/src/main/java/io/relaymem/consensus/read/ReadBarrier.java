@@ -84,10 +84,12 @@ public final class ReadBarrier {
             rounds.addRead(read);
         } else if (minIndex <= applied.getClientIndex()) {
             read.allow();
-        } else if (minIndex - applied.getClientIndex() > MAX_LAG) {
+        } else if (minIndex - applied.getClientIndex() <= MAX_LAG) {
+            indexReads.add(new IndexRead(read, context.getNowNanos()));
+        } else if (applied.getNumbering().lostRanges().isEmpty()) {
             read.refuse(Refusal.REPLICA_BEHIND);
         } else {
-            indexReads.add(new IndexRead(read, context.getNowNanos()));
+            rounds.addRead(new UnassignedIndexRead(read, applied));
         }
     }
 

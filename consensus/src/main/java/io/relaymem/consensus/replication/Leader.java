@@ -203,7 +203,7 @@ public final class Leader {
                     applied.getClientIndex(),
                     applied.getClientEpoch(),
                     applied.getTimestampMs() + context.ports().stateMachine().getWallOffsetMs(),
-                    context.ports().clock().getWallClockMs(),
+                    peers.getClock().estimateWallClockMs(),
                     context.ports().random()));
         }
     }

@@ -172,6 +172,15 @@ public final class ClusterClock {
                 : current.toClusterTimeMs(clock.getUptimeMs());
     }
 
+    /** Returns this node's wall clock, unless a majority of all nodes outvotes it. It needs no cluster time. */
+    public long estimateWallClockMs() {
+        ClockReading own = readClocks(context.getNodeId());
+        return peerClocks
+                .collectRecentSamples(own)
+                .estimateWallClock(own.wallClockMs())
+                .clampTime(own.wallClockMs());
+    }
+
     /** Returns whether {@link #getTimestampMs} has stopped until newer reports of a majority arrive. */
     public boolean needsNewerReports() {
         return extrapolateTimestampMs() > maxTimestampMs;

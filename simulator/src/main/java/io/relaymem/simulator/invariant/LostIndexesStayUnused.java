@@ -17,7 +17,7 @@ import java.util.Set;
 
 /**
  * A restored cluster assigns no index of a lost history again, and its indexes and epochs exceed those of the first
- * cluster. It serves no recall whose {@code min_index} a restore skipped, and calls no other index lost. A reported lag
+ * cluster. It serves no recall whose {@code min_index} a restore skipped, and calls no other index of its range lost. A reported lag
  * counts entries, not skipped indexes.
  */
 final class LostIndexesStayUnused extends Invariant {
@@ -72,7 +72,9 @@ final class LostIndexesStayUnused extends Invariant {
     public void onAnswered(Attempt<?> attempt) {
         if (attempt instanceof RecallAttempt recall) {
             boolean isRefusedAsLost = new RecallAttempt.Refused(Refusal.INDEX_LOST).equals(recall.getOutcome());
-            if (isSkippedByRestore(recall.getMinIndex()) ? recall.isServed() : isRefusedAsLost) {
+            boolean isAboveRestoredHistory = !restoredLengths.isEmpty()
+                    && recall.getMinIndex() > history.getLast().index();
+            if (isSkippedByRestore(recall.getMinIndex()) || isAboveRestoredHistory ? recall.isServed() : isRefusedAsLost) {
                 throw createViolation(recall + " was answered " + recall.getOutcome());
             }
         }

@@ -8,6 +8,7 @@ import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.numbering.IndexJump;
+import io.relaymem.consensus.numbering.RestoreJumps;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.view.DiskStatus;
@@ -29,10 +30,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clusters that start from a backup. */
 class RestoreTest extends Scenario {
@@ -121,6 +124,47 @@ class RestoreTest extends Scenario {
                 .as("the parts that no clock determines")
                 .doesNotHaveDuplicates();
         restoreBackup(backup);
+    }
+
+    @Test
+    void indexOfARestoreWhoseClocksWereAheadIsLostAfterTheNextRestore() {
+        SimulatedBackup backup = createBackupIn(Layer.LEGACY);
+        long lostIndex = writeAfterRestore(backup, DAY_MS, A, B, C, D, E);
+
+        assertThat(writeAfterRestore(backup, 0)).isLessThan(lostIndex);
+        assertIndexIsLost(lostIndex);
+    }
+
+    @Test
+    void nodeThatLagsBehindAJumpDoesNotReportItsIndexAsLost() {
+        long index = writeAfterRestore(createBackupIn(Layer.LEGACY), 0) + 1_000_000;
+        script.replicateLogs();
+        holdMessages(MessageFilter.ofType(Message.Append.class).to(E));
+        getNode(A).callReplica(replica -> replica.proposeIndexJump(new IndexJump(index, 0)));
+        exchangeMessages();
+
+        assertThat(script.waitForAnswer(submitRecall(E, index)).getOutcome())
+                .isEqualTo(new RecallAttempt.Refused(Refusal.REPLICA_BEHIND));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-20_000, 1})
+    void wrongWallClockOfTheFirstLeaderDoesNotChooseTheJump(long offsetDays) {
+        SimulatedBackup backup = createBackupIn(Layer.LEGACY);
+        long firstIndex = writeAfterRestore(backup, offsetDays * DAY_MS, A);
+
+        assertThat(writeAfterRestore(backup, 0)).isGreaterThan(firstIndex);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only the clock and 10^6 random values separate restores", withExceptions = AssertionError.class)
+    void restoresAtOneClockReadingLeaveSpaceForAMillionEntries() {
+        long firstIndex = RestoreJumps.chooseJump(5, 1, 0, 1_800_000_000_000L, new SplittableRandom(1))
+                .minIndex();
+        long secondIndex = RestoreJumps.chooseJump(5, 1, 0, 1_800_000_000_000L, new SplittableRandom(2))
+                .minIndex();
+
+        assertThat(Math.abs(firstIndex - secondIndex)).isGreaterThan(1_000_000);
     }
 
     @Test
@@ -237,6 +281,17 @@ class RestoreTest extends Scenario {
 
     private void restoreBackup(SimulatedBackup backup) {
         script = new Script(createRestoredCluster(backup));
+    }
+
+    /** Returns the index of the first write after a restore at which the wall clocks of {@code nodeIds} are wrong. */
+    private long writeAfterRestore(SimulatedBackup backup, long wallClockOffsetMs, int... nodeIds) {
+        restoreBackup(backup);
+        for (int nodeId : nodeIds) {
+            getNode(nodeId).getClock().setWallClockOffsetMs(wallClockOffsetMs);
+        }
+        script.runFor(EventQueue.SECOND);
+        script.enterLegacyPhase(A);
+        return rewriteMemory(Operation.ANY_VERSION).index();
     }
 
     private SimulatedCluster createRestoredCluster(SimulatedBackup backup) {
