@@ -178,7 +178,7 @@
 
 - name: synchronized_across_freeze
   rule: A possible freeze of the uptime ends the synchronization
-  test: scenario.ClockTest#resumedLeaderWaitsForNewReportsBeforeItStampsAWrite(long,boolean)
+  test: scenario.SuspendedLeaderTest#writeWithoutATtlWaitsForNewReportsIfOnlyTheUptimeStopped(boolean)
   edits:
     - in: consensus.time.ClusterClock
       from: "&& readBootTimeMs() <= maxBootTimeMs"

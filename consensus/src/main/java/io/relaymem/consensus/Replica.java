@@ -47,6 +47,7 @@ import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.status.ProgressReports;
 import io.relaymem.consensus.status.ViewPublisher;
+import io.relaymem.consensus.time.TimeConfirmation;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.Phase;
 import io.relaymem.consensus.view.ReplicaProgress;
@@ -66,6 +67,7 @@ public final class Replica {
     private final ReplicaContext context;
     private final ReplicaState state;
     private final PeerTable peers;
+    private final TimeConfirmation timeConfirmation;
     private final WriteRouter writes;
     private final WallOffsetProposer wallOffsets;
     private final Snapshots snapshots;
@@ -98,7 +100,8 @@ public final class Replica {
         context = new ReplicaContext(config, incarnation, this::createEnvelope, ports);
         state = recovered.toReplicaState(context);
         peers = new PeerTable(state);
-        writes = new WriteRouter(state, peers, this::getLeader);
+        timeConfirmation = new TimeConfirmation(context, peers.getClock());
+        writes = new WriteRouter(state, peers, timeConfirmation, this::getLeader);
         wallOffsets = new WallOffsetProposer(state, peers.getClock(), this::getLeader);
         IdleActions idleActions = new IdleActions(ports.stateMachine(), state.getApplied());
         snapshots = new Snapshots(state, peers, recovered.getSnapshot(), writes::onSnapshotInstalled, idleActions);
@@ -165,6 +168,8 @@ public final class Replica {
             case Message.Forward forward -> writes.onForward(envelope, forward);
             case Message.ForwardReply reply -> writes.onForwardReply(envelope, reply);
             case Message.PeerReport report -> peers.onReport(sender, envelope.incarnation(), report);
+            case Message.TimeRequest request -> timeConfirmation.onRequest(sender, envelope.incarnation(), request);
+            case Message.TimeReply reply -> timeConfirmation.onReply(sender, reply);
             case Message.PreVote request -> getElection(request.layer()).onPreVote(sender, request);
             case Message.PreVoteReply reply -> getElection(reply.layer()).onPreVoteReply(sender, reply);
             case Message.RoundRequest request

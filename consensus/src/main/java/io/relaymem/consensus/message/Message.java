@@ -133,6 +133,12 @@ public sealed interface Message {
     /** Tells the receiver's process {@code incarnation} that it and the sender have applied different entries. */
     record HistoryConflict(long incarnation) implements Message {}
 
+    /** Asks for the receiver's cluster time. */
+    record TimeRequest(long round) implements Message {}
+
+    /** Answers the {@link TimeRequest} of the receiver's process {@code incarnation}. */
+    record TimeReply(long incarnation, long round, long timeMs) implements Message {}
+
     /** Every node's periodic report to every other node. */
     record PeerReport(
             DiskStatus legacyStatus,

@@ -53,7 +53,9 @@ public final class MessageCodec {
         HISTORY_CONFLICT,
         DIGEST_CONFLICT,
         APPEND_PROGRESS,
-        KNOWN_VERDICTS
+        KNOWN_VERDICTS,
+        TIME_REQUEST,
+        TIME_REPLY
     }
 
     private MessageCodec() {}
@@ -248,6 +250,12 @@ public final class MessageCodec {
                         .putEnum(resignation.layer())
                         .putLong(resignation.epoch())
                         .putInt(resignation.successorId());
+            case Message.TimeRequest request -> out.putEnum(Tag.TIME_REQUEST).putLong(request.round());
+            case Message.TimeReply reply ->
+                out.putEnum(Tag.TIME_REPLY)
+                        .putLong(reply.incarnation())
+                        .putLong(reply.round())
+                        .putLong(reply.timeMs());
             case Message.HistoryConflict conflict ->
                 out.putEnum(Tag.HISTORY_CONFLICT).putLong(conflict.incarnation());
             case Message.TransferRequest request ->
@@ -351,6 +359,8 @@ public final class MessageCodec {
                 new Message.ControlRequest(
                         in.getLayer(), in.getEnum(EntryType.values()), in.getLong(), in.getLong(), in.getBytes());
             case RESIGNATION -> new Message.Resignation(in.getLayer(), in.getLong(), in.getInt());
+            case TIME_REQUEST -> new Message.TimeRequest(in.getLong());
+            case TIME_REPLY -> new Message.TimeReply(in.getLong(), in.getLong(), in.getLong());
             case HISTORY_CONFLICT -> new Message.HistoryConflict(in.getLong());
             case TRANSFER_REQUEST -> new Message.TransferRequest(in.getLayer(), in.getLong(), in.getInt());
             case DIGEST_CONFLICT -> new Message.DigestConflict(in.getInt(), in.getLong());

@@ -70,6 +70,9 @@ public interface StateMachine {
     /** Returns this node's configured settings that affect applying, such as {@code max-memory}. */
     byte[] encodeSettings();
 
+    /** Returns whether {@code command} has a lifetime that starts at its entry's timestamp. */
+    boolean hasTtl(byte[] command);
+
     /** Returns the earliest expiry time that needs an entry, or {@link Long#MAX_VALUE}. Takes constant time. */
     long getNextExpiryMs();
 

@@ -5,6 +5,7 @@ import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.consensus.request.WriteSubmission;
 import org.jspecify.annotations.Nullable;
+import io.relaymem.consensus.time.TimeConfirmation;
 
 /** A write that this node has not answered yet. */
 final class PendingWrite {
@@ -16,6 +17,9 @@ final class PendingWrite {
 
     /** The history epoch to which a peer forwarded the write. */
     final long requiredEpoch;
+
+    /** The round that must confirm the leader's time before the write is appended. */
+    long timeRound = TimeConfirmation.NO_ROUND;
 
     /** The index of the write's entry in its layer, while it is appended. */
     long index;

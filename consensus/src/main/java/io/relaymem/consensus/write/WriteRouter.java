@@ -14,6 +14,7 @@ import io.relaymem.consensus.request.WriteSubmission;
 import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.time.TimeConfirmation;
 import io.relaymem.consensus.view.ClusterView;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ public final class WriteRouter {
     private final ReplicaState state;
     private final ReplicaContext context;
     private final PeerTable peers;
+    private final TimeConfirmation timeConfirmation;
     private final Function<Layer, Leader> leaders;
     private final WriteForwarder forwarder;
     private final AbandonedWrites abandoned = new AbandonedWrites();
@@ -61,10 +63,12 @@ public final class WriteRouter {
     private BatchPacer pacer = new BatchPacer();
     private long reconciledEpoch;
 
-    public WriteRouter(ReplicaState state, PeerTable peers, Function<Layer, Leader> leaders) {
+    public WriteRouter(
+            ReplicaState state, PeerTable peers, TimeConfirmation timeConfirmation, Function<Layer, Leader> leaders) {
         this.state = state;
         this.context = state.getContext();
         this.peers = peers;
+        this.timeConfirmation = timeConfirmation;
         this.leaders = leaders;
         this.forwarder = new WriteForwarder(context);
     }
@@ -146,12 +150,14 @@ public final class WriteRouter {
         if (peers.getClock().needsNewerReports()) {
             return Long.MAX_VALUE;
         }
+        long confirmedRound = timeConfirmation.getConfirmedRound();
+        long roundDelayNanos = timeConfirmation.startRoundIfDue(nowNanos);
         long remainingNanos = pacer.getDelayNanos(nowNanos);
         if (remainingNanos > 0) {
-            return remainingNanos;
+            return Math.min(remainingNanos, roundDelayNanos);
         }
-        proposeBatch(view, layer, nowNanos);
-        return Long.MAX_VALUE;
+        proposeBatch(view, layer, confirmedRound, nowNanos);
+        return roundDelayNanos;
     }
 
     /**
@@ -202,6 +208,9 @@ public final class WriteRouter {
         PendingWrite write = new PendingWrite(
                 submission, context.getNowNanos() + context.getTimeouts().holdNanos(), requiredEpoch, barrier);
         if (held.size() + forwarder.getPendingCount() < MAX_WAITING_COUNT) {
+            if (context.ports().stateMachine().hasTtl(submission.getCommand())) {
+                write.timeRound = timeConfirmation.requireRound();
+            }
             held.add(write);
         } else {
             write.refuse(Refusal.OVERLOADED);
@@ -255,14 +264,14 @@ public final class WriteRouter {
         }
     }
 
-    private void proposeBatch(ClusterView view, Layer layer, long nowNanos) {
+    private void proposeBatch(ClusterView view, Layer layer, long confirmedRound, long nowNanos) {
         EntryLog log = state.getLog(layer);
         long unappliedBytes = log.getByteCount(state.getLayer(layer).getAppliedIndex(), log.getLastIndex());
         // Followers commit without this node's fsync, so applied entries may still await its disk.
         long freeWalBytes =
                 context.getLimits().unappliedBytes() - context.ports().wal().getUnwrittenBytes();
         List<WriteSubmission> batch = new ArrayList<>(held.size());
-        while (!held.isEmpty()) {
+        while (!held.isEmpty() && held.getFirst().timeRound <= confirmedRound) {
             PendingWrite write = held.removeFirst();
             boolean isLarge =
                     write.submission.getCommand().length > context.getLimits().batchBytes();

@@ -130,6 +130,8 @@ class MessageCodecTest {
                         new SnapshotDescriptor(
                                 2, 3, new SnapshotMetadata(raft, 7, true, fence, true, -8, NUMBERING, HISTORY))),
                 new Message.HistoryConflict(9),
+                new Message.TimeRequest(3),
+                new Message.TimeReply(9, 3, 1_800_000_000_000L),
                 new Message.DigestConflict(2, 9),
                 new Message.ChunkRequest(1, 2),
                 new Message.ChunkReply(1, 2, new byte[] {5, 6}),

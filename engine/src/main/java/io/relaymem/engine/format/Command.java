@@ -101,6 +101,13 @@ public record Command(
         return HashSlots.computeSlot(Buffers.copyRange(input, HEADER_BYTES, input.getChar(NAMESPACE_LENGTH)));
     }
 
+    /** Returns whether a mutation of an encoded command has a TTL. It reads only headers, and accepts a malformed command. */
+    public static boolean hasTtl(byte[] command) {
+        UnsafeBuffer input = new UnsafeBuffer(command);
+        return command.length >= HEADER_BYTES
+                && Mutation.containsTtl(input, HEADER_BYTES + input.getChar(NAMESPACE_LENGTH));
+    }
+
     public static boolean isVersion2(UnsafeBuffer input) {
         return input.capacity() > 0 && input.getByte(0) == VERSION_2;
     }

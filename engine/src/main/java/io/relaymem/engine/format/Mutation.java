@@ -53,8 +53,8 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, Mem
         int ordinal = Byte.toUnsignedInt(input.getByte(offset));
         int flags = input.getByte(offset + FLAGS);
         int bodyLength = input.getInt(offset + BODY_LENGTH);
-        int ttlOffset = offset + HEADER_BYTES + ((flags & HAS_TIMES) == 0 ? 0 : TIMES_BYTES);
-        int bodyOffset = ttlOffset + Integer.bitCount(flags & (HAS_TTL | HAS_CONDITION)) * Long.BYTES;
+        int ttlOffset = offset + getBodyOffset(flags & HAS_TIMES);
+        int bodyOffset = offset + getBodyOffset(flags);
         if (ordinal >= KINDS.size() || bodyLength < 0 || bodyLength > input.capacity() - bodyOffset) {
             return null;
         }
@@ -66,6 +66,18 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, Mem
                 (flags & HAS_TIMES) == 0 ? MemoryTimes.NONE : decodeTimes(input, offset + HEADER_BYTES),
                 new UnsafeBuffer(input, bodyOffset, bodyLength));
         return flags == mutation.getFlags() && mutation.hasWellFormedBody(dimension) ? mutation : null;
+    }
+
+    /** Returns whether any of the mutations from {@code startOffset} to the end of {@code input} has a TTL. */
+    static boolean containsTtl(UnsafeBuffer input, int startOffset) {
+        for (long offset = startOffset; offset <= input.capacity() - HEADER_BYTES; ) {
+            int flags = input.getByte((int) offset + FLAGS);
+            if ((flags & HAS_TTL) != 0) {
+                return true;
+            }
+            offset += getBodyOffset(flags) + Integer.toUnsignedLong(input.getInt((int) offset + BODY_LENGTH));
+        }
+        return false;
     }
 
     /** Returns the filter of a {@link Kind#FORGET_MATCHING}. */
@@ -134,6 +146,12 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, Mem
                 | (hasTtl() ? HAS_TTL : 0)
                 | (hasCondition() ? HAS_CONDITION : 0)
                 | (times.isEmpty() ? 0 : HAS_TIMES);
+    }
+
+    private static int getBodyOffset(int flags) {
+        return HEADER_BYTES
+                + ((flags & HAS_TIMES) == 0 ? 0 : TIMES_BYTES)
+                + Integer.bitCount(flags & (HAS_TTL | HAS_CONDITION)) * Long.BYTES;
     }
 
     private static MemoryTimes decodeTimes(UnsafeBuffer input, int offset) {

@@ -5,6 +5,7 @@ import io.relaymem.consensus.port.StateMachine;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.engine.ApplyResult;
 import io.relaymem.engine.MemoryEngine;
+import io.relaymem.engine.format.Command;
 import io.relaymem.engine.store.EngineState;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
@@ -121,6 +122,11 @@ public final class EngineStateMachine implements StateMachine {
     @Override
     public byte[] encodeSettings() {
         return engine.encodeSettings();
+    }
+
+    @Override
+    public boolean hasTtl(byte[] command) {
+        return Command.hasTtl(command);
     }
 
     @Override

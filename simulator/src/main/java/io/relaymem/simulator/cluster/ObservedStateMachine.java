@@ -132,6 +132,11 @@ record ObservedStateMachine(
     }
 
     @Override
+    public boolean hasTtl(byte[] command) {
+        return engine.hasTtl(command);
+    }
+
+    @Override
     public long getNextExpiryMs() {
         return engine.getNextExpiryMs();
     }

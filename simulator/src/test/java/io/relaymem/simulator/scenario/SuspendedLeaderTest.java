@@ -1,0 +1,104 @@
+package io.relaymem.simulator.scenario;
+
+import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
+import static io.relaymem.simulator.event.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.relaymem.api.Operation;
+import io.relaymem.consensus.message.Message;
+import io.relaymem.simulator.cluster.CrashKind;
+import io.relaymem.simulator.cluster.WriteAttempt;
+import io.relaymem.simulator.model.Requests;
+import io.relaymem.simulator.network.Interceptor;
+import io.relaymem.simulator.network.MessageFilter;
+import io.relaymem.simulator.script.Script;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The leader's machine stops with both of its clocks, and no other node is elected meanwhile. */
+class SuspendedLeaderTest extends ClockScenario {
+    private static final long SUSPENSION_MS = 15_000;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void ttlStartsNoEarlierThanItsRequest(boolean hasAbsentNodes) {
+        script.enterRaftPhase(A);
+        if (hasAbsentNodes) {
+            crashNodes(CrashKind.PROCESS, D, E);
+        }
+        rememberMemory("earlier", LONG_TTL_MS);
+        Interceptor reports = suspendLeader();
+
+        WriteAttempt write = script.getCluster()
+                .submitWrite(
+                        A,
+                        Requests.createWrite(
+                                Script.NAMESPACE,
+                                script.getCluster().generateRequestId(),
+                                Requests.createRemember("permanent", "text", Operation.NO_TTL),
+                                Requests.createRemember("short", "text", 10_000)),
+                        false);
+        exchangeMessages();
+        reports.stopIntercepting();
+
+        assertThat(script.waitForAnswer(write).isAcknowledged()).isTrue();
+        script.runFor(9 * SECOND);
+        assertThat(findExpiryMs("short")).isPresent();
+    }
+
+    @Test
+    void writeWithoutATtlWaitsOnlyBehindOneWithATtl() {
+        script.enterRaftPhase(A);
+        Interceptor replies = holdMessages(MessageFilter.ofType(Message.TimeReply.class));
+        script.commitWrite(A);
+
+        WriteAttempt first = submitRemember(A, "m", LONG_TTL_MS);
+        WriteAttempt second = submitRemember(A, "m", Operation.NO_TTL);
+        exchangeMessages();
+        assertThat(second.isFinished()).isFalse();
+        replies.stopIntercepting();
+
+        assertThat(script.waitForAnswer(second).getCommittedEntries().getFirst().index())
+                .isGreaterThan(first.getCommittedEntries().getFirst().index());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void writeWithoutATtlWaitsForNewReportsIfOnlyTheUptimeStopped(boolean receivesOldReports) {
+        script.enterRaftPhase(A);
+        script.runFor(SECOND);
+        MessageFilter reportsToLeader =
+                MessageFilter.ofType(Message.PeerReport.class).to(A);
+        getNode(A).freezeProcess();
+        Interceptor oldReports = holdMessages(reportsToLeader);
+        script.runFor(300 * MILLISECOND);
+        oldReports.stopIntercepting();
+        Interceptor laterReports = holdMessages(reportsToLeader);
+        script.runFor(SUSPENSION_MS * MILLISECOND);
+        getNode(A).resumeProcess();
+        if (receivesOldReports) {
+            deliverHeldMessages(oldReports, A);
+        }
+
+        long requestTimeMs = getTrueTimeMs();
+        WriteAttempt write = submitRemember(A, "m", Operation.NO_TTL);
+        exchangeMessages();
+        laterReports.releasePackets();
+
+        assertThat(script.waitForAnswer(write).getCommittedEntries().getFirst().timestampMs())
+                .isGreaterThanOrEqualTo(requestTimeMs - 50);
+    }
+
+    /** Returns the interceptor of the reports from which the leader would learn the time. */
+    private Interceptor suspendLeader() {
+        script.runFor(SECOND);
+        Interceptor reports =
+                holdMessages(MessageFilter.ofType(Message.PeerReport.class).to(A));
+        getNode(A).freezeProcess();
+        script.runFor(SUSPENSION_MS * MILLISECOND);
+        setWallClockOffsets(-SUSPENSION_MS, A);
+        getNode(A).resumeProcess();
+        return reports;
+    }
+}
