@@ -37,6 +37,7 @@ import io.relaymem.consensus.request.MaintenanceOutcome;
 import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.ReadSubmission;
+import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.ReplacementRequest;
 import io.relaymem.consensus.request.StorageCommands;
 import io.relaymem.consensus.request.WriteSubmission;
@@ -249,7 +250,12 @@ public final class Replica {
     }
 
     public void submitRead(ReadSubmission read) {
-        reads.submit(slotReads.wrapRead(read));
+        // Without a quorum, a contradicted node may be the diverged one, and min_index involves no peer.
+        if (read.getMinIndex() >= 0 && views.getView().quorumProblem() != null && forks.hasConflict()) {
+            read.refuse(Refusal.NO_QUORUM);
+        } else {
+            reads.submit(slotReads.wrapRead(read));
+        }
     }
 
     public void requestMigration(MigrationStep step, Consumer<MigrationOutcome> callback) {

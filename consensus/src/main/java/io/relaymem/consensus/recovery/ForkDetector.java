@@ -6,6 +6,7 @@ import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.state.AppliedState;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -44,6 +45,11 @@ public final class ForkDetector {
         }
         conflictingIncarnations[envelope.sender()] = 0;
         return true;
+    }
+
+    /** Returns whether the last known process of any node has another history. */
+    public boolean hasConflict() {
+        return Arrays.stream(conflictingIncarnations).anyMatch(incarnation -> incarnation != 0);
     }
 
     /**

@@ -15,13 +15,16 @@ import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.RecallAttempt;
 import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.simulator.disk.DiskImage;
+import io.relaymem.simulator.model.Requests;
 import io.relaymem.simulator.network.Interceptor;
 import io.relaymem.simulator.network.MessageFilter;
+import io.relaymem.simulator.script.Script;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A and B boot from old disks, and an operator declares A current while C, which has applied later entries, is cut off.
@@ -103,6 +106,35 @@ class ForkTest extends Scenario {
     }
 
     @Test
+    void contradictedNodeWithoutAQuorumRefusesMinIndex() {
+        script.enterRaftPhase(D);
+        forkWithWrites(RAFT, 10);
+
+        script.runAll();
+        holdMessages(MessageFilter.ALL.from(A, B).to(C));
+        holdMessages(MessageFilter.ALL.from(C).to(A, B));
+        script.runFor(2 * SECOND);
+
+        assertThat(isServedWithMinIndex(C)).isFalse();
+        assertThat(isServedWithMinIndex(D)).isTrue();
+        script.getNetwork().removeInterceptors();
+        assertOnlyCStops();
+    }
+
+    @Test
+    @ExpectedToFail(value = "An isolated node cannot know of the fork", withExceptions = AssertionError.class)
+    void isolatedDivergedNodeRefusesMinIndex() {
+        script.enterRaftPhase(D);
+        forkWithWrites(RAFT, 10);
+        script.runOnly(C).runFor(2 * SECOND);
+
+        boolean isServed = isServedWithMinIndex(C);
+
+        assertOnlyCStops();
+        assertThat(isServed).isFalse();
+    }
+
+    @Test
     void downloadedSnapshotKeepsTheLeaderHistoryAcrossARestart() {
         useSettings(FREQUENT_SNAPSHOTS);
         script.enterRaftPhase(A);
@@ -145,6 +177,11 @@ class ForkTest extends Scenario {
         assertThat(eventsOfC).contains(ReplicaListener.Event.HISTORY_CONFLICT);
         script.getNetwork().removeInterceptors();
         assertOnlyCStops();
+    }
+
+    private boolean isServedWithMinIndex(int nodeId) {
+        return script.waitForAnswer(script.getCluster().submitRecall(nodeId, Requests.createList(Script.NAMESPACE, 0)))
+                .isServed();
     }
 
     private void forkWithWrites(Layer layer, int lostWriteCount) {
