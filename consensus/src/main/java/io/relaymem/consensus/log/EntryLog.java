@@ -3,6 +3,7 @@ package io.relaymem.consensus.log;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /**
  * The retained entries of one layer, in their encoded form. Entries through the base position are compacted; the base
@@ -65,6 +66,12 @@ public final class EntryLog {
     /** Returns the size of the retained entries after {@code previousIndex}, through {@code index}. */
     public long getByteCount(long previousIndex, long index) {
         return getEndByte(index) - getEndByte(previousIndex);
+    }
+
+    /** Like {@link #getByteCount}, but includes the unused ends of the chunks between those entries. */
+    public long getBufferByteCount(long previousIndex, long index) {
+        return getEndByte(index, chunk -> chunk.firstBufferByte)
+                - getEndByte(previousIndex, chunk -> chunk.firstBufferByte);
     }
 
     /** Returns entries after {@code previousIndex}, at most through {@code maxIndex}: at least one, if there is any. */
@@ -183,19 +190,26 @@ public final class EntryLog {
 
     private LogChunk getWritableChunk(int entryBytes) {
         if (chunks.isEmpty() || !chunks.getLast().hasCapacity(entryBytes)) {
-            chunks.add(
-                    new LogChunk(pool.acquireBuffer(entryBytes + Integer.BYTES), lastIndex + 1, getEndByte(lastIndex)));
+            long firstBufferByte = chunks.isEmpty()
+                    ? 0
+                    : chunks.getLast().firstBufferByte + chunks.getLast().buffer.capacity();
+            chunks.add(new LogChunk(
+                    pool.acquireBuffer(entryBytes + Integer.BYTES), lastIndex + 1, getEndByte(lastIndex), firstBufferByte));
         }
         return chunks.getLast();
     }
 
     private long getEndByte(long index) {
+        return getEndByte(index, chunk -> chunk.firstByte);
+    }
+
+    private long getEndByte(long index, ToLongFunction<LogChunk> firstByte) {
         if (chunks.isEmpty()) {
             return 0;
         }
         long retainedIndex = Math.clamp(index, base.index(), lastIndex);
         LogChunk chunk = retainedIndex == base.index() ? chunks.getFirst() : findChunk(retainedIndex);
-        return chunk.firstByte + chunk.getOffset(retainedIndex + 1);
+        return firstByte.applyAsLong(chunk) + chunk.getOffset(retainedIndex + 1);
     }
 
     private LogChunk findChunk(long index) {

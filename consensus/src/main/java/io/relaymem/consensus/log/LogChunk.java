@@ -13,9 +13,13 @@ final class LogChunk {
     /** The total size of the log's entries before this chunk, from an arbitrary origin. */
     final long firstByte;
 
+    /** The total capacity of the log's chunks before this one, from an arbitrary origin. */
+    final long firstBufferByte;
+
     private int entryCount;
 
-    LogChunk(ByteBuffer buffer, long firstIndex, long firstByte) {
+    LogChunk(ByteBuffer buffer, long firstIndex, long firstByte, long firstBufferByte) {
+        this.firstBufferByte = firstBufferByte;
         this.buffer = buffer;
         this.firstIndex = firstIndex;
         this.firstByte = firstByte;

@@ -44,7 +44,7 @@ final class LogBudget {
         Arrays.fill(lastReachableNanos, context.getNowNanos());
     }
 
-    /** Returns the size of the history's entries after {@code snapshot}, through each layer's {@code lastIndex}. */
+    /** Returns the memory of the history's entries after {@code snapshot}, through each layer's {@code lastIndex}. */
     static long getUncoveredBytes(
             ReplicaState state, @Nullable SnapshotDescriptor snapshot, ToLongFunction<LayerState> lastIndex) {
         Fence fence = state.getFence();
@@ -59,7 +59,7 @@ final class LogBudget {
                         fence == null ? Long.MAX_VALUE : fence.position().index());
             }
             long endIndex = Math.max(startIndex, lastIndex.applyAsLong(state.getLayer(layer)));
-            byteCount += state.getLog(layer).getByteCount(startIndex, endIndex);
+            byteCount += state.getLog(layer).getBufferByteCount(startIndex, endIndex);
         }
         return byteCount;
     }
@@ -121,13 +121,13 @@ final class LogBudget {
             if (applied.layer().compareTo(layer) <= 0) {
                 long neededIndex = applied.layer() == layer ? applied.index() : 0;
                 long maxBytes = isAbsent(nodeId, nowNanos) ? absentRetentionBytes : retentionBytes;
-                if (log.getByteCount(neededIndex, coveredIndex) <= maxBytes) {
+                if (log.getBufferByteCount(neededIndex, coveredIndex) <= maxBytes) {
                     index = Math.min(index, neededIndex);
                 }
             }
         }
         log.compactThrough(index);
-        return log.getByteCount(index, coveredIndex);
+        return log.getBufferByteCount(index, coveredIndex);
     }
 
     private boolean isAbsent(int nodeId, long nowNanos) {

@@ -5,14 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.relaymem.consensus.config.LogLimits;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Known issue: a log at its bound can take a third more direct memory than the bound. */
+/** The measure by which the log is bounded. */
 class LogCapacityTest {
     private long allocatedBytes;
 
     @Test
-    @ExpectedToFail(value = "The bound omits the unused ends of chunks", withExceptions = AssertionError.class)
     void byteCountCoversTheAllocatedBuffers() {
         EntryLog log = new EntryLog(Layer.RAFT, new ChunkPool(LogLimits.DEFAULT.chunkBytes(), byteCount -> {
             allocatedBytes += byteCount;
@@ -21,6 +19,6 @@ class LogCapacityTest {
         for (int i = 0; i < 400; i++) {
             log.append(EntryType.WRITE, 1, 0, 0, new byte[i % 4 == 3 ? 1_500 : 65_300]);
         }
-        assertThat(allocatedBytes).isLessThan(log.getByteCount(0, log.getLastIndex()) * 11 / 10);
+        assertThat(allocatedBytes).isLessThan(log.getBufferByteCount(0, log.getLastIndex()) * 11 / 10);
     }
 }
