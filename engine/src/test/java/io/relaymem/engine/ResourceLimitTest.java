@@ -26,20 +26,6 @@ final class ResourceLimitTest {
     private final List<ApplyResult> results = new ArrayList<>();
 
     @Test
-    @ExpectedToFail(value = "The backlog counts command bytes", withExceptions = AssertionError.class)
-    void backlogCountsTheBytesThatUpdatesRewrite() {
-        Operation[] updates = new Operation[100];
-        for (int i = 0; i < updates.length; i++) {
-            driver.applyOperations("n", createRemember("m" + i, "x".repeat(65_000), null));
-            updates[i] = new Operation.Update(toBytes("m" + i), null, null, null, null, 60_000, Operation.ANY_VERSION);
-        }
-        submitWrite("n", updates);
-        long pendingBytes = driver.engine.getPendingBytes();
-        driver.engine.applyPendingEntries();
-        assertThat(pendingBytes).isGreaterThanOrEqualTo(65_000L * updates.length);
-    }
-
-    @Test
     @ExpectedToFail(value = "Fingerprints share max-memory", withExceptions = AssertionError.class)
     void fingerprintsLeaveSpaceForWritesWithUuid7() {
         try (RequestIdDriver ids = new RequestIdDriver(EngineOptions.of(2, 16_000))) {

@@ -73,6 +73,9 @@ public interface StateMachine {
     /** Returns whether {@code command} has a lifetime that starts at its entry's timestamp. */
     boolean hasTtl(byte[] command);
 
+    /** Returns the number of operations in {@code command} whose work depends on the size of a stored memory. */
+    int countUpdates(byte[] command);
+
     /** Returns the earliest expiry time that needs an entry, or {@link Long#MAX_VALUE}. Takes constant time. */
     long getNextExpiryMs();
 

@@ -4,7 +4,7 @@ import java.util.function.Supplier;
 
 /**
  * A validated write. Writes that are not forwardable commit in the order of their submission to one replica, if they
- * commit.
+ * commit. Only a namespace with a backlog of updates is overtaken by the others.
  */
 public interface WriteSubmission {
     /** Returns a hash of the namespace that is equal on every node. */

@@ -20,8 +20,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,7 @@ public final class WriteRouter {
     private Position batchEnd = Position.ORIGIN;
     private Position lastExpiry = Position.ORIGIN;
     private BatchPacer pacer = new BatchPacer();
+    private UpdateBacklog updates = new UpdateBacklog();
     private long reconciledEpoch;
 
     public WriteRouter(
@@ -106,7 +109,9 @@ public final class WriteRouter {
                 && position.epoch() == batchEnd.epoch()) {
             PendingWrite write = appended.removeFirst();
             committed.add(write);
+            UpdateBacklog backlog = updates;
             return result -> {
+                backlog.removeWrite(write);
                 if (state.isQuarantined()) {
                     write.refuse(Refusal.OUTCOME_UNKNOWN);
                 } else {
@@ -123,6 +128,7 @@ public final class WriteRouter {
     /** A snapshot does not tell which of the appended writes it contains. */
     public void onSnapshotInstalled() {
         abandoned.clear();
+        updates = new UpdateBacklog();
         while (!appended.isEmpty()) {
             appended.removeFirst().refuse(Refusal.OUTCOME_UNKNOWN);
         }
@@ -187,7 +193,13 @@ public final class WriteRouter {
         // A node that accepts writes holds them only until its next batch.
         Refusal refusal = view.acceptsWrites() ? Refusal.OVERLOADED : unavailability;
         held.removeIf(write -> write.refuseIfHeldTooLong(nowNanos, refusal));
-        appended.removeIf(write -> abandonIfPastDeadline(write, nowNanos));
+        appended.removeIf(write -> {
+            boolean isAbandoned = abandonIfPastDeadline(write, nowNanos);
+            if (isAbandoned) {
+                updates.removeWrite(write);
+            }
+            return isAbandoned;
+        });
         committed.removeIf(write -> write.isAnswered || abandonIfPastDeadline(write, nowNanos));
         forwarder.expireWrites(nowNanos);
         acceptedBarriers.removeIf(accepted -> accepted.write.abandonIfPastDeadline(nowNanos));
@@ -211,6 +223,7 @@ public final class WriteRouter {
             if (context.ports().stateMachine().hasTtl(submission.getCommand())) {
                 write.timeRound = timeConfirmation.requireRound();
             }
+            write.updateCount = context.ports().stateMachine().countUpdates(submission.getCommand());
             held.add(write);
         } else {
             write.refuse(Refusal.OVERLOADED);
@@ -233,6 +246,7 @@ public final class WriteRouter {
             reconciledEpoch = appliedEpoch;
             pacer = new BatchPacer();
             abandoned.clear();
+            updates = new UpdateBacklog();
             while (!appended.isEmpty()) {
                 held.addFirst(appended.removeLast());
             }
@@ -271,8 +285,15 @@ public final class WriteRouter {
         long freeWalBytes =
                 context.getLimits().unappliedBytes() - context.ports().wal().getUnwrittenBytes();
         List<WriteSubmission> batch = new ArrayList<>(held.size());
+        List<PendingWrite> deferred = new ArrayList<>();
+        Set<Long> deferredNamespaces = new HashSet<>();
         while (!held.isEmpty() && held.getFirst().timeRound <= confirmedRound) {
             PendingWrite write = held.removeFirst();
+            if (!updates.canAddWrite(write) || mustFollowDeferredWrite(write, deferredNamespaces)) {
+                deferred.add(write);
+                deferredNamespaces.add(write.submission.getNamespaceHash());
+                continue;
+            }
             boolean isLarge =
                     write.submission.getCommand().length > context.getLimits().batchBytes();
             WriteOutcome firstOutcome = isLarge ? abandoned.findOutcome(write.submission.getCommand()) : null;
@@ -294,12 +315,20 @@ public final class WriteRouter {
                 write.index = log.getLastIndex() + batch.size();
                 write.largeEntryPosition = isLarge ? new Position(layer, state.getEpoch(layer), write.index) : null;
                 appended.add(write);
+                updates.addWrite(write);
             }
         }
+        deferred.reversed().forEach(held::addFirst);
         if (!batch.isEmpty()) {
             leaders.apply(layer).appendWrites(batch);
             batchEnd = log.getEnd();
             pacer.onBatchAppended(batchEnd.index(), nowNanos);
         }
+    }
+
+    private static boolean mustFollowDeferredWrite(PendingWrite write, Set<Long> deferredNamespaces) {
+        return !deferredNamespaces.isEmpty()
+                && (WriteBarrier.isBarrier(write.submission)
+                        || deferredNamespaces.contains(write.submission.getNamespaceHash()));
     }
 }

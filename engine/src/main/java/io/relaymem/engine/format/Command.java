@@ -101,11 +101,14 @@ public record Command(
         return HashSlots.computeSlot(Buffers.copyRange(input, HEADER_BYTES, input.getChar(NAMESPACE_LENGTH)));
     }
 
-    /** Returns whether a mutation of an encoded command has a TTL. It reads only headers, and accepts a malformed command. */
+    /** Returns whether a mutation of an encoded command has a TTL. */
     public static boolean hasTtl(byte[] command) {
-        UnsafeBuffer input = new UnsafeBuffer(command);
-        return command.length >= HEADER_BYTES
-                && Mutation.containsTtl(input, HEADER_BYTES + input.getChar(NAMESPACE_LENGTH));
+        return countMutations(command, Mutation::hasTtlAt) > 0;
+    }
+
+    /** Returns the number of updates in an encoded command. */
+    public static int countUpdates(byte[] command) {
+        return countMutations(command, Mutation::isUpdateAt);
     }
 
     public static boolean isVersion2(UnsafeBuffer input) {
@@ -135,6 +138,21 @@ public record Command(
 
     public int getSlot() {
         return ((slottedKey[1] << Byte.SIZE) | Byte.toUnsignedInt(slottedKey[0])) & (HashSlots.SLOT_COUNT - 1);
+    }
+
+    /** Reads only the headers, and accepts a malformed command. */
+    private static int countMutations(byte[] command, Mutation.HeaderPredicate condition) {
+        if (command.length < HEADER_BYTES) {
+            return 0;
+        }
+        UnsafeBuffer input = new UnsafeBuffer(command);
+        int count = 0;
+        for (long offset = HEADER_BYTES + input.getChar(NAMESPACE_LENGTH);
+                offset <= command.length - Mutation.HEADER_BYTES;
+                offset += Mutation.readEncodedSize(input, (int) offset)) {
+            count += condition.test(input, (int) offset) ? 1 : 0;
+        }
+        return count;
     }
 
     private static byte[] toSlottedKey(byte[] requestKey, int slot) {

@@ -45,6 +45,11 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, Mem
         FORGET_MATCHING
     }
 
+    /** Tests the header of the encoded mutation at {@code offset}. */
+    interface HeaderPredicate {
+        boolean test(UnsafeBuffer input, int offset);
+    }
+
     /** Returns the mutation at {@code offset}, or null if it is malformed or truncated. */
     static @Nullable Mutation decode(UnsafeBuffer input, int offset, int dimension) {
         if (offset > input.capacity() - HEADER_BYTES) {
@@ -68,16 +73,16 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, Mem
         return flags == mutation.getFlags() && mutation.hasWellFormedBody(dimension) ? mutation : null;
     }
 
-    /** Returns whether any of the mutations from {@code startOffset} to the end of {@code input} has a TTL. */
-    static boolean containsTtl(UnsafeBuffer input, int startOffset) {
-        for (long offset = startOffset; offset <= input.capacity() - HEADER_BYTES; ) {
-            int flags = input.getByte((int) offset + FLAGS);
-            if ((flags & HAS_TTL) != 0) {
-                return true;
-            }
-            offset += getBodyOffset(flags) + Integer.toUnsignedLong(input.getInt((int) offset + BODY_LENGTH));
-        }
-        return false;
+    static boolean hasTtlAt(UnsafeBuffer input, int offset) {
+        return (input.getByte(offset + FLAGS) & HAS_TTL) != 0;
+    }
+
+    static boolean isUpdateAt(UnsafeBuffer input, int offset) {
+        return input.getByte(offset) == Kind.UPDATE.ordinal();
+    }
+
+    static long readEncodedSize(UnsafeBuffer input, int offset) {
+        return getBodyOffset(input.getByte(offset + FLAGS)) + Integer.toUnsignedLong(input.getInt(offset + BODY_LENGTH));
     }
 
     /** Returns the filter of a {@link Kind#FORGET_MATCHING}. */

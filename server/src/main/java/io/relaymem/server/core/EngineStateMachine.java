@@ -130,6 +130,11 @@ public final class EngineStateMachine implements StateMachine {
     }
 
     @Override
+    public int countUpdates(byte[] command) {
+        return Command.countUpdates(command);
+    }
+
+    @Override
     public long getNextExpiryMs() {
         return engine.getNextExpiryMs();
     }

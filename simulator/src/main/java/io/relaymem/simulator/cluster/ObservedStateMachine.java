@@ -137,6 +137,11 @@ record ObservedStateMachine(
     }
 
     @Override
+    public int countUpdates(byte[] command) {
+        return engine.countUpdates(command);
+    }
+
+    @Override
     public long getNextExpiryMs() {
         return engine.getNextExpiryMs();
     }

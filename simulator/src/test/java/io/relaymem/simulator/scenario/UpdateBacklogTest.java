@@ -1,0 +1,86 @@
+package io.relaymem.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.relaymem.api.Operation;
+import io.relaymem.consensus.log.Layer;
+import io.relaymem.simulator.cluster.CrashKind;
+import io.relaymem.simulator.cluster.WriteAttempt;
+import io.relaymem.simulator.event.SeededRandom;
+import io.relaymem.simulator.model.Requests;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The leader applies nothing for a while, as when each update rewrites a large memory. */
+class UpdateBacklogTest extends Scenario {
+    private final List<WriteAttempt> writes = new ArrayList<>();
+    private long initialIndex;
+
+    @BeforeEach
+    void stallApplying() {
+        script.getCluster().enableApplyThreads(new SeededRandom(1));
+        script.getCluster().getNodes().forEach(node -> node.restartProcess(CrashKind.PROCESS));
+        script.enterRaftPhase(A);
+        script.replicateLogs();
+        initialIndex = getState(A).getLog(Layer.RAFT).getLastIndex();
+        getNode(A).setApplyingStalled(true);
+    }
+
+    @AfterEach
+    void resumeApplying() {
+        getNode(A).setApplyingStalled(false);
+    }
+
+    @Test
+    void busyNamespaceWaitsInOrderWhileOthersOvertakeIt() {
+        for (int count = 0; count < 5; count++) {
+            submitUpdates("busy", 1_000);
+        }
+        submitWrite("busy", new Operation.ForgetAll());
+        List<WriteAttempt> busyWrites = List.copyOf(writes);
+        submitUpdates("other", 1_000);
+
+        assertThat(countAppendedWrites()).isEqualTo(3);
+        resumeApplying();
+        assertThat(busyWrites.stream().map(this::waitForIndex).toList()).isSorted();
+    }
+
+    @Test
+    void batchesOfManyNamespacesWaitButASingleUpdateDoesNot() {
+        for (int count = 0; count < 20; count++) {
+            submitUpdates("busy" + count, 1_000);
+        }
+        submitUpdates("last", 384);
+        assertThat(countAppendedWrites()).isEqualTo(17);
+
+        submitUpdates("other", 1);
+
+        assertThat(countAppendedWrites()).isEqualTo(18);
+        resumeApplying();
+        writes.forEach(this::waitForIndex);
+    }
+
+    private long countAppendedWrites() {
+        exchangeMessages();
+        return getState(A).getLog(Layer.RAFT).getLastIndex() - initialIndex;
+    }
+
+    private long waitForIndex(WriteAttempt write) {
+        return script.waitForAnswer(write).getCommittedEntries().getFirst().index();
+    }
+
+    private void submitUpdates(String namespace, int count) {
+        Operation update = new Operation.Update(
+                Requests.toBytes("m"), Requests.toBytes("t"), null, null, null, Operation.NO_TTL, Operation.ANY_VERSION);
+        submitWrite(namespace, Collections.nCopies(count, update).toArray(Operation[]::new));
+    }
+
+    private void submitWrite(String namespace, Operation... operations) {
+        String requestId = script.getCluster().generateRequestId();
+        writes.add(script.getCluster().submitWrite(A, Requests.createWrite(namespace, requestId, operations), false));
+    }
+}
