@@ -104,10 +104,12 @@ abstract class ApplyTask {
         /** Bounds the time for which a sweep frees garbage. */
         static final int MAX_WRITTEN_BYTES = 128 << 10;
 
+        private final int commandVersion;
         private final int writtenBytes;
 
-        Sweep(int partition, long index, long timestampMs, int writtenBytes) {
+        Sweep(int partition, long index, long timestampMs, int commandVersion, int writtenBytes) {
             super(partition, index, timestampMs);
+            this.commandVersion = commandVersion;
             this.writtenBytes = writtenBytes;
         }
 
@@ -125,7 +127,7 @@ abstract class ApplyTask {
         boolean runStep(EngineState state, MemoryStore memories, int budgetBytes) {
             state.getRequestIds()
                     .sweepPartition(
-                            partition, INTERVAL / EngineState.PARTITION_COUNT, state.createEvictionPolicy(timestampMs));
+                            partition, INTERVAL / EngineState.PARTITION_COUNT, state.createEvictionPolicy(commandVersion, timestampMs));
             return true;
         }
     }

@@ -65,10 +65,10 @@ final class EntryDispatcher {
 
     void submitWrite(long epoch, long timestampMs, UnsafeBuffer command, @Nullable Consumer<ApplyResult> callback) {
         boolean isNewSecond = timestampMs / 1_000 != state.getLastTimestampMs() / 1_000;
-        if (Command.isVersion2(command)) {
+        if (Command.readVersion(command) == Command.VERSION_2) {
             lastVersion2Index = submittedIndex;
         } else if (isNewSecond || submittedIndex % ApplyTask.Sweep.INTERVAL == 0) {
-            addSweeps(timestampMs);
+            addSweeps(timestampMs, Command.readVersion(command));
         }
         bytesSinceSweep += command.capacity();
         recordTimestamp(timestampMs);
@@ -208,13 +208,13 @@ final class EntryDispatcher {
         }
     }
 
-    private void addSweeps(long timestampMs) {
+    private void addSweeps(long timestampMs, int commandVersion) {
         int garbagePartitionCount =
                 Math.max(1, Integer.bitCount(state.getSignals().getGarbageMask()));
         int writtenBytes = (int) Math.min(bytesSinceSweep, ApplyTask.Sweep.MAX_WRITTEN_BYTES) / garbagePartitionCount;
         bytesSinceSweep = 0;
         for (int partition = 0; partition < EngineState.PARTITION_COUNT; partition++) {
-            addTask(new ApplyTask.Sweep(partition, submittedIndex, timestampMs, writtenBytes));
+            addTask(new ApplyTask.Sweep(partition, submittedIndex, timestampMs, commandVersion, writtenBytes));
         }
     }
 

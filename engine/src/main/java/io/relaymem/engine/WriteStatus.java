@@ -57,7 +57,12 @@ public enum WriteStatus {
                         requestId + " is a UUIDv7 more than 5 minutes in the future; check the client's clock");
             case MEMORY_FULL ->
                 new RequestException(
-                        ErrorCode.MEMORY_FULL, "the write would exceed max-memory; forget memories or raise the limit");
+                        ErrorCode.MEMORY_FULL,
+                        "the write would exceed max-memory; forget memories or raise the limit"
+                                + (Uuid7.parseTimeMs(request.requestId()) == Command.NO_REQUEST_TIME
+                                        ? ". " + requestId + " is not a UUIDv7, so the fingerprints of such ids count too;"
+                                                + " if request_ids.fingerprint_bytes in the status is large, send UUIDv7 ids"
+                                        : ""));
             case OVERLOADED ->
                 new RequestException(
                         ErrorCode.OVERLOADED,

@@ -119,7 +119,7 @@ final class WriteTask extends ApplyTask {
             }
             transaction = new Transaction(state, memories, command, index, timestampMs);
             status = transaction.execute(
-                    command.mutations(), byteCount -> canAddBytes(state, byteCount + fingerprintBytes));
+                    command.mutations(), byteCount -> canAddBytes(state, command, byteCount + fingerprintBytes));
         }
         if (!transaction.runStep(budgetBytes)) {
             if (!isSerial && !hasPreliminaryResult) {
@@ -130,7 +130,7 @@ final class WriteTask extends ApplyTask {
             return null;
         }
         boolean isUnchanged = status != WriteStatus.OK || transaction.getCount() == 0;
-        if (isUnchanged && !canAddBytes(state, fingerprintBytes)) {
+        if (isUnchanged && !canAddBytes(state, command, fingerprintBytes)) {
             return createResult(WriteStatus.MEMORY_FULL, 0);
         }
         if (hasPreliminaryResult) {
@@ -146,7 +146,7 @@ final class WriteTask extends ApplyTask {
     /** Runs the command's evictions. Returns the result of a repeat or a refusal, or null for a new request. */
     private @Nullable ApplyResult checkRequestId(EngineState state, Command command) {
         RequestIdTable requestIds = state.getRequestIds();
-        EvictionPolicy policy = state.createEvictionPolicy(timestampMs);
+        EvictionPolicy policy = state.createEvictionPolicy(command.version(), timestampMs);
         FirstResult first = requestIds.findResult(command);
         if (command.version() != Command.VERSION_2) {
             requestIds.evictResults(command, policy);
@@ -177,8 +177,8 @@ final class WriteTask extends ApplyTask {
         return getCommandLength() > LARGE_COMMAND_BYTES || (command != null && command.hasForgetByFilter());
     }
 
-    private boolean canAddBytes(EngineState state, long byteCount) {
-        return !isSerial || state.canAddBytes(byteCount);
+    private boolean canAddBytes(EngineState state, Command command, long byteCount) {
+        return !isSerial || state.canAddBytes(command, byteCount);
     }
 
     private ApplyResult createResult(WriteStatus resultStatus, int count) {

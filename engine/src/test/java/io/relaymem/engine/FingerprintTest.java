@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.Operation;
 import io.relaymem.engine.format.Buffers;
+import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Settings;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -93,6 +94,38 @@ final class FingerprintTest {
         assertThat(driver.getStatistics().fingerprintCount()).isEqualTo(recentIds.size());
         assertThat(recentIds).map(driver::applyForget).containsOnly(REQUEST_ID_EXPIRED);
         assertThat(driver.applyForget("old0")).isEqualTo(OK);
+    }
+
+    @Test
+    void fingerprintsLeaveMaxMemoryToWritesWithUuid7() {
+        applyForgets("r", MAX_MEMORY_BYTES / Long.BYTES);
+        Operation remember = createRemember("m", "x".repeat(MAX_MEMORY_BYTES - 100), null);
+        byte[] releasedCommand = WriteCodec.encode(createWrite("n", driver.createUuid7(driver.log.nowMs), remember));
+        releasedCommand[0] = Command.VERSION_3;
+
+        assertThat(driver.log.applyCommand(releasedCommand).status()).isEqualTo(MEMORY_FULL.getCode());
+        assertThat(driver.applyWrite("other", remember)).isEqualTo(MEMORY_FULL);
+        assertThat(driver.applyWrite(driver.createUuid7(driver.log.nowMs), remember))
+                .isEqualTo(OK);
+        assertThat(driver.applyWrite(driver.createUuid7(driver.log.nowMs), createRemember("n", "x".repeat(100), null)))
+                .isEqualTo(MEMORY_FULL);
+        assertThat(driver.applyWrite("freeing", createForget("m"))).isEqualTo(OK);
+    }
+
+    @Test
+    void finiteRetentionFreesIdsWhoseResultsFit() {
+        byte[] change = Settings.decode(Buffers.wrap(driver.log.engine.encodeSettings()))
+                .encodeChange(200L << 20, DAY_MS);
+        driver.log.engine.applyControl(driver.log.getNextIndex());
+        driver.log.engine.applySettings(driver.log.getNextIndex(), ByteBuffer.wrap(change), 0, change.length);
+        applyForgets("r", 100);
+        driver.evictResults(100);
+        assertThat(driver.getStatistics().fingerprintCount()).isEqualTo(100);
+
+        driver.log.nowMs += 2 * DAY_MS;
+        driver.evictResults(100);
+
+        assertThat(driver.getStatistics().fingerprintCount()).isZero();
     }
 
     @Test

@@ -26,16 +26,6 @@ final class ResourceLimitTest {
     private final List<ApplyResult> results = new ArrayList<>();
 
     @Test
-    @ExpectedToFail(value = "Fingerprints share max-memory", withExceptions = AssertionError.class)
-    void fingerprintsLeaveSpaceForWritesWithUuid7() {
-        try (RequestIdDriver ids = new RequestIdDriver(EngineOptions.of(2, 16_000))) {
-            IntStream.range(0, 2_000).forEach(number -> ids.applyForget("r" + number));
-            assertThat(ids.applyWrite(ids.createUuid7(ids.getWallClockMs()), createRemember("m", "tea", null)))
-                    .isEqualTo(WriteStatus.OK);
-        }
-    }
-
-    @Test
     @ExpectedToFail(value = "Only writes evict, a few ids each", withExceptions = AssertionError.class)
     void finiteRetentionFreesSpaceForTheNextWrite() {
         try (RequestIdDriver ids = new RequestIdDriver(EngineOptions.of(2, 16_000))) {

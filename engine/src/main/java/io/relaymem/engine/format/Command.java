@@ -111,8 +111,9 @@ public record Command(
         return countMutations(command, Mutation::isUpdateAt);
     }
 
-    public static boolean isVersion2(UnsafeBuffer input) {
-        return input.capacity() > 0 && input.getByte(0) == VERSION_2;
+    /** Returns the version of an encoded command, or 0 if it is empty. */
+    public static int readVersion(UnsafeBuffer input) {
+        return input.capacity() > 0 ? input.getByte(0) : 0;
     }
 
     /** Returns an upper bound of the logical bytes that a command of {@code length} bytes adds. */

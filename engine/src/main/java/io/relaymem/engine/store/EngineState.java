@@ -3,6 +3,7 @@ package io.relaymem.engine.store;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.relaymem.api.HashSlots;
+import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.format.StableHash;
 import io.relaymem.engine.offheap.Allocator;
@@ -101,9 +102,15 @@ public final class EngineState implements AutoCloseable {
         return sumStores(MemoryStore::getLogicalBytes) + requestIds.getFingerprintBytes();
     }
 
-    /** Returns whether max-memory allows the change. One that frees space is allowed even above a lowered limit. */
-    public boolean canAddBytes(long addedBytes) {
-        return addedBytes <= 0 || addedBytes <= settings.maxMemoryBytes() - getUsedBytes();
+    /**
+     * Returns whether max-memory allows a change by {@code command}. One that frees space is allowed even above a lowered limit.
+     * Since command version 4, fingerprints count only for a write that adds one.
+     */
+    public boolean canAddBytes(Command command, long addedBytes) {
+        boolean countsFingerprints =
+                command.version() <= Command.VERSION_3 || RequestIdTable.getFingerprintBytes(command) > 0;
+        long usedBytes = countsFingerprints ? getUsedBytes() : sumStores(MemoryStore::getLogicalBytes);
+        return addedBytes <= 0 || addedBytes <= settings.maxMemoryBytes() - usedBytes;
     }
 
     public int getDimension() {
@@ -130,9 +137,10 @@ public final class EngineState implements AutoCloseable {
         this.settings = settings;
     }
 
-    public EvictionPolicy createEvictionPolicy(long timestampMs) {
+    public EvictionPolicy createEvictionPolicy(int commandVersion, long timestampMs) {
         return new EvictionPolicy(
                 settings,
+                commandVersion,
                 timestampMs,
                 wallOffset.toWallClockMs(timestampMs),
                 timestampMs + wallOffset.getStableOffsetMs(timestampMs));

@@ -2,16 +2,19 @@ package io.relaymem.engine.store;
 
 import static io.relaymem.engine.store.ResultLayout.MS_PER_SECOND;
 
+import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Settings;
 
 /**
  * What one log entry may evict from the {@link RequestIdTable}.
  *
+ * @param commandVersion the version of the entry's command, which selects the rules
  * @param timestampMs the entry's timestamp, which measures retentions
  * @param wallClockMs the cluster's wall clock at the entry, which is compared with the times in UUIDv7 ids
  * @param stableWallClockMs that clock without a recent step, which may yet be reverted
  */
-public record EvictionPolicy(Settings settings, long timestampMs, long wallClockMs, long stableWallClockMs) {
+public record EvictionPolicy(
+        Settings settings, int commandVersion, long timestampMs, long wallClockMs, long stableWallClockMs) {
     /**
      * A partition identifies at least this many of its last ids exactly, however small max-memory is. That costs up to
      * 8 MiB in all, and makes as many writes harmless while all clocks are ahead, which the cluster cannot detect.
@@ -45,6 +48,11 @@ public record EvictionPolicy(Settings settings, long timestampMs, long wallClock
 
     boolean isResultRetentionOver(long writtenAtMs) {
         return writtenAtMs < timestampMs - settings.requestIdRetentionMs();
+    }
+
+    /** Returns whether a result leaves although its partition has space, so that a finite retention frees its fingerprint. */
+    boolean isEvictionForced(long writtenAtMs) {
+        return commandVersion > Command.VERSION_3 && isFingerprintRetentionOver(writtenAtMs);
     }
 
     boolean isFingerprintRetentionOver(long writtenAtMs) {

@@ -145,7 +145,8 @@ final class RequestIdPartition {
     }
 
     boolean canEvict(long capacity, EvictionPolicy policy) {
-        return policy.isResultRetentionOver(oldestTimestampMs) && results.getEntryCount() > capacity;
+        return policy.isResultRetentionOver(oldestTimestampMs) 
+                && (results.getEntryCount() > capacity || policy.isEvictionForced(oldestTimestampMs));
     }
 
     /** Returns the time in the removed request id, or {@link Command#NO_REQUEST_TIME}. */

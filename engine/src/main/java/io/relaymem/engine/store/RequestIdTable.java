@@ -153,7 +153,7 @@ public final class RequestIdTable implements SummarySection {
 
     /** Returns whether {@link #displaceVersion2Results} can have an effect under {@code settings}. */
     public boolean canVersion2IdsShrink(Settings settings) {
-        return version2Ids.getPartition().canShrink(new EvictionPolicy(settings, 0, 0, 0));
+        return version2Ids.getPartition().canShrink(new EvictionPolicy(settings, 0, 0, 0, 0));
     }
 
     /** Runs the evictions of a current command among the version 2 ids. */

@@ -84,7 +84,8 @@ class LateRetryTest extends Scenario {
         }
 
         assertThat(applyWrite("last", new Operation.ForgetAll())).isEqualTo(MEMORY_FULL);
-        assertThat(applyWrite(createUuid7(0), REMEMBER)).isEqualTo(MEMORY_FULL);
+        assertThat(applyWrite("remember", REMEMBER)).isEqualTo(MEMORY_FULL);
+        assertThat(applyWrite(createUuid7(0), REMEMBER)).isEqualTo(OK);
         assertThat(applyWrite(createUuid7(0), FORGET)).isEqualTo(OK);
     }
 

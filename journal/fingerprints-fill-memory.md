@@ -1,0 +1,24 @@
+# Fingerprints refused every client's writes
+
+**Found by** a model that tested resource limits, and one that recorded histories.
+
+**How it showed.** With `max-memory` 1m, rewriting one memory under UUIDv4 ids ended in `MEMORY_FULL`. A cluster without any memory then refused
+writes with UUIDv7 ids too, and advised forgetting memories. A finite retention freed none of 20,000 ids after a day.
+
+**Cause.** Fingerprints counted towards `max-memory` for every write. An id's fingerprint is freed only after its result, and results stayed while they fitted.
+
+**Fix.** Fingerprints count only for a write that adds one, and its error names them and UUIDv7. Forgetting a stored memory frees more than
+its id takes, so it is always accepted. A result is evicted once it is older than a finite fingerprint retention. Both rules apply from command version 4 on.
+
+| Option | Why not (reasoned) |
+|---|---|
+| A fixed share of `max-memory` for fingerprints | Programs with such ids would be refused earlier than before, some of them at the upgrade. |
+| A separate budget of the size of `max-memory` | A node that is full of memories could grow by 3.5 times that, where it refused before. |
+
+**Tests.** `FingerprintTest.fingerprintsLeaveMaxMemoryToWritesWithUuid7` and `finiteRetentionFreesIdsWhoseResultsFit`.
+
+**Cost.** If fingerprints have filled `max-memory`, writes with UUIDv7 ids can add that size again in memories. While the sum is above the limit, writes
+are applied one at a time, as in any full cluster.
+
+**What remains.** Only writes evict, a bounded number of ids each, so the first writes after a long pause can still be refused.
+`ResourceLimitTest.finiteRetentionFreesSpaceForTheNextWrite` is expected to fail.
