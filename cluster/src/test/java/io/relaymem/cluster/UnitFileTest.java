@@ -40,7 +40,8 @@ class UnitFileTest {
                     .filter(text -> text.startsWith("ExecStartPre="))
                     .findFirst()
                     .orElseThrow();
-            return line.substring(line.indexOf('\'') + 1, line.lastIndexOf('\'')).replace("$$", "$");
+            return line.substring(line.indexOf('\'') + 1, line.lastIndexOf('\''))
+                    .replace("$$", "$");
         }
     }
 }

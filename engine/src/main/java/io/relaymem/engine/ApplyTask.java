@@ -127,7 +127,9 @@ abstract class ApplyTask {
         boolean runStep(EngineState state, MemoryStore memories, int budgetBytes) {
             state.getRequestIds()
                     .sweepPartition(
-                            partition, INTERVAL / EngineState.PARTITION_COUNT, state.createEvictionPolicy(commandVersion, timestampMs));
+                            partition,
+                            INTERVAL / EngineState.PARTITION_COUNT,
+                            state.createEvictionPolicy(commandVersion, timestampMs));
             return true;
         }
     }

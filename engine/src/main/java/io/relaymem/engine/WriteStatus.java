@@ -60,7 +60,8 @@ public enum WriteStatus {
                         ErrorCode.MEMORY_FULL,
                         "the write would exceed max-memory; forget memories or raise the limit"
                                 + (Uuid7.parseTimeMs(request.requestId()) == Command.NO_REQUEST_TIME
-                                        ? ". " + requestId + " is not a UUIDv7, so the fingerprints of such ids count too;"
+                                        ? ". " + requestId
+                                                + " is not a UUIDv7, so the fingerprints of such ids count too;"
                                                 + " if request_ids.fingerprint_bytes in the status is large, send UUIDv7 ids"
                                         : ""));
             case OVERLOADED ->

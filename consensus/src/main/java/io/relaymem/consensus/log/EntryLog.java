@@ -194,7 +194,10 @@ public final class EntryLog {
                     ? 0
                     : chunks.getLast().firstBufferByte + chunks.getLast().buffer.capacity();
             chunks.add(new LogChunk(
-                    pool.acquireBuffer(entryBytes + Integer.BYTES), lastIndex + 1, getEndByte(lastIndex), firstBufferByte));
+                    pool.acquireBuffer(entryBytes + Integer.BYTES),
+                    lastIndex + 1,
+                    getEndByte(lastIndex),
+                    firstBufferByte));
         }
         return chunks.getLast();
     }

@@ -4,8 +4,8 @@ import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.consensus.request.WriteSubmission;
-import org.jspecify.annotations.Nullable;
 import io.relaymem.consensus.time.TimeConfirmation;
+import org.jspecify.annotations.Nullable;
 
 /** A write that this node has not answered yet. */
 final class PendingWrite {

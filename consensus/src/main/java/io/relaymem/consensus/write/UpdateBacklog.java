@@ -40,7 +40,9 @@ final class UpdateBacklog {
         if (change != 0) {
             totalCount += change;
             countsByNamespace.merge(
-                    write.submission.getNamespaceHash(), change, (count, _) -> count == -change ? null : count + change);
+                    write.submission.getNamespaceHash(),
+                    change,
+                    (count, _) -> count == -change ? null : count + change);
         }
     }
 }

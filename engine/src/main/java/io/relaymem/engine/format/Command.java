@@ -148,7 +148,7 @@ public record Command(
         }
         UnsafeBuffer input = new UnsafeBuffer(command);
         int count = 0;
-        for (long offset = HEADER_BYTES + input.getChar(NAMESPACE_LENGTH);
+        for (long offset = (long) HEADER_BYTES + input.getChar(NAMESPACE_LENGTH);
                 offset <= command.length - Mutation.HEADER_BYTES;
                 offset += Mutation.readEncodedSize(input, (int) offset)) {
             count += condition.test(input, (int) offset) ? 1 : 0;

@@ -82,7 +82,8 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, Mem
     }
 
     static long readEncodedSize(UnsafeBuffer input, int offset) {
-        return getBodyOffset(input.getByte(offset + FLAGS)) + Integer.toUnsignedLong(input.getInt(offset + BODY_LENGTH));
+        return getBodyOffset(input.getByte(offset + FLAGS))
+                + Integer.toUnsignedLong(input.getInt(offset + BODY_LENGTH));
     }
 
     /** Returns the filter of a {@link Kind#FORGET_MATCHING}. */

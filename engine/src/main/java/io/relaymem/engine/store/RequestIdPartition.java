@@ -145,7 +145,7 @@ final class RequestIdPartition {
     }
 
     boolean canEvict(long capacity, EvictionPolicy policy) {
-        return policy.isResultRetentionOver(oldestTimestampMs) 
+        return policy.isResultRetentionOver(oldestTimestampMs)
                 && (results.getEntryCount() > capacity || policy.isEvictionForced(oldestTimestampMs));
     }
 

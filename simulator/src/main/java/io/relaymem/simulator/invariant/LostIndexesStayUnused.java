@@ -74,7 +74,8 @@ final class LostIndexesStayUnused extends Invariant {
             boolean isRefusedAsLost = new RecallAttempt.Refused(Refusal.INDEX_LOST).equals(recall.getOutcome());
             boolean isAboveRestoredHistory = !restoredLengths.isEmpty()
                     && recall.getMinIndex() > history.getLast().index();
-            if (isSkippedByRestore(recall.getMinIndex()) || isAboveRestoredHistory ? recall.isServed() : isRefusedAsLost) {
+            boolean isUnassigned = isSkippedByRestore(recall.getMinIndex()) || isAboveRestoredHistory;
+            if (isUnassigned ? recall.isServed() : isRefusedAsLost) {
                 throw createViolation(recall + " was answered " + recall.getOutcome());
             }
         }

@@ -157,7 +157,9 @@ class RestoreTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail(value = "Only the clock and 10^6 random values separate restores", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "Only the clock and 10^6 random values separate restores",
+            withExceptions = AssertionError.class)
     void restoresAtOneClockReadingLeaveSpaceForAMillionEntries() {
         long firstIndex = RestoreJumps.chooseJump(5, 1, 0, 1_800_000_000_000L, new SplittableRandom(1))
                 .minIndex();

@@ -75,7 +75,13 @@ class UpdateBacklogTest extends Scenario {
 
     private void submitUpdates(String namespace, int count) {
         Operation update = new Operation.Update(
-                Requests.toBytes("m"), Requests.toBytes("t"), null, null, null, Operation.NO_TTL, Operation.ANY_VERSION);
+                Requests.toBytes("m"),
+                Requests.toBytes("t"),
+                null,
+                null,
+                null,
+                Operation.NO_TTL,
+                Operation.ANY_VERSION);
         submitWrite(namespace, Collections.nCopies(count, update).toArray(Operation[]::new));
     }
 
