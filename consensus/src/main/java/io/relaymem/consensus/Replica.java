@@ -123,7 +123,7 @@ public final class Replica {
         settingsRequests = new SettingsRequests(context, controlRequests);
         migrationRequests = new MigrationRequests(state, peers, controlRequests, digests);
         freeing = new BackgroundFreeing(context);
-        reads = new ReadBarrier(state, peers.getRoundTrips(), snapshots::isLoading);
+        reads = new ReadBarrier(state, peers, snapshots::isLoading);
         diskGenerations = new DiskGenerationTracker(state, this::discardReplies, reads::refuseWaitingReads);
         forks = new ForkDetector(state);
         rejoin = new Rejoin(state, controlRequests, diskGenerations);
@@ -348,6 +348,7 @@ public final class Replica {
         slotReads.allowAppliedReads();
         long nowNanos = context.getNowNanos();
         peers.sendReportIfDue(nowNanos);
+        peers.checkReplication(nowNanos);
         peers.getClock()
                 .updateEstimates(
                         getLeader(state.getApplied().getPosition().layer()).isEstablished());

@@ -25,7 +25,7 @@ class MaintenanceTest {
     void loadingNodeNamesNoOwner() throws Exception {
         try (InProcessCluster cluster = new InProcessCluster(TestConfigs.createConfigs(directory, 1, 100))) {
             assertThat(cluster.connectHttp(1).getPath("/health").body())
-                    .contains("\"phase\":\"legacy\"", "\"phase_known\":false", "\"owner\":\"none\"");
+                    .contains("\"phase\":\"unknown\"", "\"phase_known\":false", "\"owner\":\"none\"");
         }
     }
 

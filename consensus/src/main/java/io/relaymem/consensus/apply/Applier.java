@@ -150,6 +150,8 @@ public final class Applier {
     private boolean canSubmit(Entry entry) {
         boolean needsIdleStateMachine = switch (entry.getType()) {
             case WALL_OFFSET, LEADER_START, SETTINGS_CHANGE, DIGEST_CHECK -> true;
+            // Pending entries are counted as a difference of client indexes.
+            case INDEX_JUMP -> true;
             case EXPIRE -> entry.getPayloadLength() == 0;
             default -> false;
         };

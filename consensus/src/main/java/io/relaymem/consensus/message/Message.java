@@ -139,17 +139,26 @@ public sealed interface Message {
     /** Answers the {@link TimeRequest} of the receiver's process {@code incarnation}. */
     record TimeReply(long incarnation, long round, long timeMs) implements Message {}
 
-    /** Every node's periodic report to every other node. */
+    /**
+     * Every node's periodic report to every other node.
+     *
+     * @param pendingEntryCount the entries through {@code historyIndex} that the state machine is still applying
+     * @param hasLeader whether the sender knows a leader of the layer that continues its history
+     * @param hearsReceiver whether the sender has a recent report of the receiver
+     */
     record PeerReport(
             DiskStatus legacyStatus,
             DiskStatus raftStatus,
             Position applied,
             long appliedIndex,
             long historyIndex,
+            long pendingEntryCount,
             ClockReading clock,
             TimestampEcho echo,
             boolean logFull,
-            boolean mayLead)
+            boolean mayLead,
+ boolean hasLeader,
+ boolean hearsReceiver)
             implements Message {
         public DiskStatus getStatus(Layer layer) {
             return layer == Layer.LEGACY ? legacyStatus : raftStatus;

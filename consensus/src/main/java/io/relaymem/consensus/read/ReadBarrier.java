@@ -8,9 +8,9 @@ import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.state.AppliedState;
 import io.relaymem.consensus.state.LayerState;
+import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
-import io.relaymem.consensus.state.RoundTrips;
 import io.relaymem.consensus.view.DiskStatus;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,7 +36,7 @@ public final class ReadBarrier {
     private final ReplicaState state;
     private final ReplicaContext context;
     private final AppliedState applied;
-    private final RoundTrips roundTrips;
+    private final PeerTable peers;
     private final BooleanSupplier isLoadingSnapshot;
 
     private final List<BlockedRead> blockedReads = new ArrayList<>();
@@ -57,13 +57,13 @@ public final class ReadBarrier {
     private Position checkedApplied = Position.ORIGIN;
     private Position checkedEnd = Position.ORIGIN;
 
-    public ReadBarrier(ReplicaState state, RoundTrips roundTrips, BooleanSupplier isLoadingSnapshot) {
+    public ReadBarrier(ReplicaState state, PeerTable peers, BooleanSupplier isLoadingSnapshot) {
         this.state = state;
         this.context = state.getContext();
         this.applied = state.getApplied();
-        this.roundTrips = roundTrips;
+        this.peers = peers;
         this.isLoadingSnapshot = isLoadingSnapshot;
-        this.rounds = new BarrierRounds(state, roundTrips, this::createReply);
+        this.rounds = new BarrierRounds(state, peers.getRoundTrips(), this::createReply);
         this.namespaceRoundNanos = context.getNowNanos();
     }
 
@@ -80,6 +80,8 @@ public final class ReadBarrier {
         } else if (rounds.getReadCount() + blockedReads.size() + committedReads.size() + indexReads.size()
                 >= MAX_WAITING_COUNT) {
             read.refuse(Refusal.OVERLOADED);
+        } else if (minIndex < 0 && peers.isReplicationStalled()) {
+            read.refuse(Refusal.REPLICA_BEHIND);
         } else if (minIndex < 0) {
             rounds.addRead(read);
         } else if (minIndex <= applied.getClientIndex()) {
@@ -238,7 +240,7 @@ public final class ReadBarrier {
         namespaceRound.onReply(context.getNodeId(), createReply(request));
         context.broadcast(request);
         // The next round discards the replies to this one.
-        namespaceRoundNanos = nowNanos + context.getTimeouts().heartbeatNanos() / 2 + 2 * roundTrips.getMajorityNanos();
+        namespaceRoundNanos = nowNanos + context.getTimeouts().heartbeatNanos() / 2 + 2 * peers.getRoundTrips().getMajorityNanos();
         return namespaceRoundNanos - nowNanos;
     }
 

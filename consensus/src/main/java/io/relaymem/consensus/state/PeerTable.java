@@ -5,7 +5,9 @@ import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.ClockReading;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.message.TimestampEcho;
+import io.relaymem.consensus.port.StateMachine;
 import io.relaymem.consensus.time.ClusterClock;
+import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.DiskStatus;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
@@ -18,10 +20,10 @@ public final class PeerTable {
             Position.ORIGIN,
             0,
             0,
+            0,
             ClockReading.NONE,
             TimestampEcho.NONE,
-            false,
-            false);
+false, false, false, false);
 
     private static final class Peer {
         Message.PeerReport report = NO_REPORT;
@@ -38,6 +40,12 @@ public final class PeerTable {
     private final ClusterClock clock;
     private final RoundTrips roundTrips;
     private long nextReportNanos;
+
+    /** The history index at which this node waits for entries that a peer has applied, or -1. */
+    private long waitingIndex = -1;
+
+    private long waitStartNanos;
+    private boolean replicationStalled;
 
     public PeerTable(ReplicaState state) {
         this.state = state;
@@ -105,11 +113,11 @@ public final class PeerTable {
                 && nowNanos - peers[nodeId].reportNanos < context.getTimeouts().getContactNanos();
     }
 
-    /** Counts the reachable nodes by their reported status in {@code layer}. */
+    /** Counts the nodes that are reachable in both directions, by their reported status in {@code layer}. */
     public Quorum countReachable(Layer layer, long nowNanos) {
         Quorum quorum = new Quorum(context.config());
         for (int nodeId = 1; nodeId < peers.length; nodeId++) {
-            if (isReachable(nodeId, nowNanos)) {
+            if (isReachable(nodeId, nowNanos) && getReport(nodeId).hearsReceiver()) {
                 quorum.add(nodeId, getReport(nodeId).getStatus(layer));
             }
         }
@@ -141,6 +149,32 @@ public final class PeerTable {
         return lag;
     }
 
+    /** Returns whether a leader supplies a peer with entries, but has not supplied this node for three contact timeouts. */
+    public boolean isReplicationStalled() {
+        return replicationStalled;
+    }
+
+    public void checkReplication(long nowNanos) {
+        long index = state.getApplied().getHistoryIndex();
+        boolean isWaiting = false;
+        for (int nodeId = 1; nodeId < peers.length; nodeId++) {
+            Message.PeerReport report = getReport(nodeId);
+            isWaiting |= isReachable(nodeId, nowNanos) && report.hasLeader() && report.historyIndex() > index;
+        }
+        isWaiting &= !state.hasApplyBacklog();
+        if (!isWaiting || index != waitingIndex) {
+            waitStartNanos = nowNanos;
+        }
+        waitingIndex = isWaiting ? index : -1;
+        replicationStalled = nowNanos - waitStartNanos > 3 * context.getTimeouts().getContactNanos();
+    }
+
+    /** Returns the entries that count as applied for the protocol, but whose effect is not in the state yet. */
+    public long getPendingEntryCount() {
+        StateMachine stateMachine = context.ports().stateMachine();
+        return stateMachine.getPendingBytes() == 0 ? 0 : state.getApplied().getClientIndex() - stateMachine.getAppliedIndex();
+    }
+
     public ClusterClock getClock() {
         return clock;
     }
@@ -157,10 +191,13 @@ public final class PeerTable {
                 applied.getPosition(),
                 applied.getClientIndex(),
                 applied.getHistoryIndex(),
+getPendingEntryCount(),
                 clock.createReading(receiverId),
                 roundTrips.createEcho(receiverId, context.getNowNanos()),
                 state.getLogPressure().isFull(),
-                state.mayLead());
+state.mayLead(),
+ state.getLayer(applied.hasFence() ? Layer.RAFT : Layer.LEGACY).getLeaderId() != ClusterView.NO_NODE,
+ receiverId == context.getNodeId() || isReachable(receiverId, context.getNowNanos()));
     }
 
     /** Returns whether {@code nodeIds} can commit in either layer, according to their last reports. */

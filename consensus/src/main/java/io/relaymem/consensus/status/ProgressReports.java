@@ -6,7 +6,6 @@ import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.numbering.HistoryOrigin;
 import io.relaymem.consensus.port.SnapshotDescriptor;
-import io.relaymem.consensus.port.StateMachine;
 import io.relaymem.consensus.snapshot.Snapshots;
 import io.relaymem.consensus.state.AppliedState;
 import io.relaymem.consensus.state.PeerTable;
@@ -40,7 +39,7 @@ public final class ProgressReports {
                         peers.isReachable(nodeId, context.getNowNanos()),
                         DiskStatus.min(report.legacyStatus(), report.raftStatus()),
                         report.appliedIndex(),
-                        committedCount - report.historyIndex()));
+                        committedCount - report.historyIndex() + report.pendingEntryCount()));
             }
         }
         long logBytes = 0;
@@ -48,11 +47,11 @@ public final class ProgressReports {
             logBytes += state.getLog(layer).getByteCount(0, Long.MAX_VALUE);
         }
         SnapshotDescriptor snapshot = snapshots.getLatest();
-        StateMachine stateMachine = state.getContext().ports().stateMachine();
+        long pendingEntryCount = peers.getPendingEntryCount();
         return new ReplicaProgress(
                 getCommittedHistoryIndex(state)
                         + applied.getNumbering().offsets().index(),
-                stateMachine.getPendingBytes() == 0 ? applied.getClientIndex() : stateMachine.getAppliedIndex(),
+                applied.getClientIndex() - pendingEntryCount,
                 snapshot == null ? 0 : snapshot.metadata().getClientIndex(),
                 logBytes,
                 snapshots.getDownloadedBytes(),
@@ -61,7 +60,7 @@ public final class ProgressReports {
                 state.isQuarantined(),
                 views.getPauseCount(),
                 peers.getClock().getStatus(),
-                Math.max(0, committedCount - applied.getHistoryIndex()),
+                Math.max(0, committedCount - applied.getHistoryIndex()) + pendingEntryCount,
                 createRestoreStatus(applied),
                 state.getOrigins().findConflict(),
                 peerProgress);

@@ -160,6 +160,7 @@ public final class ViewPublisher {
                 && !state.getOrigins().isUnconfirmed()
                 && !state.isQuarantined()
                 && hasBarrierQuorum(nowNanos)
+                && !peers.isReplicationStalled()
                 && peers.getApplyLag(nowNanos) <= ReadBarrier.MAX_LAG;
     }
 
@@ -201,6 +202,9 @@ public final class ViewPublisher {
                                             .name()
                                             .toLowerCase(Locale.ROOT)
                                     : state.getOrigins().isRefused(nodeId) ? "of another origin" : "unreachable");
+            if (peers.isReachable(nodeId, nowNanos) && !peers.getReport(nodeId).hearsReceiver()) {
+                text.append(" but receives nothing from this node");
+            }
         }
         if (peers.countReachable(layer, nowNanos).hasMajorityPlusOne()) {
             text.append(

@@ -153,9 +153,8 @@ class MessageCodecTest {
                         raft,
                         1,
                         3,
-                        new ClockReading(2, 3, 4, 5, 6, 10),
+                        11, new ClockReading(2, 3, 4, 5, 6, 10),
                         new TimestampEcho(7, 8, 9),
-                        true,
-                        false));
+true, false, false, true));
     }
 }

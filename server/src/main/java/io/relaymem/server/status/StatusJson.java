@@ -108,11 +108,9 @@ public final class StatusJson {
     }
 
     private static ObjectNode putView(ObjectNode target, ClusterView view) {
-        // Clients know five phases. A node that knows of no migration step reports the first, as a lagging node does.
-        boolean isPhaseKnown = view.phase() != Phase.UNKNOWN;
         return target.put("view_version", view.version())
-                .put("phase", formatName(isPhaseKnown ? view.phase() : Phase.LEGACY))
-                .put("phase_known", isPhaseKnown)
+                .put("phase", formatName(view.phase()))
+                .put("phase_known", view.phase() != Phase.UNKNOWN)
                 .put("owner", formatName(view.owner()))
                 .put("epoch", view.epoch())
                 .put("leader", toNullableId(view.leader()))

@@ -43,6 +43,18 @@ class ApplyThreadsTest extends Scenario {
     }
 
     @Test
+    void lagIncludesTheEntriesThatAreBeingApplied() {
+        startWithApplyThreads(ClusterSettings.DEFAULT);
+        getNode(B).setApplyingStalled(true);
+        commitWrites(A, 3);
+        script.runFor(SECOND);
+
+        assertThat(getNode(B).getReplica().getProgress().lagEntries()).isEqualTo(3);
+        assertThat(getNode(A).getReplica().getProgress().peers().getFirst().lagEntries()).isEqualTo(3);
+        getNode(B).setApplyingStalled(false);
+    }
+
+    @Test
     void recallWaitsForTheExpiryOfItsSlot() {
         startWithApplyThreads(ClusterSettings.DEFAULT);
         script.waitForAnswer(submitWrite("expiring", Requests.createRemember("m", "text", 500)));

@@ -43,9 +43,6 @@ function showSignInForm() {
 async function refreshPage() {
   const [statusText, metricsText] = await Promise.all([fetchText("/v1/status"), fetchText("/metrics")]);
   const status = JSON.parse(statusText);
-  if (status.phase_known === false) {
-    status.phase = "unknown";
-  }
   renderCluster(status);
   renderMigration(status);
   updateCharts(metricsText);
