@@ -40,3 +40,8 @@ that was being replaced, and its 694 obsolete requests went through the store.
 Answering those without the store changed nothing alone. With the narrower rule it made the seed pass, but that rule fails
 `nineOfTenElectionsEndWithinTwelveFsyncs`. Waiting for the rival without raising the backoff failed both. So the rule stays, and this
 miss is not fixed: no seed of the present schedules shows it, but one can.
+
+## Lasting partial partitions
+
+No test required progress while links stay broken. `PartialPartitionTest` breaks half of the directed links outside a fully connected
+majority, and requires writes before, during and after a handoff. It found no failure.

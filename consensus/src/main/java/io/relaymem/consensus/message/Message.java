@@ -157,8 +157,8 @@ public sealed interface Message {
             TimestampEcho echo,
             boolean logFull,
             boolean mayLead,
- boolean hasLeader,
- boolean hearsReceiver)
+            boolean hasLeader,
+            boolean hearsReceiver)
             implements Message {
         public DiskStatus getStatus(Layer layer) {
             return layer == Layer.LEGACY ? legacyStatus : raftStatus;

@@ -161,13 +161,16 @@ public final class MessageCodec {
                         .putEnum(report.raftStatus())
                         .putPosition(report.applied())
                         .putLong(report.appliedIndex())
-                        .putLong(report.historyIndex()).putLong(report.pendingEntryCount())
+                        .putLong(report.historyIndex())
+                        .putLong(report.pendingEntryCount())
                         .putClockReading(report.clock())
                         .putLong(report.echo().sentNanos())
                         .putLong(report.echo().receiverIncarnation())
                         .putLong(report.echo().receiverNanos())
                         .putBoolean(report.logFull())
-                        .putBoolean(report.mayLead()).putBoolean(report.hasLeader()).putBoolean(report.hearsReceiver());
+                        .putBoolean(report.mayLead())
+                        .putBoolean(report.hasLeader())
+                        .putBoolean(report.hearsReceiver());
             case Message.PreVote request ->
                 out.putEnum(Tag.PRE_VOTE)
                         .putEnum(request.layer())
@@ -333,10 +336,13 @@ public final class MessageCodec {
                         in.getPosition(),
                         in.getLong(),
                         in.getLong(),
-                        in.getLong(), in.getClockReading(),
+                        in.getLong(),
+                        in.getClockReading(),
                         new TimestampEcho(in.getLong(), in.getLong(), in.getLong()),
                         in.getBoolean(),
-                        in.getBoolean(), in.getBoolean(), in.getBoolean());
+                        in.getBoolean(),
+                        in.getBoolean(),
+                        in.getBoolean());
             case PRE_VOTE -> new Message.PreVote(in.getLayer(), in.getLong(), in.getPosition());
             case PRE_VOTE_REPLY ->
                 new Message.PreVoteReply(in.getLayer(), in.getLong(), in.getBoolean(), in.getLong(), in.getStatus());

@@ -240,7 +240,9 @@ public final class ReadBarrier {
         namespaceRound.onReply(context.getNodeId(), createReply(request));
         context.broadcast(request);
         // The next round discards the replies to this one.
-        namespaceRoundNanos = nowNanos + context.getTimeouts().heartbeatNanos() / 2 + 2 * peers.getRoundTrips().getMajorityNanos();
+        namespaceRoundNanos = nowNanos
+                + context.getTimeouts().heartbeatNanos() / 2
+                + 2 * peers.getRoundTrips().getMajorityNanos();
         return namespaceRoundNanos - nowNanos;
     }
 

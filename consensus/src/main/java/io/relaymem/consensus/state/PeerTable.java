@@ -23,7 +23,10 @@ public final class PeerTable {
             0,
             ClockReading.NONE,
             TimestampEcho.NONE,
-false, false, false, false);
+            false,
+            false,
+            false,
+            false);
 
     private static final class Peer {
         Message.PeerReport report = NO_REPORT;
@@ -166,13 +169,16 @@ false, false, false, false);
             waitStartNanos = nowNanos;
         }
         waitingIndex = isWaiting ? index : -1;
-        replicationStalled = nowNanos - waitStartNanos > 3 * context.getTimeouts().getContactNanos();
+        replicationStalled =
+                nowNanos - waitStartNanos > 3 * context.getTimeouts().getContactNanos();
     }
 
     /** Returns the entries that count as applied for the protocol, but whose effect is not in the state yet. */
     public long getPendingEntryCount() {
         StateMachine stateMachine = context.ports().stateMachine();
-        return stateMachine.getPendingBytes() == 0 ? 0 : state.getApplied().getClientIndex() - stateMachine.getAppliedIndex();
+        return stateMachine.getPendingBytes() == 0
+                ? 0
+                : state.getApplied().getClientIndex() - stateMachine.getAppliedIndex();
     }
 
     public ClusterClock getClock() {
@@ -191,13 +197,13 @@ false, false, false, false);
                 applied.getPosition(),
                 applied.getClientIndex(),
                 applied.getHistoryIndex(),
-getPendingEntryCount(),
+                getPendingEntryCount(),
                 clock.createReading(receiverId),
                 roundTrips.createEcho(receiverId, context.getNowNanos()),
                 state.getLogPressure().isFull(),
-state.mayLead(),
- state.getLayer(applied.hasFence() ? Layer.RAFT : Layer.LEGACY).getLeaderId() != ClusterView.NO_NODE,
- receiverId == context.getNodeId() || isReachable(receiverId, context.getNowNanos()));
+                state.mayLead(),
+                state.getLayer(applied.hasFence() ? Layer.RAFT : Layer.LEGACY).getLeaderId() != ClusterView.NO_NODE,
+                receiverId == context.getNodeId() || isReachable(receiverId, context.getNowNanos()));
     }
 
     /** Returns whether {@code nodeIds} can commit in either layer, according to their last reports. */

@@ -153,8 +153,12 @@ class MessageCodecTest {
                         raft,
                         1,
                         3,
-                        11, new ClockReading(2, 3, 4, 5, 6, 10),
+                        11,
+                        new ClockReading(2, 3, 4, 5, 6, 10),
                         new TimestampEcho(7, 8, 9),
-true, false, false, true));
+                        true,
+                        false,
+                        false,
+                        true));
     }
 }

@@ -50,7 +50,8 @@ class ApplyThreadsTest extends Scenario {
         script.runFor(SECOND);
 
         assertThat(getNode(B).getReplica().getProgress().lagEntries()).isEqualTo(3);
-        assertThat(getNode(A).getReplica().getProgress().peers().getFirst().lagEntries()).isEqualTo(3);
+        assertThat(getNode(A).getReplica().getProgress().peers().getFirst().lagEntries())
+                .isEqualTo(3);
         getNode(B).setApplyingStalled(false);
     }
 

@@ -52,7 +52,8 @@ class HealthTest extends Scenario {
     /** The recall is for a namespace without writes. */
     private void assertServesRecalls(boolean expected) {
         assertThat(getNode(E).getView().servesRecalls()).isEqualTo(expected);
-        RecallAttempt recall = script.getCluster().submitRecall(E, Requests.createList("other", RecallRequest.LINEARIZABLE));
+        RecallAttempt recall =
+                script.getCluster().submitRecall(E, Requests.createList("other", RecallRequest.LINEARIZABLE));
         assertThat(script.waitForAnswer(recall).isServed()).isEqualTo(expected);
     }
 }
