@@ -40,14 +40,15 @@ class SlowElectionTest {
         assertThat(durationsMs).allMatch(durationMs -> durationMs < TIMEOUT_MS);
     }
 
-    /** Asserts a percentile, because any change to the messages changes what one seed does. */
+    /** Asserts a percentile, because any change to the messages changes what one seed does. All must end before the timeout. */
     @Test
     void nineOfTenElectionsEndWithinTwelveFsyncs() {
-        long slowCount = IntStream.range(0, 100)
-                .filter(seed -> measureElectionMs(500, seed) > 6_000)
-                .count();
+        List<Integer> durationsMs = IntStream.range(0, 100)
+                .mapToObj(seed -> measureElectionMs(500, seed))
+                .toList();
 
-        assertThat(slowCount).isLessThan(10);
+        assertThat(durationsMs).filteredOn(durationMs -> durationMs > 6_000).hasSizeLessThan(10);
+        assertThat(durationsMs).allMatch(durationMs -> durationMs < TIMEOUT_MS);
     }
 
     private static int measureElectionMs(int fsyncMs, long seed) {

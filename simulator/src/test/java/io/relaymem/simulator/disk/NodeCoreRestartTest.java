@@ -54,7 +54,7 @@ class NodeCoreRestartTest implements Clock {
     @BeforeEach
     void writeMemories() throws IOException {
         try (NodeCore core = openCore(4)) {
-            commitWrites(core, MEMORY_COUNT);
+            commitWrites(core, MEMORY_COUNT, /* hasVector= */ false);
         }
         fixture.disk.losePowerKeepingWitness();
         assertThat(fixture.directory.listNumbers(DataDirectory.Series.WAL_SEGMENT))
@@ -95,7 +95,7 @@ class NodeCoreRestartTest implements Clock {
         fixture.disk.removeWitness();
         NodeStorage.format(fixture.disk, StorageProcess.CONFIG);
         try (NodeCore core = openCore(4)) {
-            commitWrites(core, 1);
+            commitWrites(core, 1, /* hasVector= */ true);
         }
         ByteBuffer manifest = fixture.directory.readManifest(DataDirectory.WAL_MANIFEST, payload -> payload);
         fixture.directory.stageManifest(
@@ -130,11 +130,12 @@ class NodeCoreRestartTest implements Clock {
         return TimeUnit.NANOSECONDS.toMillis(nowNanos);
     }
 
-    private void commitWrites(NodeCore core, int writeCount) {
+    private void commitWrites(NodeCore core, int writeCount, boolean hasVector) {
         runUntil(core, () -> core.getReplica().getView().acceptsWrites());
         for (int id = 0; id < writeCount; id++) {
             List<WriteOutcome> outcomes = new ArrayList<>();
-            core.getReplica().submitWrite(new RememberSubmission(id, nowNanos + 2000 * STEP_NANOS, outcomes::add));
+            core.getReplica()
+                    .submitWrite(new RememberSubmission(id, hasVector, nowNanos + 2000 * STEP_NANOS, outcomes::add));
             runUntil(core, () -> !outcomes.isEmpty());
         }
     }
@@ -186,7 +187,7 @@ class NodeCoreRestartTest implements Clock {
         }
     }
 
-    private record RememberSubmission(int id, long deadlineNanos, Consumer<WriteOutcome> callback)
+    private record RememberSubmission(int id, boolean hasVector, long deadlineNanos, Consumer<WriteOutcome> callback)
             implements WriteSubmission {
         @Override
         public long getNamespaceHash() {
@@ -196,8 +197,9 @@ class NodeCoreRestartTest implements Clock {
         @Override
         public byte[] getCommand() {
             byte[] name = ("name-" + id).getBytes(StandardCharsets.UTF_8);
+            float[] vector = hasVector ? new float[] {1, 2, 3, 4} : null;
             Operation remember = new Operation.Remember(
-                    name, name, List.of(), new float[] {1, 2, 3, 4}, null, Operation.NO_TTL, Operation.ANY_VERSION);
+                    name, name, List.of(), vector, null, Operation.NO_TTL, Operation.ANY_VERSION);
             return WriteCodec.encode(new WriteRequest(name, name, List.of(remember)));
         }
 
