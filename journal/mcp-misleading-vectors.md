@@ -9,4 +9,4 @@ Found by a model that tested the connectors.
 | `ăn cá` scored 1.0 for `ăn cà` | Only letters unique to Vietnamese counted | Any marked word with the form of its syllables counts |
 | `≠` scored 1.0 for `=` | The tokenizer drops the stroke | The symbol is read by its name |
 
-`VectorValidityTest` shows each. Vectors that are stored already do not change. A short text such as `São Paulo` now also matches only by words.
+`VectorValidityTest` shows each. Vectors that are stored already do not change.

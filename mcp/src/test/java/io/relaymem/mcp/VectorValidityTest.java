@@ -64,6 +64,7 @@ class VectorValidityTest extends SharedNamespaceFixture {
         "Любит чай, Боится собак",
         "ชอบกาแฟ, กลัวสุนัข",
         "Tôi không ăn cá, Tôi không ăn cà",
+        "Cá kho, Cà kho",
         "Tôi thích dưa, Tôi thích dừa"
     })
     void unreadableTextsMatchOnlyByTheirWords(String first, String second) throws IOException {
@@ -74,6 +75,14 @@ class VectorValidityTest extends SharedNamespaceFixture {
         assertFirstIsWordMatch("{'query':'" + second + "'}", second);
         assertThat(agent.recallTexts("{'query':'music'}")).containsExactly(UNRELATED_TEXT);
         assertThat(result.get("warning").asText()).contains("only by its exact words");
+    }
+
+    @Test
+    void englishTextWithAnAccentedNameGetsAVector() throws IOException {
+        rememberTexts(agent, "Seán is vegan", "Visit São Paulo");
+
+        assertThat(agent.recallTexts("{'query':'Who does not eat meat?'}"))
+                .containsExactly("Seán is vegan", "Visit São Paulo");
     }
 
     @Test

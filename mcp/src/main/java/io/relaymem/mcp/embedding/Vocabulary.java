@@ -27,9 +27,9 @@ final class Vocabulary {
     private static final Pattern WORD = Pattern.compile("\\p{L}[\\p{L}\\p{M}]*");
     private static final Pattern FOREIGN_LETTERS = Pattern.compile(NON_LATIN_LETTER + "{2}|" + VIETNAMESE_LETTER);
 
-    /** Matches a decomposed word that has a mark and the form of a Vietnamese syllable. */
+    /** Matches a decomposed word that has the form of a Vietnamese syllable. */
     private static final Pattern VIETNAMESE_SYLLABLE = Pattern.compile(
-            "(?=.*\\p{M})(?:ngh?|[cgknpt]h|tr|[bcdđghklmnqrstvx])?(?:[aeiouy][\\x{300}-\\x{303}\\x{306}]*){1,3}(?:ch|n[gh]|[cmnpt])?",
+            "(?:ngh?|[cgknpt]h|tr|[bcdđghklmnqrstvx])?(?:[aeiouy][\\x{300}-\\x{303}\\x{306}]*){1,3}(?:ch|n[gh]|[cmnpt])?",
             Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE);
 
     /** Matches decomposed text. Outside the Latin script, a mark is often a vowel or changes the consonant. */
@@ -81,13 +81,21 @@ final class Vocabulary {
                 .results()
                 .map(MatchResult::group)
                 .toList();
+        // Beside words of another form, a capitalized syllable is a name, such as Seán.
+        boolean hasOnlySyllables = words.stream().allMatch(Vocabulary::isVietnameseSyllable);
         long foreignCount = words.stream()
                 .filter(word -> FOREIGN_LETTERS.matcher(word).find()
-                        || VIETNAMESE_SYLLABLE
-                                .matcher(Normalizer.normalize(word, Normalizer.Form.NFD))
-                                .matches())
+                        || (!Normalizer.isNormalized(word, Normalizer.Form.NFD)
+                                && isVietnameseSyllable(word)
+                                && (hasOnlySyllables || Character.isLowerCase(word.charAt(0)))))
                 .count();
         return foreignCount > 0 && foreignCount * WORDS_PER_FOREIGN_WORD >= words.size();
+    }
+
+    private static boolean isVietnameseSyllable(String word) {
+        return VIETNAMESE_SYLLABLE
+                .matcher(Normalizer.normalize(word, Normalizer.Form.NFD))
+                .matches();
     }
 
     private static String getCountryName(String flag) {
