@@ -131,8 +131,10 @@ class ImportCommandTest {
         assertThat(storedIds).containsAll(forgottenIds);
         forgottenIds.forEach(id -> client.write(NAMESPACE, Change.forget(id)));
 
-        runOnCluster("import", file, option).requireOutput();
+        String summary = runOnCluster("import", file, option).requireOutput();
 
+        int importedCount = Integer.parseInt(summary.replaceFirst("(?s)\\D*(\\d+).*", "$1"));
+        assertThat(importedCount).as(summary).isLessThanOrEqualTo(ids.size() - ids.indexOf("m1001") - 1);
         assertThat(listIds())
                 .isEqualTo(ids.stream().filter(id -> !forgottenIds.contains(id)).toList());
         assertThat(file.getParent()).isDirectoryNotContaining("glob:**.checkpoint");

@@ -74,9 +74,9 @@ final class ImportCheckpoint {
             adoptIfSameClusters(candidate);
         }
         if (interruptedWindow != null) {
-            notices.accept(
-                    "import: resuming at line %d; to store the earlier lines again, run the import once more afterwards"
-                            .formatted(interruptedWindow.firstLine()));
+            notices.accept("import: resuming at line " + interruptedWindow.firstLine()
+                    + ". What the interrupted import stored counts as existing, even if it was forgotten since;"
+                    + " to store that again, run the import once more afterwards");
         }
     }
 

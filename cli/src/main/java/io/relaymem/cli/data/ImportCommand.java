@@ -3,6 +3,7 @@ package io.relaymem.cli.data;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.relaymem.api.parse.MemoryLine;
+import io.relaymem.client.Query;
 import io.relaymem.client.RelaymemClient;
 import java.io.IOException;
 import java.io.InputStream;
@@ -60,7 +61,10 @@ public final class ImportCommand extends DataCommand {
         try (InputStream source = isStandardInput ? System.in : Files.newInputStream(file);
                 InputStream input = isPipe ? new PipeInput(source) : source) {
             ImportCheckpoint checkpoint = openCheckpoint(client, input);
-            importer.useCheckpoint(checkpoint);
+            importer.useCheckpoint(
+                    checkpoint,
+                    namespace ->
+                            client.recall(namespace, Query.list().withLimit(1)).index());
             MemoryLineReader reader = new MemoryLineReader(input, dimension, targetNamespace);
             for (MemoryLine line = reader.readMemory(); line != null; line = reader.readMemory()) {
                 progress.countMemory();

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,12 @@ final class Importer {
     private final boolean overwrite;
     private final long nowMs;
     private final Set<List<String>> windowKeys = new HashSet<>();
+
+    /** A result at or before this index is the stored result of the interrupted import's write. */
+    private final Map<String, Long> resumeIndexByNamespace = new HashMap<>();
+
     private Predicate<ImportWindow> saveWindow = _ -> false;
+    private ToLongFunction<String> fetchIndex = _ -> 0;
     private @Nullable ImportWindow interruptedWindow;
     private List<Write> window = new ArrayList<>();
     private long windowBytes;
@@ -60,7 +66,9 @@ final class Importer {
         this.nowMs = nowMs;
     }
 
-    void useCheckpoint(ImportCheckpoint checkpoint) {
+    /** {@code fetchIndex} returns the index of a linearizable recall in a namespace. */
+    void useCheckpoint(ImportCheckpoint checkpoint, ToLongFunction<String> fetchIndex) {
+        this.fetchIndex = fetchIndex;
         saveWindow = checkpoint::saveWindow;
         interruptedWindow = checkpoint.getInterruptedWindow();
     }
@@ -122,6 +130,9 @@ final class Importer {
                 : ImportWindow.createWindow(
                         window.getFirst().lineNumber(), window.getLast().lineNumber(), nowMs);
         boolean isResumable = interruptedWindow != null || saveWindow.test(idSource);
+        if (interruptedWindow != null) {
+            window.forEach(write -> resumeIndexByNamespace.computeIfAbsent(write.namespace(), fetchIndex::applyAsLong));
+        }
         while (!window.isEmpty()) {
             window = sendWrites(window, idSource, isResumable);
         }
@@ -153,6 +164,7 @@ final class Importer {
                 existingCount++;
             } else if (result.index() > lastIndexByNamespace.getOrDefault(write.namespace(), 0L)) {
                 lastIndexByNamespace.put(write.namespace(), result.index());
+                existingCount += result.index() <= resumeIndexByNamespace.getOrDefault(write.namespace(), 0L) ? 1 : 0;
             } else {
                 lastIndexByNamespace.put(write.namespace(), Long.MAX_VALUE);
                 repeats.add(new Write(write.lineNumber(), write.namespace(), write.line(), result.index(), false));

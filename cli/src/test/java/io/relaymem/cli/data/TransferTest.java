@@ -81,7 +81,7 @@ class TransferTest {
 
         for (int run = 0; run < 2; run++) {
             Importer importer = new Importer(writer, false, 0);
-            importer.useCheckpoint(ImportCheckpoint.openForFile(file, "", Map.of("c1", "id"), _ -> {}));
+            importer.useCheckpoint(ImportCheckpoint.openForFile(file, "", Map.of("c1", "id"), _ -> {}), _ -> 0);
             addLines(importer, 1);
             importer.finishImport();
         }
