@@ -11,9 +11,12 @@ import io.relaymem.cli.support.MemoryRequests;
 import io.relaymem.cli.support.ProgramResult;
 import io.relaymem.cli.support.TmpfsDirectoryFactory;
 import io.relaymem.cluster.ClusterOptions;
+import io.relaymem.cluster.ClusterRestorer;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.consensus.view.Phase;
+import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.storage.snapshot.BackupFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +24,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +72,9 @@ class BackupCommandTest {
         assertLocalBackupNeedsNoQuorum(source);
         assertDamageIsRefused(file);
         assertSingleNodeRestoreNeedsANewClusterId(source, file);
+        if (phase == Phase.SHADOW) {
+            interruptRestores(file);
+        }
 
         restoreCluster(file).requireOutput();
 
@@ -121,6 +128,29 @@ class BackupCommandTest {
         Path damaged = Files.write(backupDirectory.resolve("damaged"), content);
         Commands.assertOneLineError(Commands.runCommand("backup", "verify", "--file", damaged), "wrong checksum");
         Commands.assertOneLineError(restoreCluster(damaged), "wrong checksum");
+    }
+
+    /** Leaves the files of a restore that ended before its nodes served. The first attempt ends before its last file. */
+    private void interruptRestores(Path file) throws IOException {
+        Path directory = restoredFixture.getDirectory();
+        BackupFile backup = new BackupFile(file);
+        ClusterOptions options = ClusterRestorer.createDefaultOptions(directory, backup.readHeader())
+                .nodeCount(3)
+                .phase(Phase.RAFT)
+                .basePort(FreePorts.findBasePort())
+                .build();
+        ClusterRestorer.restoreCluster(directory, options, backup);
+        PathUtils.deleteDirectory(
+                NodeConfigFile.readConfig(LocalCluster.open(directory).getConfigFile(1))
+                        .witnessDir());
+        Files.delete(directory.resolve("options.json"));
+        Files.writeString(directory.resolve("formatting.json"), "3");
+        Commands.assertOneLineError(
+                Commands.runCommand(
+                        "cluster", "up", "--dir", directory, "--nodes=3", "--base-port", options.basePort()),
+                "interrupted restore");
+
+        ClusterRestorer.restoreCluster(directory, options, backup);
     }
 
     private ProgramResult restoreCluster(Path file) {

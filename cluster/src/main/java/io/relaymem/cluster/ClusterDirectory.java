@@ -75,6 +75,11 @@ record ClusterDirectory(Path root) {
         return root.resolve("formatting.json");
     }
 
+    /** This file identifies the backup of a restore, from before its first disk until the cluster has served. */
+    Path getRestoreMarker() {
+        return root.resolve("restoring.json");
+    }
+
     Path getNodeDirectory(int nodeId) {
         return root.resolve("node" + nodeId);
     }
@@ -144,6 +149,7 @@ record ClusterDirectory(Path root) {
     }
 
     void deleteInitializationMarker() {
+        deletePath(getRestoreMarker());
         deletePath(getInitializationMarker());
     }
 
@@ -160,6 +166,7 @@ record ClusterDirectory(Path root) {
             deletePath(getSecurityDirectory(options).root());
         }
         listClusterPaths(nodeIds).forEach(ClusterDirectory::deletePath);
+        deletePath(getRestoreMarker());
         deletePath(root.resolve(LOCK_FILE_NAME));
         deletePath(root.resolve(RESTART_LOCK_FILE_NAME));
         deleteIfEmpty(root);

@@ -57,6 +57,11 @@ final class ClusterFormatter {
     }
 
     void formatCluster() {
+        if (PathChecks.isPresent(directory.getRestoreMarker())) {
+            throw new ClusterException(
+                    "%s holds an interrupted restore; repeat it with --restore, or delete %s to create an empty cluster"
+                            .formatted(directory.root(), directory.getRestoreMarker()));
+        }
         formatCluster(config -> NodeStorage.format(new LocalDisk(), config), null);
     }
 

@@ -1,5 +1,7 @@
 package io.relaymem.cluster;
 
+import io.relaymem.cluster.support.JsonFiles;
+import io.relaymem.server.config.PathChecks;
 import io.relaymem.server.security.NodeRestorer;
 import io.relaymem.storage.snapshot.BackupFile;
 import io.relaymem.storage.snapshot.BackupHeader;
@@ -19,10 +21,18 @@ public final class ClusterRestorer {
                 .maxMemoryBytes(header.maxMemoryBytes());
     }
 
+    /** Changes nothing if an interrupted restore of {@code backup} has already created all files. */
     public static void restoreCluster(Path path, ClusterOptions options, BackupFile backup) {
         ClusterDirectory directory = new ClusterDirectory(path);
         directory.runLocked(() -> {
+            Path marker = directory.getRestoreMarker();
+            BackupHeader header = backup.readHeader();
+            String backupId = header.clusterId() + "/"
+                    + Long.toHexString(header.snapshot().id());
             if (directory.hasCluster()) {
+                if (PathChecks.isPresent(marker) && backupId.equals(JsonFiles.readFile(marker, String.class))) {
+                    return;
+                }
                 throw new ClusterException("--restore needs a new cluster, but " + path + " holds one");
             }
             // Before anything is written, so that a refused command can be repeated with another file.
@@ -31,10 +41,10 @@ public final class ClusterRestorer {
                 new RestoreTarget(share.clusterName(), share.slots()).requireOwnBackup(backup);
             }
             backup.verifyBackup().requireDimension(options.dimension());
-            new ClusterFormatter(directory, options)
-                    .formatCluster(
-                            config -> NodeRestorer.restoreBackup(config, backup),
-                            backup.readHeader().maxMemoryBytes());
+            ClusterFormatter formatter = new ClusterFormatter(directory, options);
+            formatter.checkPreconditions();
+            JsonFiles.replaceFile(marker, backupId);
+            formatter.formatCluster(config -> NodeRestorer.restoreBackup(config, backup), header.maxMemoryBytes());
         });
     }
 }

@@ -1,0 +1,15 @@
+# An interrupted `cluster up --restore` was refused, or replaced by an empty cluster
+
+Found by a model that tested the operator's tools.
+
+**Symptom.** After an interrupt while the nodes started, the same command failed with "--restore needs a new cluster". After one during the copy,
+`cluster up` without `--restore` deleted the partial files and served an empty cluster, without a warning.
+
+**Cause.** Nothing in the directory recorded that a restore was under way.
+
+**Fix.** `restoring.json` names the backup until the cluster has served once. With it, a repeat for that backup continues, and the creation of an
+empty cluster is refused.
+
+**Test.** `BackupCommandTest`, which constructs both states before its restore.
+
+**Cost.** To give up a failed restore for an empty cluster, delete that file, as the error says.
