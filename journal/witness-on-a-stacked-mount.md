@@ -10,4 +10,4 @@ then counted as `current`, and an acknowledged write was lost.
 **Fix.** `WitnessDirectory` looks up the directory's device number in `/proc/self/mountinfo`. A device without an entry is refused.
 
 **Test.** `WitnessDirectoryTest` has a table of stacked mounts. It tests the new lookup, so it could not run before the fix; the
-failure  were shown on real nodes in a mount namespace. The fix has no cost.
+failure was shown on real nodes in a mount namespace. The fix has no cost.

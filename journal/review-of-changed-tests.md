@@ -1,0 +1,44 @@
+# Review of the changed tests
+
+The changes were reviewed by a model that wrote none of them. It read every removed or changed line of a test, checker, invariant
+or mutation since c1a6d1b, and some earlier changes that followed failing runs. It ran only the tests that a row says were run.
+New constructor arguments, moved helpers, added cases and mutations whose quotes follow the source are not listed.
+
+## Since c1a6d1b
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `NodeCoreRestartTest` wrote vectors in all tests | Undone | A changed dimension was no longer tested with memories that have no vector. Only the new test writes one. Run; passes. |
+| `NodeInitializationTest`: 2d00064 gave all files the generations of two replaced machines | Weaker | e84af42 fixed the cause and tests two related cases, but not the original one, in which only their own files list them. |
+| `LivenessCheck`, `OldDiskTest.fourNodesRestartAfterAPowerCut` and two cases of `ClockTest` need the fifth node or `declare-current` | Necessary | They required the quorum of four that [lost writes](two-old-disks.md). `DiskFaultBound` now allows more faults. |
+| `ForkTest`, `ProbeTest`, `DivergedNodeTest` and `RestoreCommandTest` use `declare-current` | Necessary | A fork, or a new cluster without one node, [now needs it](formatted-replacement-disk.md). The assertions are unchanged. |
+| `SubmissionOrder` lets other namespaces overtake one with a batch of 100 updates | Necessary | That is [the fix](update-bursts-block-cluster.md). Order is promised only within a namespace, and that is still checked. |
+| `LostIndexesStayUnused` accepts `INDEX_LOST` above a restored history | Necessary | That is [the fix](lost-index-retried-for-ever.md). Such a recall must now also not be served. |
+| `PagingTest` and `MemoryModel` treat a memory that one batch recreates as new | Necessary | The test asserted [the bug](paging-recreated-memory.md). It remains for commands of version 3. |
+| `LateRetryTest` accepts a UUIDv7 write beside a full table of fingerprints | Necessary | It asserted [the bug](fingerprints-fill-memory.md). Another id must still get `MEMORY_FULL`. |
+| `RecallAttempt` records `REPLICA_BEHIND` of a linearizable listing as a refusal | Necessary | The listing [would otherwise count expired memories](overdue-memories.md). Any other exception still fails. |
+| `ReleaseFixtureTest` allows an eviction for c1a6d1b's forgets of `absent` | As strict | The cases of f513f7e are unchanged, and [c1a6d1b evicts those results too](release-fixtures.md). |
+| `FleetCommandTest` expects exit status 1 of `fleet status`; one poll of `FleetConfigureCommandTest` ignores the status | Necessary | It now [fails without a leader](fleet-status-exit.md). The poll still requires its problem text. |
+| `DataCommandTest` uses 10^12 for 1 as a past expiry time; `test_addresses.py` counts only `CLUSTER SLOTS` | As strict | [An import refuses 1](import-expiry-times.md). The new `CLUSTER INFO` is no listing. |
+| Seven mutations name another test: `first_anchor_adopted`, `synchronized_across_freeze`, `leader_clock_as_time`, `unverified_counts_at_once`, `recall_ignores_pending_expiry`, `socket_backlog_gets_new_timeouts`, `failed_download_restarts_at_once` | As strict | A newer rule masks each in its old test, which remains. Each still removes only its own rule. |
+| Two expected failures left `ResourceLimitTest` | Replaced | `FingerprintTest` has the same case. `UpdateBacklogTest` checks the new bound, which counts updates and not bytes; it does not measure another user's latency. |
+
+## Before c1a6d1b
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `SlowElectionTest` let 9 of 100 elections take any time | Tightened | All 100 must now also end within the class's 15 s. Run; passes. |
+| `ExpiryCheck` dates an expiry that a write finds at the write's index (01e7275) | Confirmed | The write's own entry expires the memory, so it may be present one index earlier. Both time bounds are unchanged. |
+| `CorrectDiskDiagnosis` exempts generations that an undetected old copy adopts (e1b46ba) | Confirmed | Neither of two such disks need be the older. The exemption stops growing at the rejoin, and no check of durability changed. |
+| The simulator declares a differing node current (998a4f4, seed 20776) | Confirmed | Only if no other node reaches that node's snapshot, where [waiting is the safe choice](digest-verdicts.md). All invariants stay on. |
+| The replay of 20 seeds was removed (ac8f097) | Confirmed | A seed's schedule changes with the code. [Each has a scenario and a mutation](simulator-bugs.md), except 351959, a false alarm of a model rule that no longer exists. |
+| Five mutations also remove disk generations (0a4c6c1) | Confirmed, with a gap | Their four tests were run without disk generations only, and pass. So the named rule is what each mutation tests. No test shows that those rules are needed beside disk generations. |
+| `OldDiskTest` holds reports, and sends a second write (dac2949, 03b1402) | Stricter | The mutations did not change, and no assertion was removed. |
+| `AnswerBoundCheck` does not time the probing clients | Confirmed, with a gap | They were never timed. Their attempts are calls of the Java client, with retries across partitions, and no replies of a node. Chaos does not check the client's own timeout. |
+| Two host checks left `/health` (051d8b7, 05af564) | Restored in substance | [Tests cover `/health` again](health-readable-under-rebound-host.md). They require an empty body where they required 403, so a rebound page still learns the status code. |
+| The test of pipelines of 64 to 255 commands was removed (2f82887) | Not restored; [open](deep-window-refused.md) | It is back only as an expected failure, for 64 commands. Run without the annotation, it fails on the bound (6.2 s for 2 s), and the test of a deep window serves 550 of 1,000. |
+
+## A checker that is weaker than its promise
+
+`ExpiryCheck` still ignores an overdue memory while there is no leader, although linearizable recalls now wait or fail then. Only
+`OverdueExpiryTest` covers that case.
