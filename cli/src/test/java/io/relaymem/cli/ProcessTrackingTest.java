@@ -122,6 +122,26 @@ class ProcessTrackingTest {
         }
     }
 
+    @Test
+    @Order(4)
+    void findsANodeWhoseConfigOptionHasAnEqualsSign() throws IOException, InterruptedException {
+        cluster.killNodes(3);
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-agentlib:jdwp=transport=dt_socket,server=y,suspend=y,address=127.0.0.1:0",
+                        Main.class.getName(),
+                        "node",
+                        "--config=" + cluster.getConfigFile(3))
+                .start();
+        try {
+            // The JVM prints one line, and then waits for a debugger.
+            assertThat(process.inputReader().readLine()).isNotNull();
+            assertThat(cluster.isRunning(3)).isTrue();
+        } finally {
+            process.destroyForcibly().waitFor();
+        }
+    }
+
     private static boolean isWaitingForFileLock(Thread thread) {
         List<String> classNames = Stream.of(thread.getStackTrace())
                 .map(StackTraceElement::getClassName)

@@ -105,11 +105,12 @@ final class NodeProcess {
         }
     }
 
-    /** Returns the last three arguments if the second of them is {@code --config}, and otherwise none. */
+    /** Returns the last three arguments if the second of them is {@code --config}, and otherwise none. {@code --config=FILE} counts as two. */
     private List<String> readLastArguments() {
         // ProcessHandle.Info truncates a command line at 4 KiB, which a class path can exceed.
-        List<String> arguments =
-                List.of(readProcFile(procDirectory.resolve("cmdline")).split("\0"));
+        List<String> arguments = List.of(readProcFile(procDirectory.resolve("cmdline"))
+                .replace("\0--config=", "\0--config\0")
+                .split("\0"));
         int count = arguments.size();
         return count > 2 && arguments.get(count - 2).equals("--config")
                 ? arguments.subList(count - 3, count)
