@@ -281,12 +281,12 @@
       to: "false"
 
 - name: correction_counts_as_reverted
-  rule: A backward step counts as reverted only if that leaves a short downtime
+  rule: A backward step counts as reverted only if the clocks have made up for it
   test: scenario.ClockTest#downtimeCountsAfterARecentBackwardCorrection(long,boolean)
   edits:
     - in: consensus.time.TimeSupport
-      from: "&& elapsedIfRevertedMs <= -stepMs / MIN_STEP_TO_DOWNTIME_RATIO"
-      to: ""
+      from: "stepMs / STEP_TO_TOLERANCE_RATIO"
+      to: "stepMs / 2"
 
 - name: offset_from_disagreeing_anchor
   rule: A node's wall offset is measured against the median time, not against its own anchor
@@ -295,3 +295,11 @@
     - in: consensus.time.SampleSet
       from: "Math.max(0, clusterTime.minMs() - clusterTimeMs)"
       to: "0"
+
+- name: earliest_clock_of_a_bare_majority
+  rule: No write gets a time while silent nodes could confirm either of two
+  test: scenario.MinorityClocksTest#suspendedNodeOfABareMajorityDoesNotMoveTheTimeBack(int,int)
+  edits:
+    - in: consensus.time.ClusterClock
+      from: "samples.hasMajority() && support.isTimeContested(samples)"
+      to: "false"

@@ -60,6 +60,7 @@ public final class ClusterClock {
     /** The highest timestamp that the reports justify, whatever the rate of this node's clocks. */
     private long maxTimestampMs;
 
+    private boolean isTimeContested;
     private long reportedBootTimeMs;
     private boolean isEchoDue;
     private boolean hasNewSample;
@@ -112,8 +113,13 @@ public final class ClusterClock {
         wasWriteAuthority = isWriteAuthority;
         ClockReading own = readClocks(context.getNodeId());
         SampleSet samples = peerClocks.collectRecentSamples(own);
+        isTimeContested = samples.hasMajority() && support.isTimeContested(samples);
         if (!samples.hasMajority()) {
             adoptionDeadlineMs = NO_DEADLINE;
+            return;
+        }
+        if (isTimeContested) {
+            // Moving an anchor would hide the disagreement from the nodes that return later.
             return;
         }
         long medianMs = own.hasClusterTime()
@@ -161,7 +167,7 @@ public final class ClusterClock {
 
     /** Returns whether recent samples of a majority confirm this node's cluster time. */
     public boolean isSynchronized() {
-        return clock.getUptimeMs() < synchronizedUntilMs && readBootTimeMs() <= maxBootTimeMs;
+        return !isTimeContested && clock.getUptimeMs() < synchronizedUntilMs && readBootTimeMs() <= maxBootTimeMs;
     }
 
     /** Returns an unconfirmed cluster time, from the wall clocks if there is no anchor. Any thread may call this. */
@@ -184,6 +190,11 @@ public final class ClusterClock {
     /** Returns whether {@link #getTimestampMs} has stopped until newer reports of a majority arrive. */
     public boolean needsNewerReports() {
         return extrapolateTimestampMs() > maxTimestampMs;
+    }
+
+    /** Returns whether the silent nodes could confirm either of two reported times. */
+    public boolean isTimeContested() {
+        return isTimeContested;
     }
 
     /** Returns the timestamp for a new entry. It is 0 before the first synchronization, and stops when that ends. */

@@ -12,8 +12,11 @@ final class TimeSupport {
     /** Above every time, and small enough to be extrapolated without an overflow. */
     private static final long UNLIMITED_MS = Long.MAX_VALUE / 2;
 
-    /** A backward step counts as reverted if that leaves a downtime of at most the step divided by this. */
-    private static final long MIN_STEP_TO_DOWNTIME_RATIO = 100;
+    /** A backward step counts as reverted if the clocks have made up for all of it but the step divided by this. */
+    private static final long STEP_TO_TOLERANCE_RATIO = 100;
+
+    /** By how much an anchor must lead the supported time to contest it. A TTL can end this much early. */
+    private static final long MIN_CONTESTING_LEAD_MS = 500;
 
     private final ReplicaState state;
     private final StateMachine stateMachine;
@@ -41,6 +44,24 @@ final class TimeSupport {
                 sample.nodeId() == state.getContext().getNodeId() ? UNLIMITED_MS : getSupportMs(sample.reading()));
     }
 
+    /**
+     * Returns whether both clocks of a node are ahead of the supported time, and the silent nodes could make that a majority. The
+     * samples then cannot tell a suspended machine from fast ones, and the cluster time may yet jump forward.
+     */
+    boolean isTimeContested(SampleSet samples) {
+        long limitMs = estimateSupportedTime(samples).maxMs() + MIN_CONTESTING_LEAD_MS;
+        boolean hasLeadingAnchor = false;
+        int behindCount = 0;
+        for (ClockSample sample : samples.samples()) {
+            if (extrapolateSupport(sample, samples).minMs() <= limitMs) {
+                behindCount++;
+            } else {
+                hasLeadingAnchor |= sample.reading().hasClusterTime() && getSupportMs(sample.reading()) != UNLIMITED_MS;
+            }
+        }
+        return hasLeadingAnchor && samples.config().nodeCount() - behindCount >= samples.config().getMajority();
+    }
+
     /** Returns whether {@code timeMs} is provably wrong, because the history has a much later timestamp. */
     boolean precedesHistory(long timeMs) {
         return timeMs < state.getApplied().getTimestampMs() - maxErrorMs;
@@ -48,17 +69,14 @@ final class TimeSupport {
 
     /**
      * Returns the cluster time at {@code wallClockMs}, by the wall offset in force. The stable offset replaces it if the last step
-     * appears to be reverted: the clock is nearer to the time before a forward step, or close to the time before a backward one.
+     * appears to be reverted: the clock is nearer to the time before a forward step, or has reached the time before a backward one.
      */
     long convertWallClock(long wallClockMs) {
         long lastMs = state.getApplied().getTimestampMs();
         long stepMs = stateMachine.getWallOffsetMs() - stateMachine.getStableWallOffsetMs(lastMs);
         long elapsedMs = wallClockMs - stateMachine.getWallOffsetMs() - lastMs;
         long elapsedIfRevertedMs = elapsedMs + stepMs;
-        boolean isReverted = stepMs > 0
-                ? elapsedMs < -stepMs / 2
-                : elapsedIfRevertedMs >= stepMs / MIN_STEP_TO_DOWNTIME_RATIO
-                        && elapsedIfRevertedMs <= -stepMs / MIN_STEP_TO_DOWNTIME_RATIO;
+        boolean isReverted = stepMs > 0 ? elapsedMs < -stepMs / 2 : elapsedIfRevertedMs >= stepMs / STEP_TO_TOLERANCE_RATIO;
         return lastMs + (isReverted ? elapsedIfRevertedMs : elapsedMs);
     }
 

@@ -112,9 +112,37 @@ class MinorityClocksTest extends ClockScenario {
         script.runFor(SECOND);
 
         script.electLeader(leaderId, Layer.RAFT);
+        if (wallClockErrorMs != 0) {
+            // A suspension of A would give the same readings, so only further nodes can decide.
+            script.runFor(3 * SECOND);
+            assertThat(findLeader()).isEmpty();
+            script.getCluster().startNodes();
+        }
         waitForLeader();
 
         assertThat(findExpiryMs("minute")).isPresent();
+        assertNewWritesAreCorrect();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 1", "5, 2", "3, 1", "3, 2"})
+    void suspendedNodeOfABareMajorityDoesNotMoveTheTimeBack(int nodeCount, int suspendedId) {
+        if (nodeCount == 3) {
+            useThreeNodes();
+        }
+        script.enterRaftPhase(A);
+        script.runFor(SECOND);
+        crashNodes(CrashKind.PROCESS, nodeCount == 3 ? new int[] {C} : new int[] {D, E});
+        getNode(suspendedId).freezeProcess();
+        script.runFor(45 * SECOND);
+        setWallClockOffsets(-45_000, suspendedId);
+        getNode(suspendedId).resumeProcess();
+        script.allowElections();
+        script.runFor(5 * SECOND);
+        assertThat(findLeader()).isEmpty();
+
+        stepClocks(0, suspendedId);
+        waitForLeader();
         assertNewWritesAreCorrect();
     }
 

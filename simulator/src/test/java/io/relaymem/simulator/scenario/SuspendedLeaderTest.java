@@ -40,6 +40,10 @@ class SuspendedLeaderTest extends ClockScenario {
                                 Requests.createRemember("short", "text", 10_000)),
                         false);
         exchangeMessages();
+        if (hasAbsentNodes) {
+            // B and C alone cannot prove that A was suspended.
+            setWallClockOffsets(0, A);
+        }
         reports.stopIntercepting();
 
         assertThat(script.waitForAnswer(write).isAcknowledged()).isTrue();
