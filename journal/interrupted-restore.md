@@ -13,3 +13,7 @@ so once the directory has a WAL. The runbook removes the old witness.
 **Test.** `InterruptedRestoreTest`.
 
 **Cost.** The witness directory of an interrupted `cluster up` remains until the next reboot.
+
+**A remaining window.** A model that tested the operator's tools interrupted a restore between its first WAL file and `wal.manifest`,
+after the marker's deletion. The marker now outlasts the WAL's creation, and a repeat also replaces the first attempt's witness.
+`NodeCoreRestartTest.formattingCanBeRepeatedAfterACrashAtEveryOperation` crashes at each disk operation.

@@ -61,3 +61,11 @@
     - in: consensus.election.LegacyFetch
       from: "context.ports().wal().getUnwrittenBytes()"
       to: "0"
+
+- name: released_wal_without_snapshot
+  rule: An earlier release's WAL without entries needs the snapshot that replaced them
+  test: disk.NodeCoreRestartTest#emptyWalOfAnEarlierReleaseBesideASnapshotPartIsStale
+  edits:
+    - in: storage.Recovery
+      from: "hadSnapshot && !target.hasLegacyEntries()"
+      to: "false"

@@ -69,10 +69,11 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
         StorageExecutors executors = new StorageExecutors(replicaLoop, walThread, housekeepingThread, snapshotThread);
         // The incarnation comes from this generator, so its seed must not depend on the clock.
         RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+        SystemClock clock = new SystemClock(config.toStorageConfig());
         NodeCore core = NodeCore.open(
                 createCoreConfig(config),
                 new NodePorts(
-                        new SystemClock(config.toStorageConfig()),
+                        clock,
                         random,
                         transport,
                         new LocalDisk(),
@@ -87,6 +88,7 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
                 core.getDiagnosis().detectedStatus(),
                 core.getDiagnosis().detail());
         var _ = witnessTimer.scheduleWithFixedDelay(core::restoreWitness, 1, 1, TimeUnit.SECONDS);
+        var _ = witnessTimer.scheduleWithFixedDelay(clock.getAnchorStore()::restoreFile, 1, 1, TimeUnit.SECONDS);
         return core;
     }
 

@@ -18,6 +18,7 @@ public final class ClockAnchorFile implements ClockAnchorStore {
     private static final Logger LOG = LoggerFactory.getLogger(ClockAnchorFile.class);
 
     private final Disk disk;
+    private final Path directory;
     private final Path path;
     private final MetadataCodec codec;
     private @Nullable Anchor anchor;
@@ -25,6 +26,7 @@ public final class ClockAnchorFile implements ClockAnchorStore {
 
     private ClockAnchorFile(Disk disk, StorageConfig config) {
         this.disk = disk;
+        this.directory = config.witnessDirectory();
         this.path = getPath(config);
         this.codec = new MetadataCodec(config);
     }
@@ -54,13 +56,13 @@ public final class ClockAnchorFile implements ClockAnchorStore {
     }
 
     @Override
-    public @Nullable Anchor readAnchor() {
+    public synchronized @Nullable Anchor readAnchor() {
         return anchor;
     }
 
     /** One write within a page, which the death of the process cannot tear. */
     @Override
-    public void writeAnchor(Anchor newAnchor) {
+    public synchronized void writeAnchor(Anchor newAnchor) {
         anchor = newAnchor;
         ByteBuffer payload =
                 Buffers.allocate(2 * Long.BYTES).putLong(newAnchor.uptimeMs()).putLong(newAnchor.clusterTimeMs());
@@ -72,6 +74,19 @@ public final class ClockAnchorFile implements ClockAnchorStore {
                 LOG.warn("Cannot write the clock anchor {}: {}", path, error.toString());
             }
             hasWriteFailed = true;
+        }
+    }
+
+    /** Writes the anchor again if its file was deleted. Any thread may call this. */
+    public synchronized void restoreFile() {
+        try {
+            if (anchor != null && !disk.listFiles(directory).contains(path.getFileName().toString())) {
+                disk.requireExclusiveWriteAccess(directory);
+                writeAnchor(anchor);
+            }
+        } catch (IOException | StorageException error) {
+            // WitnessRestorer creates the directory, and reports its problems.
+            LOG.debug("Cannot restore the clock anchor {}: {}", path, error.toString());
         }
     }
 

@@ -31,7 +31,7 @@ public final class NodeStorage implements AutoCloseable {
     /** Formatting writes no client data, so its writer id need not be unpredictable. */
     private static final long FORMAT_WRITER_ID = 1;
 
-    /** Exists while the first snapshot is being installed. */
+    /** Exists while the first snapshot and WAL are being created. */
     private static final String INSTALLATION_MARKER = "restore.incomplete";
 
     /** Writes the first snapshot, if any, of a directory that has no data files. */
@@ -123,14 +123,15 @@ public final class NodeStorage implements AutoCloseable {
         Deque<Closeable> resources = new ArrayDeque<>();
         try {
             Witness witness = acquireLocks(directory, resources);
-            if (hasInterruptedInstallation(directory)) {
+            boolean isRepeat = hasInterruptedInstallation(directory);
+            if (isRepeat) {
                 deleteDataFiles(directory);
             }
             if (!directory.listDataFiles().isEmpty()) {
                 throw new StorageException(
                         "cannot format " + config.dataDirectory() + ": it already holds a node's data");
             }
-            if (witness.readContent() != null) {
+            if (!isRepeat && witness.readContent() != null) {
                 throw new StorageException(
                         "cannot format %s: the witness %s shows that this node exists; start it, and it recovers from its peers"
                                 .formatted(config.dataDirectory(), config.getWitnessFile()));
@@ -143,6 +144,7 @@ public final class NodeStorage implements AutoCloseable {
             try (WalWriter writer = new WalWriter(directory, witness, FORMAT_WRITER_ID)) {
                 writer.startWriting(null, hardState, logBase);
             }
+            directory.deleteFile(INSTALLATION_MARKER);
         } catch (IOException error) {
             throw new StorageException("cannot format " + config.dataDirectory(), error);
         } finally {
@@ -253,7 +255,6 @@ public final class NodeStorage implements AutoCloseable {
             directory.deleteFile(INSTALLATION_MARKER);
             throw error;
         }
-        directory.deleteFile(INSTALLATION_MARKER);
     }
 
     /** A WAL shows that a node has run on the directory since. */

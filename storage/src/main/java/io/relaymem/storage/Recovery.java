@@ -91,9 +91,20 @@ final class Recovery {
         if (manifest != null) {
             snapshots.loadAtStart(manifest);
         } else if (!tail.hasParameters()) {
+            requireHistoryStart();
             target.requireMatchingDimension();
         }
         return tail;
+    }
+
+    /** The WAL of an earlier release does not record its base after an idle compaction or a restore. */
+    private void requireHistoryStart() throws IOException {
+        DataDirectory directory = context.getDirectory();
+        boolean hadSnapshot = !directory.listNumbers(DataDirectory.Series.SNAPSHOT_PART).isEmpty()
+                || !directory.listNumbers(DataDirectory.Series.WAL_SEGMENT).contains(1L);
+        if (hadSnapshot && !target.hasLegacyEntries()) {
+            throw new CorruptionException("the snapshot is missing");
+        }
     }
 
     private void attachSnapshot(@Nullable SnapshotDescriptor snapshot) throws CorruptionException {

@@ -17,6 +17,11 @@ public interface RecoveryTarget {
     /** Throws {@link StorageException} if a replayed entry has vectors of another dimension than the configured one. */
     default void requireMatchingDimension() {}
 
+    /** Returns whether the replayed WAL had an entry of the legacy layer, with which every history begins. */
+    default boolean hasLegacyEntries() {
+        return true;
+    }
+
     /** Discards all that was replayed or restored, including the state machine's content. */
     void discardState();
 

@@ -60,6 +60,16 @@ class ClockAnchorFileTest {
         assertThat(openFile(config, 6_000).readAnchor()).isEqualTo(ANCHOR);
     }
 
+    @Test
+    void runningProcessRestoresADeletedAnchor() throws IOException {
+        ClockAnchorFile file = openFile(config, 6_000);
+        Files.delete(ClockAnchorFile.getPath(config));
+
+        file.restoreFile();
+
+        assertThat(openFile(config, 7_000).readAnchor()).isEqualTo(ANCHOR);
+    }
+
     private StorageConfig createConfig(String clusterId) {
         return new StorageConfig(
                 directory.resolve("data"),

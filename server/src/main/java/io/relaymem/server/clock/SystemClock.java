@@ -1,7 +1,6 @@
 package io.relaymem.server.clock;
 
 import io.relaymem.consensus.port.Clock;
-import io.relaymem.consensus.port.ClockAnchorStore;
 import io.relaymem.storage.ClockAnchorFile;
 import io.relaymem.storage.StorageConfig;
 import io.relaymem.storage.file.LocalDisk;
@@ -10,7 +9,7 @@ import java.nio.file.Path;
 /** The clocks of a real machine. */
 public final class SystemClock implements Clock {
     private final UptimeClock uptime = new UptimeClock(Path.of("/proc/uptime"), System::nanoTime);
-    private final ClockAnchorStore anchorStore;
+    private final ClockAnchorFile anchorStore;
 
     /** Must precede the opening of the node's storage, as {@link ClockAnchorFile#open} requires. */
     public SystemClock(StorageConfig config) {
@@ -33,7 +32,7 @@ public final class SystemClock implements Clock {
     }
 
     @Override
-    public ClockAnchorStore getAnchorStore() {
+    public ClockAnchorFile getAnchorStore() {
         return anchorStore;
     }
 }

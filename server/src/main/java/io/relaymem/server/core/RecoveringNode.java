@@ -60,6 +60,11 @@ final class RecoveringNode implements RecoveryTarget {
     }
 
     @Override
+    public boolean hasLegacyEntries() {
+        return state.getLog(Layer.LEGACY).getLastIndex() > 0;
+    }
+
+    @Override
     public void discardState() {
         state = new RecoveredState(config.replica().limits(), logAllocator);
         engine.close();

@@ -29,6 +29,7 @@ import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.StorageException;
 import io.relaymem.storage.StorageExecutors;
 import io.relaymem.storage.StorageListener;
+import io.relaymem.storage.file.OpenMode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -97,16 +98,47 @@ class NodeCoreRestartTest implements Clock {
         try (NodeCore core = openCore(4)) {
             commitWrites(core, 1, /* hasVector= */ true);
         }
-        ByteBuffer manifest = fixture.directory.readManifest(DataDirectory.WAL_MANIFEST, payload -> payload);
-        fixture.directory.stageManifest(
-                DataDirectory.WAL_MANIFEST,
-                manifest.limit(manifest.limit() - SimulatedDisk.PARAMETERS.getEncodedSize()));
-        fixture.directory.commitManifest(DataDirectory.WAL_MANIFEST);
+        removeClusterParameters();
 
         assertThatThrownBy(() -> openCore(8)).hasMessageContaining("its vectors have dimension 4, not 8");
 
         try (NodeCore core = openCore(4)) {
             runUntil(core, () -> core.getEngine().getStatistics().memoryCount() == 1);
+        }
+    }
+
+    @Test
+    void emptyWalOfAnEarlierReleaseBesideASnapshotPartIsStale() throws IOException {
+        fixture.disk.wipe();
+        fixture.disk.removeWitness();
+        NodeStorage.format(fixture.disk, StorageProcess.CONFIG);
+        removeClusterParameters();
+        fixture.directory.openFile(DataDirectory.Series.SNAPSHOT_PART.getFileName(1), OpenMode.READ_WRITE).close();
+
+        try (NodeCore core = openCore(4)) {
+            assertThat(core.getDiagnosis().detectedStatus()).isEqualTo(DiskStatus.STALE);
+        }
+    }
+
+    @Test
+    void formattingCanBeRepeatedAfterACrashAtEveryOperation() throws IOException {
+        for (int operationCount = 0; ; operationCount++) {
+            fixture.disk.wipe();
+            fixture.disk.removeWitness();
+            fixture.disk.crashAfterOperations(operationCount);
+            try {
+                NodeStorage.format(fixture.disk, StorageProcess.CONFIG);
+                return;
+            } catch (SimulatedCrash crash) {
+                fixture.disk.crashProcess();
+            }
+            if (!fixture.directory.listDataFiles().contains(DataDirectory.WAL_MANIFEST)) {
+                NodeStorage.format(fixture.disk, StorageProcess.CONFIG);
+            }
+
+            try (NodeCore core = openCore(4)) {
+                assertThat(core.getDiagnosis().detectedStatus()).isEqualTo(DiskStatus.CURRENT);
+            }
         }
     }
 
@@ -128,6 +160,15 @@ class NodeCoreRestartTest implements Clock {
     @Override
     public long getWallClockMs() {
         return TimeUnit.NANOSECONDS.toMillis(nowNanos);
+    }
+
+    /** Gives the WAL manifest the form of the earlier releases. */
+    private void removeClusterParameters() throws IOException {
+        ByteBuffer manifest = fixture.directory.readManifest(DataDirectory.WAL_MANIFEST, payload -> payload);
+        fixture.directory.stageManifest(
+                DataDirectory.WAL_MANIFEST,
+                manifest.limit(manifest.limit() - SimulatedDisk.PARAMETERS.getEncodedSize()));
+        fixture.directory.commitManifest(DataDirectory.WAL_MANIFEST);
     }
 
     private void commitWrites(NodeCore core, int writeCount, boolean hasVector) {
