@@ -80,7 +80,8 @@ public final class ClockAnchorFile implements ClockAnchorStore {
     /** Writes the anchor again if its file was deleted. Any thread may call this. */
     public synchronized void restoreFile() {
         try {
-            if (anchor != null && !disk.listFiles(directory).contains(path.getFileName().toString())) {
+            if (anchor != null
+                    && !disk.listFiles(directory).contains(path.getFileName().toString())) {
                 disk.requireExclusiveWriteAccess(directory);
                 writeAnchor(anchor);
             }

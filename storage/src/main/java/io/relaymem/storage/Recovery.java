@@ -100,7 +100,9 @@ final class Recovery {
     /** The WAL of an earlier release does not record its base after an idle compaction or a restore. */
     private void requireHistoryStart() throws IOException {
         DataDirectory directory = context.getDirectory();
-        boolean hadSnapshot = !directory.listNumbers(DataDirectory.Series.SNAPSHOT_PART).isEmpty()
+        boolean hadSnapshot = !directory
+                        .listNumbers(DataDirectory.Series.SNAPSHOT_PART)
+                        .isEmpty()
                 || !directory.listNumbers(DataDirectory.Series.WAL_SEGMENT).contains(1L);
         if (hadSnapshot && !target.hasLegacyEntries()) {
             throw new CorruptionException("the snapshot is missing");

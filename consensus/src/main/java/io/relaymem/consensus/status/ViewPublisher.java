@@ -179,6 +179,9 @@ public final class ViewPublisher {
         if (!peers.countReachable(layer, nowNanos).isReached()) {
             return describeQuorumProblem(layer, nowNanos);
         }
+        if (peers.getClock().isTimeContested()) {
+            return "the reachable nodes disagree on the time, as after a suspension; correct their wall clocks, or start an absent node";
+        }
         return layer == Layer.RAFT && state.getFence() == null ? findQuorumProblem(Layer.LEGACY, nowNanos) : null;
     }
 

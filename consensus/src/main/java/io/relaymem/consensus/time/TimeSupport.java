@@ -59,7 +59,9 @@ final class TimeSupport {
                 hasLeadingAnchor |= sample.reading().hasClusterTime() && getSupportMs(sample.reading()) != UNLIMITED_MS;
             }
         }
-        return hasLeadingAnchor && samples.config().nodeCount() - behindCount >= samples.config().getMajority();
+        return hasLeadingAnchor
+                && samples.config().nodeCount() - behindCount
+                        >= samples.config().getMajority();
     }
 
     /** Returns whether {@code timeMs} is provably wrong, because the history has a much later timestamp. */
@@ -76,7 +78,8 @@ final class TimeSupport {
         long stepMs = stateMachine.getWallOffsetMs() - stateMachine.getStableWallOffsetMs(lastMs);
         long elapsedMs = wallClockMs - stateMachine.getWallOffsetMs() - lastMs;
         long elapsedIfRevertedMs = elapsedMs + stepMs;
-        boolean isReverted = stepMs > 0 ? elapsedMs < -stepMs / 2 : elapsedIfRevertedMs >= stepMs / STEP_TO_TOLERANCE_RATIO;
+        boolean isReverted =
+                stepMs > 0 ? elapsedMs < -stepMs / 2 : elapsedIfRevertedMs >= stepMs / STEP_TO_TOLERANCE_RATIO;
         return lastMs + (isReverted ? elapsedIfRevertedMs : elapsedMs);
     }
 

@@ -54,16 +54,6 @@ public final class StatusJson {
                         System.currentTimeMillis()
                                 - report.progress().clock().offsetMs()
                                 + report.progress().clock().clusterOffsetMs())
-                .put(
-                        "time_ms",
-                        System.currentTimeMillis()
-                                - report.progress().clock().offsetMs()
-                                + report.progress().clock().clusterOffsetMs())
-                .put(
-                        "time_ms",
-                        System.currentTimeMillis()
-                                - report.progress().clock().offsetMs()
-                                + report.progress().clock().clusterOffsetMs())
                 .put("offset_ms", report.progress().clock().offsetMs())
                 .put("cluster_offset_ms", report.progress().clock().clusterOffsetMs());
         putRecovery(status.putObject("recovery"), report);

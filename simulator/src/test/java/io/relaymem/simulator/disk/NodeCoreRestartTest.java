@@ -113,7 +113,9 @@ class NodeCoreRestartTest implements Clock {
         fixture.disk.removeWitness();
         NodeStorage.format(fixture.disk, StorageProcess.CONFIG);
         removeClusterParameters();
-        fixture.directory.openFile(DataDirectory.Series.SNAPSHOT_PART.getFileName(1), OpenMode.READ_WRITE).close();
+        fixture.directory
+                .openFile(DataDirectory.Series.SNAPSHOT_PART.getFileName(1), OpenMode.READ_WRITE)
+                .close();
 
         try (NodeCore core = openCore(4)) {
             assertThat(core.getDiagnosis().detectedStatus()).isEqualTo(DiskStatus.STALE);

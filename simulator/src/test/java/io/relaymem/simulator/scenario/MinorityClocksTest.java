@@ -140,6 +140,7 @@ class MinorityClocksTest extends ClockScenario {
         script.allowElections();
         script.runFor(5 * SECOND);
         assertThat(findLeader()).isEmpty();
+        assertThat(getNode(A).getView().quorumProblem()).contains("disagree on the time");
 
         stepClocks(0, suspendedId);
         waitForLeader();
