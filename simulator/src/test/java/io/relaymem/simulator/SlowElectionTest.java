@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Elections on a saturated disk, where every fsync takes longer than a voter at first waits for the winner. Simulated
@@ -49,6 +50,18 @@ class SlowElectionTest {
 
         assertThat(durationsMs).filteredOn(durationMs -> durationMs > 6_000).hasSizeLessThan(10);
         assertThat(durationsMs).allMatch(durationMs -> durationMs < TIMEOUT_MS);
+    }
+
+    /** Stops at the first slow election. The range is large, so that it has one under any schedule. */
+    @Test
+    @ExpectedToFail(
+            value = "rival candidates can depose each other several times",
+            withExceptions = AssertionError.class)
+    void everyElectionEndsWithinTwelveFsyncs() {
+        assertThat(IntStream.range(0, 2_000)
+                        .filter(seed -> measureElectionMs(500, seed) > 6_000)
+                        .findFirst())
+                .isEmpty();
     }
 
     private static int measureElectionMs(int fsyncMs, long seed) {
