@@ -14,7 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 
-/** A memory disappears within 1 s of its expiry time while there is a leader, and at one index for all nodes. */
+/** A memory disappears within 1 s of its expiry time, even without a leader, and at one index for all nodes. */
 final class ExpiryCheck extends PromiseCheck {
     private static final long TOLERANCE_MICROS = 1_000_000;
 
@@ -93,8 +93,7 @@ final class ExpiryCheck extends PromiseCheck {
         long latestExpiry = getTtlWrite(namespace, memory).end() + memory.ttlMs() * 1000L;
         long start = recall.attempt().start();
         if (recall.call().isLinearizable()
-                && start > latestExpiry + TOLERANCE_MICROS
-                && cluster.acknowledgements().hadLeaderThroughout(start - TOLERANCE_MICROS, start)) {
+                && start > latestExpiry + TOLERANCE_MICROS) {
             reportViolation(memory + " is present " + (start - latestExpiry) / 1000 + " ms after its expiry", recall);
         }
     }

@@ -222,17 +222,17 @@ class RecallPromisesTest extends CheckerTestBase {
     }
 
     @Test
-    void detectsLateExpiryOnlyWhileThereIsALeader() {
+    void detectsLateExpiryWithAndWithoutALeader() {
         history.addWrite(10, REMEMBER_WITH_TTL);
         history.advanceMs(5000);
         history.addGet("a", 10, A);
-        assertViolationCount(Promise.EXPIRY, 0);
+        assertViolationCount(Promise.EXPIRY, 1);
         for (long index = 11; index <= 25; index++) {
             history.advanceMs(100);
             history.addWrite(index, createRemember("b", 2));
         }
         history.addGet("a", 25, A);
-        assertViolationCount(Promise.EXPIRY, 1);
+        assertViolationCount(Promise.EXPIRY, 2);
     }
 
     @Test
