@@ -92,8 +92,7 @@ final class ExpiryCheck extends PromiseCheck {
     private void checkNotOverdue(NamespaceHistory namespace, StoredMemory memory, Recall recall) {
         long latestExpiry = getTtlWrite(namespace, memory).end() + memory.ttlMs() * 1000L;
         long start = recall.attempt().start();
-        if (recall.call().isLinearizable()
-                && start > latestExpiry + TOLERANCE_MICROS) {
+        if (recall.call().isLinearizable() && start > latestExpiry + TOLERANCE_MICROS) {
             reportViolation(memory + " is present " + (start - latestExpiry) / 1000 + " ms after its expiry", recall);
         }
     }
