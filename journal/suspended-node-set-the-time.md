@@ -9,7 +9,8 @@ returned, and new writes were 45 s in the past. After the heal the time jumped f
 cut off later outvoted them.
 
 **Fix.** Two machines whose clocks both ran ahead give the same readings, and following the later time would then end TTLs early. So
-while the silent nodes could confirm either time, no anchor moves and no node accepts writes.
+while the silent nodes could confirm either time, no anchor moves and no node accepts writes. On real processes, the
+suspended node still returned an expired memory, so recalls now judge expiry by the later time.
 
 | Option | Result |
 |---|---|

@@ -301,5 +301,13 @@
   test: scenario.MinorityClocksTest#suspendedNodeOfABareMajorityDoesNotMoveTheTimeBack(int,int)
   edits:
     - in: consensus.time.ClusterClock
-      from: "samples.hasMajority() && support.isTimeContested(samples)"
-      to: "false"
+      from: "support.findContestingTimeMs(samples)"
+      to: "ClockReading.NO_TIME"
+
+- name: recall_by_the_earlier_contested_time
+  rule: While the time is contested, the later one decides whether a memory is overdue
+  test: scenario.MinorityClocksTest#suspendedNodeOfABareMajorityDoesNotMoveTheTimeBack(int,int)
+  edits:
+    - in: consensus.time.ClusterClock
+      from: "contesting == null ? anchor : contesting"
+      to: "anchor"

@@ -60,7 +60,9 @@ public final class ClusterClock {
     /** The highest timestamp that the reports justify, whatever the rate of this node's clocks. */
     private long maxTimestampMs;
 
-    private boolean isTimeContested;
+    /** The later of two times that the silent nodes could confirm, or null if there is only one. */
+    private volatile @Nullable Anchor contestingAnchor;
+
     private long reportedBootTimeMs;
     private boolean isEchoDue;
     private boolean hasNewSample;
@@ -113,12 +115,13 @@ public final class ClusterClock {
         wasWriteAuthority = isWriteAuthority;
         ClockReading own = readClocks(context.getNodeId());
         SampleSet samples = peerClocks.collectRecentSamples(own);
-        isTimeContested = samples.hasMajority() && support.isTimeContested(samples);
+        long contestingMs = samples.hasMajority() ? support.findContestingTimeMs(samples) : ClockReading.NO_TIME;
+        contestingAnchor = contestingMs == ClockReading.NO_TIME ? null : new Anchor(own.uptimeMs(), contestingMs);
         if (!samples.hasMajority()) {
             adoptionDeadlineMs = NO_DEADLINE;
             return;
         }
-        if (isTimeContested) {
+        if (isTimeContested()) {
             // Moving an anchor would hide the disagreement from the nodes that return later.
             return;
         }
@@ -167,12 +170,13 @@ public final class ClusterClock {
 
     /** Returns whether recent samples of a majority confirm this node's cluster time. */
     public boolean isSynchronized() {
-        return !isTimeContested && clock.getUptimeMs() < synchronizedUntilMs && readBootTimeMs() <= maxBootTimeMs;
+        return !isTimeContested() && clock.getUptimeMs() < synchronizedUntilMs && readBootTimeMs() <= maxBootTimeMs;
     }
 
     /** Returns an unconfirmed cluster time, from the wall clocks if there is no anchor. Any thread may call this. */
     public long estimateTimeMs() {
-        Anchor current = anchor;
+        Anchor contesting = contestingAnchor;
+        Anchor current = contesting == null ? anchor : contesting;
         return current == null
                 ? clock.getWallClockMs() + wallClockCorrectionMs - stateMachine.getWallOffsetMs()
                 : current.toClusterTimeMs(clock.getUptimeMs());
@@ -194,7 +198,7 @@ public final class ClusterClock {
 
     /** Returns whether the silent nodes could confirm either of two reported times. */
     public boolean isTimeContested() {
-        return isTimeContested;
+        return contestingAnchor != null;
     }
 
     /** Returns the timestamp for a new entry. It is 0 before the first synchronization, and stops when that ends. */

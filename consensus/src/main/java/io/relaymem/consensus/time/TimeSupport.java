@@ -45,23 +45,24 @@ final class TimeSupport {
     }
 
     /**
-     * Returns whether both clocks of a node are ahead of the supported time, and the silent nodes could make that a majority. The
-     * samples then cannot tell a suspended machine from fast ones, and the cluster time may yet jump forward.
+     * Returns the latest time on which both clocks of a node agree, if it is ahead of the supported time and the silent nodes could
+     * confirm it, or else {@link ClockReading#NO_TIME}. The samples then cannot tell a suspended machine from fast ones.
      */
-    boolean isTimeContested(SampleSet samples) {
+    long findContestingTimeMs(SampleSet samples) {
         long limitMs = estimateSupportedTime(samples).maxMs() + MIN_CONTESTING_LEAD_MS;
-        boolean hasLeadingAnchor = false;
+        long contestingMs = ClockReading.NO_TIME;
         int behindCount = 0;
         for (ClockSample sample : samples.samples()) {
-            if (extrapolateSupport(sample, samples).minMs() <= limitMs) {
+            long supportMs = extrapolateSupport(sample, samples).minMs();
+            if (supportMs <= limitMs) {
                 behindCount++;
-            } else {
-                hasLeadingAnchor |= sample.reading().hasClusterTime() && getSupportMs(sample.reading()) != UNLIMITED_MS;
+            } else if (sample.reading().hasClusterTime() && getSupportMs(sample.reading()) != UNLIMITED_MS) {
+                contestingMs = Math.max(contestingMs, supportMs);
             }
         }
-        return hasLeadingAnchor
-                && samples.config().nodeCount() - behindCount
-                        >= samples.config().getMajority();
+        boolean canReachMajority =
+                samples.config().nodeCount() - behindCount >= samples.config().getMajority();
+        return canReachMajority ? contestingMs : ClockReading.NO_TIME;
     }
 
     /** Returns whether {@code timeMs} is provably wrong, because the history has a much later timestamp. */

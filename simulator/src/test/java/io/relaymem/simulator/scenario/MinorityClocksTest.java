@@ -132,6 +132,7 @@ class MinorityClocksTest extends ClockScenario {
         }
         script.enterRaftPhase(A);
         script.runFor(SECOND);
+        rememberMemory("short", 30_000);
         crashNodes(CrashKind.PROCESS, nodeCount == 3 ? new int[] {C} : new int[] {D, E});
         getNode(suspendedId).freezeProcess();
         script.runFor(45 * SECOND);
@@ -141,6 +142,8 @@ class MinorityClocksTest extends ClockScenario {
         script.runFor(5 * SECOND);
         assertThat(findLeader()).isEmpty();
         assertThat(getNode(A).getView().quorumProblem()).contains("disagree on the time");
+        assertThat(script.waitForAnswer(script.submitRecall(suspendedId)).isServed())
+                .isFalse();
 
         stepClocks(0, suspendedId);
         waitForLeader();
