@@ -9,7 +9,7 @@ New constructor arguments, moved helpers, added cases and mutations whose quotes
 | Change | Verdict | Reason |
 |---|---|---|
 | `NodeCoreRestartTest` wrote vectors in all tests | Undone | A changed dimension was no longer tested with memories that have no vector. Only the new test writes one. Run; passes. |
-| `NodeInitializationTest`: 2d00064 gave all files the generations of two replaced machines | Weaker | e84af42 fixed the cause and tests two related cases, but not the original one, in which only their own files list them. |
+| `NodeInitializationTest`: 2d00064 gave all files the generations of two replaced machines | Undone | e84af42 fixed the cause, but left out the original case, in which only their own files list them. It is back. Run; passes. |
 | `LivenessCheck`, `OldDiskTest.fourNodesRestartAfterAPowerCut` and two cases of `ClockTest` need the fifth node or `declare-current` | Necessary | They required the quorum of four that [lost writes](two-old-disks.md). `DiskFaultBound` now allows more faults. |
 | `ForkTest`, `ProbeTest`, `DivergedNodeTest` and `RestoreCommandTest` use `declare-current` | Necessary | A fork, or a new cluster without one node, [now needs it](formatted-replacement-disk.md). The assertions are unchanged. |
 | `SubmissionOrder` lets other namespaces overtake one with a batch of 100 updates | Necessary | That is [the fix](update-bursts-block-cluster.md). Order is promised only within a namespace, and that is still checked. |
@@ -38,7 +38,10 @@ New constructor arguments, moved helpers, added cases and mutations whose quotes
 | Two host checks left `/health` (051d8b7, 05af564) | Restored in substance | [Tests cover `/health` again](health-readable-under-rebound-host.md). They require an empty body where they required 403, so a rebound page still learns the status code. |
 | The test of pipelines of 64 to 255 commands was removed (2f82887) | Not restored; [open](deep-window-refused.md) | It is back only as an expected failure, for 64 commands. Run without the annotation, it fails on the bound (6.2 s for 2 s), and the test of a deep window serves 550 of 1,000. |
 
-## A checker that is weaker than its promise
+## Promises
 
-`ExpiryCheck` still ignores an overdue memory while there is no leader, although linearizable recalls now wait or fail then. Only
-`OverdueExpiryTest` covers that case.
+- `ExpiryCheck` ignored an overdue memory while there was no leader, although linearizable recalls now wait or fail then. It no longer does.
+  Its unit test was run, but no chaos.
+- The limit of a forget by filter had been widened from its slot to its partition, without a fix. The promise is restored, and its breach is a known issue.
+- Three promises are narrower as the cost of a fix: [all nodes are needed after a reboot](two-old-disks.md), [wall clocks can lengthen TTLs once a
+  majority has rebooted](minority-uptime-ends-ttls.md), and [a downtime within 1% of a backward step does not count](reverted-step-before-reboot.md).

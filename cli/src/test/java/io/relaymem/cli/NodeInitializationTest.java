@@ -112,6 +112,21 @@ class NodeInitializationTest {
     }
 
     @Test
+    void replacementMachinesFormANewClusterAlthoughOnlyTheirOwnFilesListThem() {
+        for (int nodeId : List.of(1, 2)) {
+            editConfig(
+                    nodeId,
+                    config -> config.withObject("/nodes/" + (nodeId - 1)).put("generation", 1));
+            editConfig(3, config -> config.withObject("/nodes/" + (nodeId - 1)).put("host", "127.0.0.1" + nodeId));
+        }
+
+        NODE_IDS.forEach(nodeId -> initializeNode(nodeId).requireOutput());
+        NODE_IDS.forEach(this::startNode);
+
+        waitUntilAllCurrent();
+    }
+
+    @Test
     void replacementMachinesFormANewCluster() {
         for (int nodeId : NODE_IDS) {
             editConfig(
