@@ -16,6 +16,7 @@ needs no fetch, or of any follower if the fetch has stalled. A longer timeout wo
 never qualified as a successor. Real nodes have two connections, and so has the model now. Where a congested link still delays those
 acknowledgements by 300 ms, the fetch ends at the link's speed.
 
-**Tests.** `SlowLinkTest`, and the mutations in `slow-links.yaml`.
+**Tests.** `SlowLinkTest`, and the mutations in `slow-links.yaml`. The resignation hid the mutations `hung_download_ignored` and
+`failed_download_ignored`, so their scenarios in `SnapshotTest` now have variants in which no successor exists.
 
 **Cost.** One more Raft election in a handoff whose fetch takes over 0.9 s.

@@ -567,7 +567,7 @@
 
 - name: hung_download_ignored
   rule: A leader whose disk hangs during a fetch steps down
-  test: scenario.SnapshotTest#handoffLeaderWhoseDiskHangsDuringItsDownloadIsReplaced
+  test: scenario.SnapshotTest#handoffLeaderWithoutASuccessorStepsDownIfItsDiskHangs
   edits:
     - in: consensus.snapshot.Snapshots
       from: "probeDiskIfDue(nowNanos);"
@@ -575,7 +575,7 @@
 
 - name: failed_download_ignored
   rule: A leader that cannot store a fetched snapshot steps down
-  test: scenario.SnapshotTest#handoffLeaderWhoseDiskIsTooFullForItsDownloadIsReplaced
+  test: scenario.SnapshotTest#handoffLeaderWithoutASuccessorStepsDownIfItsDiskIsFull
   edits:
     - in: consensus.state.ReplicaState
       from: "context.getNowNanos() - storeFailureEndNanos < 0"

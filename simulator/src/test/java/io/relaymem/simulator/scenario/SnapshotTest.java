@@ -50,6 +50,16 @@ class SnapshotTest extends Scenario {
     }
 
     @Test
+    void handoffLeaderWithoutASuccessorStepsDownIfItsDiskHangs() {
+        requireStepDownWithoutASuccessor(node -> node.setDiskStalled(true));
+    }
+
+    @Test
+    void handoffLeaderWithoutASuccessorStepsDownIfItsDiskIsFull() {
+        requireStepDownWithoutASuccessor(node -> node.getDisk().setFull(true));
+    }
+
+    @Test
     void idleLeaderThatCannotReadItsSnapshotIsReplaced() {
         useSettings(FREQUENT_SNAPSHOTS);
         script.enterRaftPhase(A);
@@ -138,8 +148,30 @@ class SnapshotTest extends Scenario {
         });
     }
 
-    /** The Raft leader E has sealed a quorum and needs a snapshot for its fetch when {@code diskFault} begins. */
+    /** No other node may lead, so E cannot resign because its fetch is slow. */
+    private void requireStepDownWithoutASuccessor(Consumer<SimulatedNode> diskFault) {
+        beginHandoffWithDiskFault(diskFault);
+        setOtherNodesAcceptClients(false);
+        script.getCluster().getEvents().runUntil(() -> !getNode(E).isLeader(RAFT), 3 * SECOND);
+        setOtherNodesAcceptClients(true);
+        assertThat(getNode(E).isLeader(RAFT)).isFalse();
+    }
+
+    private void setOtherNodesAcceptClients(boolean acceptsClients) {
+        List.of(A, B, C, D)
+                .forEach(nodeId -> getNode(nodeId).callReplica(replica -> replica.setAcceptsClients(acceptsClients)));
+    }
+
     private void requireHandoffDespite(Consumer<SimulatedNode> diskFault) {
+        MigrationAttempt handoff = beginHandoffWithDiskFault(diskFault);
+        script.getCluster().getEvents().runUntil(() -> !getNode(E).isLeader(RAFT), 3 * SECOND);
+        assertThat(getNode(E).isLeader(RAFT)).isFalse();
+        assertThat(getNode(E).isRunning()).isTrue();
+        assertThat(script.waitForAnswer(handoff).isDone()).isTrue();
+    }
+
+    /** The Raft leader E has sealed a quorum and needs a snapshot for its fetch when {@code diskFault} begins. */
+    private MigrationAttempt beginHandoffWithDiskFault(Consumer<SimulatedNode> diskFault) {
         useSettings(FREQUENT_SNAPSHOTS);
         script.enterShadowPhase(A, E);
         script.runOnly(A, B, C, D);
@@ -153,9 +185,6 @@ class SnapshotTest extends Scenario {
         diskFault.accept(getNode(E));
         offers.releasePackets();
         script.allowElections();
-        script.getCluster().getEvents().runUntil(() -> !getNode(E).isLeader(RAFT), 3 * SECOND);
-        assertThat(getNode(E).isLeader(RAFT)).isFalse();
-        assertThat(getNode(E).isRunning()).isTrue();
-        assertThat(script.waitForAnswer(handoff).isDone()).isTrue();
+        return handoff;
     }
 }
