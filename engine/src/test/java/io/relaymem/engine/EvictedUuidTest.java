@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An evicted UUIDv7 never applies again, and wrong clocks do not make the engine refuse the ids of correct ones. */
 final class EvictedUuidTest {
@@ -134,6 +135,22 @@ final class EvictedUuidTest {
             small.applyNewWrites(100);
             assertThat(futureIds).map(small::applyForget).containsOnly(REQUEST_ID_EXPIRED);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Beyond the deferred ids, an interval refuses its time",
+            withExceptions = AssertionError.class)
+    void allIdsOfALongClockStepRefuseNoNewIdWhenTheirTimeComes() {
+        driver.setWallOffsetMs(DAY_MS);
+        driver.log.nowMs += TRUSTED_STEP_AGE_MS;
+        long wrongTimeMs = driver.getWallClockMs();
+        driver.applyNewWrites(10);
+        driver.evictResults(10);
+        driver.setWallOffsetMs(0);
+        driver.log.nowMs = wrongTimeMs;
+
+        assertThat(driver.applyForget(driver.createUuid7(wrongTimeMs))).isEqualTo(OK);
     }
 
     private List<String> applyWeeklyWrites(int count) {

@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Version 2 commands keep their rules, and their request ids stay effective for current commands. */
 final class Version2RequestIdTest {
@@ -55,6 +56,12 @@ final class Version2RequestIdTest {
         assertThat(driver.applyForget("r49")).isEqualTo(REQUEST_ID_EXPIRED);
         assertThat(uuids).map(driver::applyForget).containsOnly(REQUEST_ID_EXPIRED);
         assertThat(driver.getStatistics().fingerprintCount()).isEqualTo(16);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Release 0.1.0 kept no trace of an evicted id", withExceptions = AssertionError.class)
+    void idThatTheReleaseEvictedIsExpired() {
+        assertThat(driver.applyForget("r0")).isEqualTo(REQUEST_ID_EXPIRED);
     }
 
     @Test
