@@ -16,7 +16,9 @@ is how long they take. The table shows the slowest command of single runs on 8 v
 | Lettuce | 2.6 s | 5.1 s; 5.2 s | yes |
 | Our Python client | under 0.1 s | 0.3 s; 0.4 s | no |
 
-Jedis's 25 s was not traced. The likely cause is that it also asks the paused node for the topology. The pause is not in
+Stack samples of three later pauses show three attempts of 2.5 s on the paused node. With a follower as the start node, the command then
+succeeded (7.8 s). With the paused leader, Jedis spent two more timeouts on the topology and gave up (12.6 and 12.9 s, twice of two), and the
+next command succeeded. The 25 s equal two such deadlines, but did not recur. A paused node cannot influence that. The pause is not in
 the suite, because waiting for Jedis would more than double that test's duration.
 
 ## Lettuce
