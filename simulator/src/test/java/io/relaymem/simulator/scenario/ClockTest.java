@@ -110,6 +110,12 @@ class ClockTest extends ClockScenario {
         downtimeCountsAfterARecentBackwardCorrection(40_000, false);
     }
 
+    @Test
+    @ExpectedToFail(value = "the clocks read the same as after a reverted step", withExceptions = AssertionError.class)
+    void downtimeAboveARecentBackwardCorrectionCountsInFullAtARestore() {
+        downtimeCountsAfterARecentBackwardCorrection(40_000, true);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {DAY_MS, -DAY_MS, -3_600_000, -20_000})
     void rebootThatRevertsARecentStepCountsOnlyTheDowntime(long stepMs) {
