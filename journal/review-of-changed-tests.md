@@ -1,7 +1,7 @@
 # Review of the changed tests
 
 The changes were reviewed by a model that wrote none of them. It read every removed or changed line of a test, checker, invariant
-or mutation since c1a6d1b, and some earlier changes that followed failing runs. It ran only the tests that a row says were run.
+or mutation from c1a6d1b to 6ed3b5a, and some earlier changes that followed failing runs. It ran only the tests that a row says were run.
 New constructor arguments, moved helpers, added cases and mutations whose quotes follow the source are not listed.
 
 ## Since c1a6d1b
@@ -20,7 +20,10 @@ New constructor arguments, moved helpers, added cases and mutations whose quotes
 | `ReleaseFixtureTest` allows an eviction for c1a6d1b's forgets of `absent` | As strict | The cases of f513f7e are unchanged, and [c1a6d1b evicts those results too](release-fixtures.md). |
 | `FleetCommandTest` expects exit status 1 of `fleet status`; one poll of `FleetConfigureCommandTest` ignores the status | Necessary | It now [fails without a leader](fleet-status-exit.md). The poll still requires its problem text. |
 | `DataCommandTest` uses 10^12 for 1 as a past expiry time; `test_addresses.py` counts only `CLUSTER SLOTS` | As strict | [An import refuses 1](import-expiry-times.md). The new `CLUSTER INFO` is no listing. |
-| Seven mutations name another test: `first_anchor_adopted`, `synchronized_across_freeze`, `leader_clock_as_time`, `unverified_counts_at_once`, `recall_ignores_pending_expiry`, `socket_backlog_gets_new_timeouts`, `failed_download_restarts_at_once` | As strict | A newer rule masks each in its old test, which remains. Each still removes only its own rule. |
+| 21396f0 removed two cases of `ClockTest.downtimeCountsAfterARecentBackwardCorrection`, and kept one as an expected failure | Partly undone | [The fix was halved](reverted-step-ended-ttls.md), because it ended TTLs early. The case of a restore is now an expected failure too. Run. |
+| Two cases of `MinorityClocksTest.twoFastUptimesBesideTwoSilentNodesEndNoTtl` start the silent nodes | Necessary | [A suspension gives the same readings](suspended-node-set-the-time.md). They assert the wait, and then all that they did before. |
+| `MaintenanceTest` expects the phase `unknown` while a node loads | Necessary | It asserted the wrong `legacy`. |
+| Nine mutations name another test: `hung_download_ignored`, `failed_download_ignored`, `first_anchor_adopted`, `synchronized_across_freeze`, `leader_clock_as_time`, `unverified_counts_at_once`, `recall_ignores_pending_expiry`, `socket_backlog_gets_new_timeouts`, `failed_download_restarts_at_once` | As strict | A newer rule masks each in its old test, which remains. Each still removes only its own rule. |
 | Two expected failures left `ResourceLimitTest` | Replaced | `FingerprintTest` has the same case. `UpdateBacklogTest` checks the new bound, which counts updates and not bytes; it does not measure another user's latency. |
 
 ## Before c1a6d1b
@@ -43,5 +46,6 @@ New constructor arguments, moved helpers, added cases and mutations whose quotes
 - `ExpiryCheck` ignored an overdue memory while there was no leader, although linearizable recalls now wait or fail then. It no longer does.
   Its unit test was run, but no chaos.
 - The limit of a forget by filter had been widened from its slot to its partition, without a fix. The promise is restored, and its breach is a known issue.
-- Three promises are narrower as the cost of a fix: [all nodes are needed after a reboot](two-old-disks.md), [wall clocks can lengthen TTLs once a
-  majority has rebooted](minority-uptime-ends-ttls.md), and [a downtime within 1% of a backward step does not count](reverted-step-before-reboot.md).
+- Four promises are narrower as the cost of a fix: [a suspension beside silent nodes stops writes](suspended-node-set-the-time.md),
+  [all nodes are needed after a reboot](two-old-disks.md), [wall clocks can lengthen TTLs once a
+  majority has rebooted](minority-uptime-ends-ttls.md), and [a downtime that exceeds a recent backward step is shortened by it](reverted-step-ended-ttls.md).
