@@ -73,6 +73,9 @@ public interface StateMachine {
     /** Returns whether {@code command} has a lifetime that starts at its entry's timestamp. */
     boolean hasTtl(byte[] command);
 
+    /** Returns a collision-resistant hash of all bytes of {@code command}. */
+    byte[] hashCommand(byte[] command);
+
     /** Returns the number of operations in {@code command} whose work depends on the size of a stored memory. */
     int countUpdates(byte[] command);
 

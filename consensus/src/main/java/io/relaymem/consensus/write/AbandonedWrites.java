@@ -1,10 +1,9 @@
 package io.relaymem.consensus.write;
 
 import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.port.StateMachine;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.WriteOutcome;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -21,9 +20,14 @@ final class AbandonedWrites {
     private record Write(int commandLength, byte[] commandHash, WriteOutcome outcome) {}
 
     private final SequencedMap<Position, Write> writesByPosition = new LinkedHashMap<>();
+    private final StateMachine stateMachine;
+
+    AbandonedWrites(StateMachine stateMachine) {
+        this.stateMachine = stateMachine;
+    }
 
     void addWrite(Position position, byte[] command) {
-        writesByPosition.put(position, new Write(command.length, computeHash(command), PENDING));
+        writesByPosition.put(position, new Write(command.length, stateMachine.hashCommand(command), PENDING));
         if (writesByPosition.size() > MAX_COUNT) {
             writesByPosition.pollFirstEntry();
         }
@@ -46,7 +50,7 @@ final class AbandonedWrites {
         byte[] hash = null;
         for (Write write : writesByPosition.values()) {
             if (write.commandLength == command.length) {
-                hash = hash == null ? computeHash(command) : hash;
+                hash = hash == null ? stateMachine.hashCommand(command) : hash;
                 if (Arrays.equals(write.commandHash, hash)) {
                     return write.outcome;
                 }
@@ -57,13 +61,5 @@ final class AbandonedWrites {
 
     void clear() {
         writesByPosition.clear();
-    }
-
-    private static byte[] computeHash(byte[] command) {
-        try {
-            return MessageDigest.getInstance("SHA-256").digest(command);
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException(e);
-        }
     }
 }

@@ -1,5 +1,6 @@
 package io.relaymem.server.core;
 
+import com.google.common.hash.Hashing;
 import io.relaymem.consensus.port.Clock;
 import io.relaymem.consensus.port.StateMachine;
 import io.relaymem.consensus.request.WriteOutcome;
@@ -122,6 +123,11 @@ public final class EngineStateMachine implements StateMachine {
     @Override
     public byte[] encodeSettings() {
         return engine.encodeSettings();
+    }
+
+    @Override
+    public byte[] hashCommand(byte[] command) {
+        return Hashing.sha256().hashBytes(command).asBytes();
     }
 
     @Override

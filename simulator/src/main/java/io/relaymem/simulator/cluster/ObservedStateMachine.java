@@ -132,6 +132,11 @@ record ObservedStateMachine(
     }
 
     @Override
+    public byte[] hashCommand(byte[] command) {
+        return engine.hashCommand(command);
+    }
+
+    @Override
     public boolean hasTtl(byte[] command) {
         return engine.hasTtl(command);
     }
