@@ -13,7 +13,10 @@ rejected: they would overtake the entries that they name, and cause retransmissi
 
 **Tests.** `SlowLinkTest.slowEntryDeposesNoLeaseHolder` and `slowEntryDeposesNoRaftLeader`.
 
-**Cost.** A leader whose links to a majority are slow but work is no longer replaced by chance; `leader transfer` moves it.
+**A regression.** The first version had no time limit. A model that tested it noted that a leader whose own link stays saturated was then
+never replaced. Partial messages now count for 3.6 s in a row (`leaderWhoseLinksStaySaturatedIsReplaced`).
+
+**Cost.** Such a leader is replaced up to 3.6 s later than before. An entry that takes longer still deposes its leader.
 
 ## Its retries never got a result
 
@@ -22,4 +25,4 @@ the result of up to 64 abandoned writes above 256 KiB until its epoch ends, and 
 successes, because the retry of a failed write can succeed. A lookup in the engine's request ids was rejected: apply threads own them.
 Test: `SlowLinkTest.retryOfASlowEntryGetsItsResultWithoutAnotherEntry`.
 
-**Not fixed.** Writes behind such an entry can still miss their own deadline, and a slow write that fails is replicated at each retry.
+**Not fixed.** Writes behind such an entry can still miss their own deadline, and a slow write that fails, or that a follower forwards, crosses the link again at each retry.

@@ -45,3 +45,11 @@
     - in: consensus.write.WriteRouter
       from: "abandoned.addWrite(write.largeEntryPosition, write.submission.getCommand());"
       to: ""
+
+- name: slow_leader_is_kept
+  rule: Partial messages count as contact only for a bounded time
+  test: scenario.SlowLinkTest#leaderWhoseLinksStaySaturatedIsReplaced
+  edits:
+    - in: consensus.replication.Follower
+      from: "nowNanos - slowStartNanos[nodeId] > MAX_SLOW_CONTACT_COUNT * contactNanos"
+      to: "false"

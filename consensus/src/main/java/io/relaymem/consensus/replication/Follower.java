@@ -6,18 +6,30 @@ import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
+import java.util.Arrays;
 import java.util.function.Consumer;
 
 /** The follower's side of replication, for both layers. */
 public final class Follower {
+    /** After this many contact timeouts of slow messages, a node with a faster link should get the chance to lead. */
+    private static final int MAX_SLOW_CONTACT_COUNT = 4;
+
     private final ReplicaState state;
     private final ReplicaContext context;
     private final Consumer<Layer> leaderContactListener;
+
+    /** By node id, the first and the last report of its latest series of partial messages. */
+    private final long[] slowStartNanos;
+
+    private final long[] slowEndNanos;
 
     public Follower(ReplicaState state, Consumer<Layer> leaderContactListener) {
         this.state = state;
         this.context = state.getContext();
         this.leaderContactListener = leaderContactListener;
+        this.slowStartNanos = new long[context.getNodeCount() + 1];
+        Arrays.fill(slowStartNanos, context.getNowNanos());
+        this.slowEndNanos = slowStartNanos.clone();
     }
 
     /** Follows the sender of {@code envelope} and returns true, unless its epoch is old or the seal forbids it. */
@@ -62,6 +74,15 @@ public final class Follower {
 
     /** Counts the bytes of an incomplete message from a leader as contact, and tells it that they arrive. */
     public void onPartialMessage(int nodeId) {
+        long nowNanos = context.getNowNanos();
+        long contactNanos = context.getTimeouts().getContactNanos();
+        if (nowNanos - slowEndNanos[nodeId] > contactNanos) {
+            slowStartNanos[nodeId] = nowNanos;
+        }
+        slowEndNanos[nodeId] = nowNanos;
+        if (nowNanos - slowStartNanos[nodeId] > MAX_SLOW_CONTACT_COUNT * contactNanos) {
+            return;
+        }
         for (Layer layer : Layer.values()) {
             if (state.getLayer(layer).getLeaderId() == nodeId && !state.isRefusing(layer)) {
                 leaderContactListener.accept(layer);

@@ -105,6 +105,39 @@ class SlowLinkTest extends Scenario {
     }
 
     @Test
+    void leaderWhoseLinksStaySaturatedIsReplaced() {
+        script.enterRaftPhase(A);
+        limitLinksFrom(A);
+        script.allowElections();
+        for (int count = 0; count < 10; count++) {
+            script.getCluster().submitWrite(A, createLargeWrite(), false);
+            script.runFor(SECOND / 2);
+        }
+        script.runFor(SECOND);
+
+        boolean isReplaced = IntStream.of(B, C, D, E)
+                .anyMatch(nodeId -> getNode(nodeId).getView().acceptsWrites());
+        script.runFor(30 * SECOND);
+        assertThat(isReplaced).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a follower forwards the whole command at each retry",
+            withExceptions = AssertionError.class)
+    void forwardedRetryOfASlowWriteGetsItsResult() {
+        script.enterRaftPhase(A);
+        limitLinksFrom(E);
+        WriteRequest request = createLargeWrite();
+        script.getCluster().submitWrite(E, request, true);
+        script.runFor(5 * SECOND);
+
+        WriteAttempt retry = script.getCluster().submitWrite(E, request, true);
+
+        assertThat(script.waitForAnswer(retry).isAcknowledged()).isTrue();
+    }
+
+    @Test
     void leaseCandidateFetchesAtTheSpeedOfTheLink() {
         script.enterLegacyPhase(A);
         script.runOnly(A, B, C);
