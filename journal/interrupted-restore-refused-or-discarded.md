@@ -10,6 +10,9 @@ Found by a model that tested the operator's tools.
 **Fix.** `restoring.json` names the backup until the cluster has served once. With it, a repeat for that backup continues, and the creation of an
 empty cluster is refused.
 
+The first version of this fix let a repeat with an added `--tokens` or `--tls` serve without them, with only a warning. A model that tested the fix
+found that. Such a repeat is refused, as for any existing cluster.
+
 **Test.** `BackupCommandTest`, which constructs both states before its restore.
 
 **Cost.** To give up a failed restore for an empty cluster, delete that file, as the error says.

@@ -151,6 +151,9 @@ class BackupCommandTest {
                 "interrupted restore");
 
         ClusterRestorer.restoreCluster(directory, options, backup);
+        Commands.assertOneLineError(
+                Commands.runCommand("cluster", "up", "--dir", directory, "--restore", file, "--tokens"),
+                "cannot be added to an existing cluster");
     }
 
     private ProgramResult restoreCluster(Path file) {

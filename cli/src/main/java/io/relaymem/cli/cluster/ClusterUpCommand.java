@@ -69,6 +69,8 @@ final class ClusterUpCommand implements Runnable {
         ClusterOptions options = creation.applyTo(ClusterRestorer.createDefaultOptions(directory.getPath(), header))
                 .build();
         ClusterRestorer.restoreCluster(directory.getPath(), options, backup);
+        // A repeated restore keeps the options of its first attempt.
+        creation.requireRequestedSecurity(directory.openCluster().getOptions());
         BackupOwner owner = header.owner();
         if (options.fleet() == null && owner != null && !owner.slots().equals(SlotRange.ALL.toString())) {
             output.printWarning("this cluster is outside any fleet, and holds only the namespaces of " + owner);
