@@ -1,6 +1,6 @@
 - name: update_backlog_is_unbounded
   rule: A leader bounds the updates that it has not applied
-  test: scenario.UpdateBacklogTest#batchesOfManyNamespacesWaitButASingleUpdateDoesNot
+  test: scenario.UpdateBacklogTest#batchesOfManyNamespacesWaitButASmallOneDoesNot
   edits:
     - in: consensus.write.WriteRouter
       from: "!updates.canAddWrite(write) ||"

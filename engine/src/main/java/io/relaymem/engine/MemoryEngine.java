@@ -3,6 +3,7 @@ package io.relaymem.engine;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.relaymem.api.RecallRequest;
+import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.snapshot.SnapshotLoader;
 import io.relaymem.engine.snapshot.SnapshotPlanner;
@@ -149,6 +150,17 @@ public final class MemoryEngine implements AutoCloseable {
     public void applyControl(long index) {
         beginEntry(index);
         pollEntries();
+    }
+
+    /** Estimates from the applied state how many stored bytes the updates in {@code command} rewrite. It takes no lock. */
+    public long estimateRewrittenBytes(byte[] command) {
+        long updateCount = Command.countUpdates(command);
+        if (updateCount == 0) {
+            return 0;
+        }
+        int slot = Command.readSlot(new UnsafeBuffer(command));
+        return updateCount
+                * getState().getStores().get(EngineState.getPartition(slot)).getMaxRecordBytes(slot);
     }
 
     /** Returns the settings in force. */

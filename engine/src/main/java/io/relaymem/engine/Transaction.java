@@ -76,6 +76,7 @@ final class Transaction {
     private final EngineState state;
     private final MemoryStore memories;
     private final byte[] namespaceName;
+    private final int slot;
     private final int commandVersion;
     private final long index;
     private final long timestampMs;
@@ -92,6 +93,7 @@ final class Transaction {
         this.state = state;
         this.memories = memories;
         this.namespaceName = command.namespace();
+        this.slot = command.getSlot();
         this.commandVersion = command.version();
         this.index = index;
         this.timestampMs = timestampMs;
@@ -249,6 +251,7 @@ final class Transaction {
                 if (namespace == NULL) {
                     namespace = memories.createNamespace(namespaceName);
                 }
+                memories.raiseMaxRecordBytes(slot, record);
                 memories.putRecord(namespace, record, memory.storedRecord);
             } else if (memory.storedRecord != NULL) {
                 memories.deleteRecord(namespace, memory.storedRecord);

@@ -76,8 +76,8 @@ public interface StateMachine {
     /** Returns a collision-resistant hash of all bytes of {@code command}. */
     byte[] hashCommand(byte[] command);
 
-    /** Returns the number of operations in {@code command} whose work depends on the size of a stored memory. */
-    int countUpdates(byte[] command);
+    /** Estimates how many stored bytes {@code command} rewrites, which its own size does not bound. */
+    long estimateRewrittenBytes(byte[] command);
 
     /** Returns the earliest expiry time that needs an entry, or {@link Long#MAX_VALUE}. Takes constant time. */
     long getNextExpiryMs();

@@ -21,8 +21,8 @@ final class PendingWrite {
     /** The round that must confirm the leader's time before the write is appended. */
     long timeRound = TimeConfirmation.NO_ROUND;
 
-    /** The number of update operations in the command. */
-    int updateCount;
+    /** An estimate of the stored bytes that the command's updates rewrite. */
+    long rewrittenBytes;
 
     /** The index of the write's entry in its layer, while it is appended. */
     long index;

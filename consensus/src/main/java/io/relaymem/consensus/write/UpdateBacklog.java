@@ -4,45 +4,45 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Bounds the update operations that a leader has appended and not applied. An update of 45 bytes can rewrite a memory of over
+ * Bounds the bytes that a leader's appended and unapplied updates rewrite. An update of 45 bytes can rewrite a memory of over
  * 64 KiB, so the size of the commands does not bound their work. One instance serves one epoch of one log.
  */
 final class UpdateBacklog {
-    /** Two full batches, which rewrite at most about 130 MB. */
-    private static final int MAX_NAMESPACE_COUNT = 2_048;
+    /** Two full batches on memories with the longest text. A larger write is appended alone. */
+    private static final long MAX_NAMESPACE_BYTES = 128L << 20;
 
-    private static final int MAX_TOTAL_COUNT = 8 * MAX_NAMESPACE_COUNT;
+    private static final long MAX_TOTAL_BYTES = 8 * MAX_NAMESPACE_BYTES;
 
-    /** A namespace may reach this count beyond {@link #MAX_TOTAL_COUNT}, so that bulk updates do not block single ones. */
-    private static final int RESERVED_NAMESPACE_COUNT = 16;
+    /** A namespace may reach this beyond {@link #MAX_TOTAL_BYTES}, so that bulk updates do not block single ones. */
+    private static final long RESERVED_NAMESPACE_BYTES = 1 << 20;
 
-    private final Map<Long, Integer> countsByNamespace = new HashMap<>();
-    private long totalCount;
+    private final Map<Long, Long> bytesByNamespace = new HashMap<>();
+    private long totalBytes;
 
     boolean canAddWrite(PendingWrite write) {
-        if (write.updateCount == 0) {
+        if (write.rewrittenBytes == 0) {
             return true;
         }
-        int maxCount =
-                totalCount + write.updateCount <= MAX_TOTAL_COUNT ? MAX_NAMESPACE_COUNT : RESERVED_NAMESPACE_COUNT;
-        return countsByNamespace.getOrDefault(write.submission.getNamespaceHash(), 0) + write.updateCount <= maxCount;
+        long byteCount = Math.min(write.rewrittenBytes, MAX_NAMESPACE_BYTES);
+        long maxBytes = totalBytes + byteCount <= MAX_TOTAL_BYTES ? MAX_NAMESPACE_BYTES : RESERVED_NAMESPACE_BYTES;
+        return bytesByNamespace.getOrDefault(write.submission.getNamespaceHash(), 0L) + byteCount <= maxBytes;
     }
 
     void addWrite(PendingWrite write) {
-        addCount(write, write.updateCount);
+        addBytes(write, write.rewrittenBytes);
     }
 
     void removeWrite(PendingWrite write) {
-        addCount(write, -write.updateCount);
+        addBytes(write, -write.rewrittenBytes);
     }
 
-    private void addCount(PendingWrite write, int change) {
+    private void addBytes(PendingWrite write, long change) {
         if (change != 0) {
-            totalCount += change;
-            countsByNamespace.merge(
+            totalBytes += change;
+            bytesByNamespace.merge(
                     write.submission.getNamespaceHash(),
                     change,
-                    (count, _) -> count == -change ? null : count + change);
+                    (bytes, _) -> bytes == -change ? null : bytes + change);
         }
     }
 }

@@ -224,7 +224,7 @@ public final class WriteRouter {
             if (context.ports().stateMachine().hasTtl(submission.getCommand())) {
                 write.timeRound = timeConfirmation.requireRound();
             }
-            write.updateCount = context.ports().stateMachine().countUpdates(submission.getCommand());
+            write.rewrittenBytes = context.ports().stateMachine().estimateRewrittenBytes(submission.getCommand());
             held.add(write);
         } else {
             write.refuse(Refusal.OVERLOADED);

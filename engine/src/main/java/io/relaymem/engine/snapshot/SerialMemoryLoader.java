@@ -2,6 +2,7 @@ package io.relaymem.engine.snapshot;
 
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
+import io.relaymem.api.HashSlots;
 import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.store.DeletionLog;
 import io.relaymem.engine.store.EngineState;
@@ -17,6 +18,7 @@ final class SerialMemoryLoader implements MemoryLoader {
     private final IntPredicate isOwnPartition;
     private MemoryStore memories;
     private long namespace;
+    private int slot;
 
     /** Skips the deletions of the partitions that do not meet {@code isOwnPartition}. */
     SerialMemoryLoader(EngineState state, IntPredicate isOwnPartition) {
@@ -50,6 +52,7 @@ final class SerialMemoryLoader implements MemoryLoader {
     }
 
     private void openNamespace(byte[] name) {
+        slot = HashSlots.computeSlot(name);
         memories = state.findStore(name);
         namespace = memories.findNamespace(name);
         if (namespace == NULL) {
@@ -80,6 +83,7 @@ final class SerialMemoryLoader implements MemoryLoader {
             throw new IllegalArgumentException(
                     "version " + MemoryRecord.getVersion(record) + " is out of order in the snapshot");
         }
+        memories.raiseMaxRecordBytes(slot, record);
         memories.putRecord(namespace, record, memories.findRecord(namespace, MemoryRecord.copyId(record)));
     }
 }

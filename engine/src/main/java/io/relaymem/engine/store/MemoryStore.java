@@ -3,8 +3,10 @@ package io.relaymem.engine.store;
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
+import io.relaymem.api.HashSlots;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.ByteLog;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,11 @@ public final class MemoryStore {
     private final ExpiryAccounting expiryAccounting;
     private final Expirer expirer;
     private final ByteLog deletions;
+
+    /** By the position of a slot in the partition, the logical size of its largest record since the state was loaded. */
+    private final AtomicIntegerArray maxRecordBytes =
+            new AtomicIntegerArray(HashSlots.SLOT_COUNT / EngineState.PARTITION_COUNT);
+
     private volatile @Nullable Shard largeWriteShard;
     private volatile boolean closed;
     private @Nullable StoreCapture capture;
@@ -56,6 +63,18 @@ public final class MemoryStore {
                 indexes.expiries(), new SlotSchedule(indexAllocator, partition, state.getSignals()));
         this.expirer = new Expirer(this, expiryAccounting);
         this.deletions = new ByteLog(indexAllocator);
+    }
+
+    /** Returns an upper bound of the logical size of each memory in {@code slot}. Any thread may call this. */
+    public int getMaxRecordBytes(int slot) {
+        return maxRecordBytes.get(slot / EngineState.PARTITION_COUNT);
+    }
+
+    /** Must accompany each {@link #putRecord} in {@code slot}. */
+    public void raiseMaxRecordBytes(int slot, long record) {
+        if (MemoryRecord.getLogicalBytes(record) > getMaxRecordBytes(slot)) {
+            maxRecordBytes.set(slot / EngineState.PARTITION_COUNT, MemoryRecord.getLogicalBytes(record));
+        }
     }
 
     public NamespaceTable getNamespaces() {

@@ -136,8 +136,8 @@ public final class EngineStateMachine implements StateMachine {
     }
 
     @Override
-    public int countUpdates(byte[] command) {
-        return Command.countUpdates(command);
+    public long estimateRewrittenBytes(byte[] command) {
+        return engine.estimateRewrittenBytes(command);
     }
 
     @Override

@@ -142,8 +142,8 @@ record ObservedStateMachine(
     }
 
     @Override
-    public int countUpdates(byte[] command) {
-        return engine.countUpdates(command);
+    public long estimateRewrittenBytes(byte[] command) {
+        return engine.estimateRewrittenBytes(command);
     }
 
     @Override

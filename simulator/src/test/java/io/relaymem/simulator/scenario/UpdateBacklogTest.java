@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leader applies nothing for a while, as when each update rewrites a large memory. */
 class UpdateBacklogTest extends Scenario {
@@ -25,6 +26,10 @@ class UpdateBacklogTest extends Scenario {
         script.getCluster().enableApplyThreads(new SeededRandom(1));
         script.getCluster().getNodes().forEach(node -> node.restartProcess(CrashKind.PROCESS));
         script.enterRaftPhase(A);
+        submitWrite("{large}", Requests.createRemember("m", "x".repeat(65_536), Operation.NO_TTL));
+        submitWrite("small", Requests.createRemember("m", "x", Operation.NO_TTL));
+        writes.forEach(this::waitForIndex);
+        writes.clear();
         script.replicateLogs();
         initialIndex = getState(A).getLog(Layer.RAFT).getLastIndex();
         getNode(A).setApplyingStalled(true);
@@ -38,11 +43,11 @@ class UpdateBacklogTest extends Scenario {
     @Test
     void busyNamespaceWaitsInOrderWhileOthersOvertakeIt() {
         for (int count = 0; count < 5; count++) {
-            submitUpdates("busy", 1_000);
+            submitUpdates("{large}busy", 1_000);
         }
-        submitWrite("busy", new Operation.ForgetAll());
+        submitWrite("{large}busy", new Operation.ForgetAll());
         List<WriteAttempt> busyWrites = List.copyOf(writes);
-        submitUpdates("other", 1_000);
+        submitUpdates("{large}other", 1_000);
 
         assertThat(countAppendedWrites()).isEqualTo(3);
         resumeApplying();
@@ -50,18 +55,37 @@ class UpdateBacklogTest extends Scenario {
     }
 
     @Test
-    void batchesOfManyNamespacesWaitButASingleUpdateDoesNot() {
+    void batchesOfManyNamespacesWaitButASmallOneDoesNot() {
         for (int count = 0; count < 20; count++) {
-            submitUpdates("busy" + count, 1_000);
+            submitUpdates("{large}busy" + count, 1_000);
         }
-        submitUpdates("last", 384);
+        submitUpdates("{large}last", 370);
         assertThat(countAppendedWrites()).isEqualTo(17);
 
-        submitUpdates("other", 1);
+        submitUpdates("{large}other", 15);
 
         assertThat(countAppendedWrites()).isEqualTo(18);
         resumeApplying();
         writes.forEach(this::waitForIndex);
+    }
+
+    @Test
+    void batchesOnSmallMemoriesDoNotWait() {
+        for (int count = 0; count < 20; count++) {
+            submitUpdates("small", 1_000);
+        }
+
+        assertThat(countAppendedWrites()).isEqualTo(20);
+    }
+
+    @Test
+    @ExpectedToFail(value = "An update counts as its slot's largest memory", withExceptions = AssertionError.class)
+    void batchesOnSmallMemoriesBesideALargeOneDoNotWait() {
+        for (int count = 0; count < 3; count++) {
+            submitUpdates("{large}small", 1_000);
+        }
+
+        assertThat(countAppendedWrites()).isEqualTo(3);
     }
 
     private long countAppendedWrites() {
