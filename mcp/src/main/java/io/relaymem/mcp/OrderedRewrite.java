@@ -29,7 +29,10 @@ final class OrderedRewrite {
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
     private static final int PROGRESS_INTERVAL_COUNT = 500;
     private static final int PAGE_SIZE = 200;
-    private static final int MAX_ROUND_COUNT = 100;
+
+    /** The later rounds may together write this many memories more than the first. Beside a faster writer, they would grow for ever. */
+    private static final int EXTRA_WRITE_COUNT = 1_000;
+
     private static final String CONFLICT_REASON = "another client has changed or deleted it";
 
     /** A {@code change} that applies only if the memory still has {@code version}. */
@@ -75,9 +78,11 @@ final class OrderedRewrite {
                 .planNextRound(listing.index(), listing.positionsById().values(), changes.keySet());
         CountDownLatch finished = delayShutdown();
         try {
+            long remainingWriteCount = 2L * plan.positions().size() + EXTRA_WRITE_COUNT;
             for (int roundCount = 0; !plan.positions().isEmpty(); roundCount++) {
                 planFile.savePlan(plan);
-                if (roundCount == MAX_ROUND_COUNT) {
+                remainingWriteCount -= plan.positions().size();
+                if (remainingWriteCount < 0) {
                     throw new IllegalStateException(
                             "other clients write faster than the reindex restores the list order;"
                                     + " run it again when they write less");

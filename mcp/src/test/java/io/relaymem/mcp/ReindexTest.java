@@ -199,6 +199,22 @@ class ReindexTest extends SharedNamespaceFixture {
     }
 
     @Test
+    void runStopsBesideAFasterWriter() {
+        applyChanges(Change.remember("old", "aaa"));
+        AtomicInteger messageCount = new AtomicInteger();
+
+        assertThatThrownBy(() -> runReindexInProcess(_ -> {
+                    assertThat(messageCount.incrementAndGet()).as("progress messages").isOne();
+                    for (String prefix : List.of("a", "b")) {
+                        applyChanges(IntStream.range(0, 600)
+                                .mapToObj(i -> Change.remember(prefix + i, "bbb"))
+                                .toArray(Change[]::new));
+                    }
+                }))
+                .hasMessageContaining("other clients write faster");
+    }
+
+    @Test
     void overlappingRunWaitsForTheWritesOfTheFirst() {
         applyChanges(IntStream.range(0, 501)
                 .mapToObj(i -> Change.remember("m" + i, "aaa"))
