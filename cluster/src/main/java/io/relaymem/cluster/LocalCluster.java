@@ -209,12 +209,12 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
         }
     }
 
-    /** Returns whether the nodes' configurations have {@code clusterId}. */
+    /** Returns whether the nodes' configurations have {@code clusterId}, or true if none is readable, as for another user. */
     public boolean hasClusterId(String clusterId) {
         return directory
                 .findConfig(getNodeIds())
-                .filter(config -> config.clusterId().toString().equals(clusterId))
-                .isPresent();
+                .map(config -> config.clusterId().toString().equals(clusterId))
+                .orElse(true);
     }
 
     /** Queries the nodes that are neither stopped nor paused. */

@@ -164,9 +164,11 @@ class McpServerTest {
         try (McpAgent agent = McpAgent.connect(cluster, "empty")) {
             agent.assertToolError("forget", "{'id':'m1'}", "another cluster");
 
-            replaceConfiguredId(otherId, clusterId);
+            // Invalid files stand for unreadable ones, which a test cannot create as root.
+            replaceConfiguredId(otherId, "invalid-id");
             agent.callTool("forget", "{'id':'m1'}");
         } finally {
+            replaceConfiguredId("invalid-id", clusterId);
             replaceConfiguredId(otherId, clusterId);
         }
     }
