@@ -7,7 +7,8 @@ Found by a model that tested the connectors.
 **Cause.** [Equal versions and times](export-of-another-cluster.md) counted as proof of a common origin. New clusters count versions from the same
 start, so an import often reproduces them.
 
-**Fix.** An export records its cluster ids in an extended attribute, and a file that names only other clusters is kept.
+**Fix.** An export records its cluster ids in an extended attribute, and a file that names another id for any cluster is kept. The first version accepted one id in
+common, so a fleet with one restored cluster still replaced the file, as a model that tested the fix found (`ExportClusterIdsTest`).
 
 **Rejected on paper.** A field in the lines fails the imports of earlier releases. An import that avoids the file's versions still leaves them
 if it is interrupted.

@@ -112,11 +112,12 @@ class ExistingFileTest {
         Path file = directory.resolve("source.jsonl");
         String attribute = "user:relaymem.cluster_ids";
         runOnCluster("export", file, "--namespace=u1").requireOutput();
-        assertThat((byte[]) Files.getAttribute(file, attribute))
-                .asString(StandardCharsets.UTF_8)
-                .isEqualTo(cluster.getStatuses().getFirst().getClusterId());
+        String recordedIds = new String((byte[]) Files.getAttribute(file, attribute), StandardCharsets.UTF_8);
+        String idPrefix = cluster.getStatuses().getFirst().getClusterId().substring(0, 8);
+        assertThat(recordedIds).endsWith("=" + idPrefix);
 
-        Files.setAttribute(file, attribute, UUID.randomUUID().toString().getBytes(StandardCharsets.UTF_8));
+        Files.setAttribute(
+                file, attribute, recordedIds.replace(idPrefix, "other").getBytes(StandardCharsets.UTF_8));
 
         assertOneLineError(runOnCluster("export", file), "another cluster");
     }

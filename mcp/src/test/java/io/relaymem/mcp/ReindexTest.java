@@ -204,7 +204,9 @@ class ReindexTest extends SharedNamespaceFixture {
         AtomicInteger messageCount = new AtomicInteger();
 
         assertThatThrownBy(() -> runReindexInProcess(_ -> {
-                    assertThat(messageCount.incrementAndGet()).as("progress messages").isOne();
+                    assertThat(messageCount.incrementAndGet())
+                            .as("progress messages")
+                            .isOne();
                     for (String prefix : List.of("a", "b")) {
                         applyChanges(IntStream.range(0, 600)
                                 .mapToObj(i -> Change.remember(prefix + i, "bbb"))

@@ -15,7 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.Collection;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +84,7 @@ public final class ExportCommand extends DataCommand {
             throw new IllegalArgumentException("FILE must be a regular file in an existing directory, got " + path);
         }
         boolean replacesFile = overwrite || Files.exists(target);
-        Collection<String> clusterIds = client.fetchClusterIds().values();
+        Map<String, String> clusterIds = client.fetchClusterIds();
         ExportReplacement replacement = new ExportReplacement(
                 target,
                 clusterIds,

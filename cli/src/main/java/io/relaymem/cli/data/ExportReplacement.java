@@ -13,7 +13,7 @@ import java.io.CharConversionException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collection;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -23,14 +23,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides whether an export may replace {@code file}: only if that is an earlier export of the same cluster and namespaces.
  *
- * @param clusterIds the ids of the clusters that the new export reads
+ * @param clusterIds the ids of the clusters that the new export reads, by name
  * @param isSelected whether the new export selects a namespace
  * @param hasMemories whether a namespace has memories in the cluster
  * @param recall runs a query in a namespace
  */
 record ExportReplacement(
         Path file,
-        Collection<String> clusterIds,
+        Map<String, String> clusterIds,
         Predicate<String> isSelected,
         Predicate<String> hasMemories,
         BiFunction<String, Query, CompletableFuture<Recall>> recall) {
@@ -81,7 +81,7 @@ record ExportReplacement(
         if (!sharesNamespace) {
             throw createRefusal("the cluster has none of its namespaces");
         }
-        if (ExportClusterIds.namesOnlyOtherClusters(file, clusterIds)) {
+        if (ExportClusterIds.namesAnotherCluster(file, clusterIds)) {
             throw createRefusal("it was exported from another cluster");
         }
         if (!origin.isThisCluster()) {

@@ -10,6 +10,10 @@ public final class StateDirectory {
         Path stateHome = Path.of(System.getenv().getOrDefault("XDG_STATE_HOME", ""));
         return stateHome.isAbsolute()
                 ? stateHome.resolve("relaymem")
-                : Path.of(System.getenv().getOrDefault("HOME", System.getProperty("user.home")), ".local", "state", "relaymem");
+                : Path.of(
+                        System.getenv().getOrDefault("HOME", System.getProperty("user.home")),
+                        ".local",
+                        "state",
+                        "relaymem");
     }
 }
