@@ -258,7 +258,7 @@
 
 - name: anchors_overridden_without_quorum
   rule: Only a node that follows a leader with a quorum lowers its anchor to the supported time
-  test: scenario.MinorityClocksTest#groupWithoutAQuorumKeepsItsAnchorsAgainstARebootedNode
+  test: scenario.MinorityClocksTest#groupWithoutAQuorumKeepsItsAnchorsAgainstARebootedNode(long)
   edits:
     - in: consensus.time.ClusterClock
       from: "hasAppliedLeaderEpoch() && isQuorum.test(samples::containsNode)"

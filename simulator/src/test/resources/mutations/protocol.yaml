@@ -682,8 +682,8 @@
   test: scenario.SeedRegressionTest#digestCheckThatTimesOutReturnsTheDigestsThatArrived
   edits:
     - in: consensus.handoff.MigrationRequests
-      from: "if (!isTimedOut && (!isConclusive"
-      to: "if ((!isConclusive"
+      from: "if (!isTimedOut && (((!isConclusive"
+      to: "if ((((!isConclusive"
 
 - name: rejoin_records_own_layer_first
   rule: A rejoin records its own layer last

@@ -213,7 +213,7 @@ public final class MigrationRequests {
                 || !result.unresolvedNodeIds().isEmpty();
         boolean isRecent =
                 nowNanos - request.appliedNanos < 2 * context.getTimeouts().holdNanos();
-        if (!isTimedOut && (!isConclusive || (isReportExpected && isRecent) || digests.hasUnsyncedVerdict())) {
+        if (!isTimedOut && (((!isConclusive || isReportExpected) && isRecent) || digests.hasUnsyncedVerdict())) {
             return null;
         }
         return isConclusive

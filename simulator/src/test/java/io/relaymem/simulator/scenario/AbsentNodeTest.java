@@ -12,6 +12,7 @@ import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.Phase;
 import io.relaymem.simulator.cluster.CrashKind;
+import io.relaymem.simulator.cluster.WriteAttempt;
 import io.relaymem.simulator.network.MessageFilter;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,6 +90,7 @@ class AbsentNodeTest extends Scenario {
 
         script.runFor(3 * SECOND);
         assertThat(getNode(A).getView().leader()).isNotEqualTo(ClusterView.NO_NODE);
-        script.commitWrite(getNode(A).getView().leader());
+        WriteAttempt write = script.submitWrite(getNode(A).getView().leader());
+        assertThat(script.waitForAnswer(write).isAcknowledged()).isTrue();
     }
 }

@@ -178,13 +178,15 @@ class MinorityClocksTest extends ClockScenario {
         assertThat(findExpiryMs("short")).isEmpty();
     }
 
-    @Test
-    void groupWithoutAQuorumKeepsItsAnchorsAgainstARebootedNode() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, DAY_MS})
+    void groupWithoutAQuorumKeepsItsAnchorsAgainstARebootedNode(long wallClockErrorMs) {
         script.enterRaftPhase(A);
         rememberMemory("short", 25_000);
         script.runFor(20 * SECOND);
         crashNodes(CrashKind.PROCESS, D, E);
         getNode(C).crashProcess(CrashKind.REBOOT);
+        setWallClockOffsets(wallClockErrorMs, A, B);
         stepClocks(-15_000, C);
         getNode(C).startProcess();
         script.runFor(5 * SECOND);

@@ -26,6 +26,17 @@ import org.junit.jupiter.api.Test;
 /** Bugs that random seeds found, as schedules that keep their meaning when a change to the code changes those seeds. */
 class SeedRegressionTest extends Scenario {
     @Test
+    void digestCheckWhoseReportsAreLostFailsBeforeItsTimeout() {
+        script.enterLegacyPhase(A);
+        holdMessages(MessageFilter.ofType(Message.DigestReport.class));
+
+        MigrationAttempt check = script.getCluster().submitMigration(B, null);
+        script.runFor(3 * SECOND);
+
+        assertThat(check.getOutcome()).isInstanceOf(MigrationOutcome.Unavailable.class);
+    }
+
+    @Test
     void digestCheckThatTimesOutReturnsTheDigestsThatArrived() {
         script.enterLegacyPhase(A);
         holdMessages(MessageFilter.ofType(Message.DigestReport.class).from(E));
