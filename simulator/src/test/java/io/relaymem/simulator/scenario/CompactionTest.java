@@ -25,6 +25,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compaction erases removed text from every file, and loses nothing else. */
 class CompactionTest extends Scenario {
@@ -69,6 +70,23 @@ class CompactionTest extends Scenario {
         compactFiles(A);
 
         assertThat(findSecret(A)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A retry is appended before it is recognized", withExceptions = AssertionError.class)
+    void retryDoesNotStoreErasedTextAgain() {
+        useSettings(SETTINGS);
+        script.enterRaftPhase(A);
+        WriteAttempt original = script.waitForAnswer(submitText(SECRET));
+        rememberText("replaced");
+        script.replicateLogs();
+        compactFiles(C);
+        script.requireStep("the text is erased", findSecret(C).isEmpty());
+
+        script.waitForAnswer(script.getCluster().submitWrite(A, original.getRequest(), false));
+        script.replicateLogs();
+
+        assertThat(findSecret(C)).isEmpty();
     }
 
     @Test
