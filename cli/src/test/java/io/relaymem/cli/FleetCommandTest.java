@@ -13,9 +13,11 @@ import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.LocalFleet;
 import io.relaymem.cluster.admin.AdminResponse;
+import io.relaymem.cluster.option.ConnectionOptions;
 import io.relaymem.cluster.support.JsonFiles;
 import io.relaymem.cluster.support.Polling;
 import io.relaymem.server.config.FleetNode;
+import io.relaymem.server.config.NodeConfigFile;
 import io.relaymem.server.config.SlotRange;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -33,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** The life of one fleet of three clusters. The tests are ordered, because a migration cannot be undone. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -57,6 +60,19 @@ class FleetCommandTest {
     @AfterAll
     void destroyFleet() {
         LocalFleet.open(directory).destroy();
+    }
+
+    @Test
+    @Order(1)
+    void directoryOfOneMemberAcceptsTheOtherClustersOfItsFleet() {
+        ConnectionOptions options =
+                CommandLine.populateCommand(new ConnectionOptions(), "--dir=" + directory.resolve("c1"));
+        String otherId = NodeConfigFile.readConfig(directory.resolve("c2/node1/config.json"))
+                .clusterId()
+                .toString();
+
+        assertThat(options.acceptsClusterId(otherId)).isTrue();
+        assertThat(options.acceptsClusterId("unrelated")).isFalse();
     }
 
     @Test

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Expiry times, and reruns of an import that stopped because the cluster was full. */
 class ImportCommandTest {
@@ -164,6 +165,21 @@ class ImportCommandTest {
 
         assertThat(client.get(NAMESPACE, "m0")).isEmpty();
         assertThat(listIds()).isEqualTo(ids.subList(1, ids.size()));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The end of a stopped producer looks like a complete input",
+            withExceptions = AssertionError.class)
+    void rerunAfterAStoppedProducerRevivesNothing() throws IOException {
+        Files.writeString(file, formatLine("m0", "first", ""));
+        importFromPipe().requireOutput();
+        client.write(NAMESPACE, Change.forget("m0"));
+        Files.writeString(file, formatLine("m1", "second", ""), StandardOpenOption.APPEND);
+
+        importFromPipe().requireOutput();
+
+        assertThat(listIds()).containsExactly("m1");
     }
 
     @Test

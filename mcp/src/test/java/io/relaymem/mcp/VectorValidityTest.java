@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A score is reported only for vectors that represent the query and the memory's current text. */
 class VectorValidityTest extends SharedNamespaceFixture {
@@ -75,6 +76,17 @@ class VectorValidityTest extends SharedNamespaceFixture {
         assertFirstIsWordMatch("{'query':'" + second + "'}", second);
         assertThat(agent.recallTexts("{'query':'music'}")).containsExactly(UNRELATED_TEXT);
         assertThat(result.get("warning").asText()).contains("only by its exact words");
+    }
+
+    @Test
+    @ExpectedToFail(value = "A capitalized syllable counts as a name", withExceptions = AssertionError.class)
+    void capitalizedSyllablesThatDifferInToneDoNotMatch() throws IOException {
+        rememberTexts(agent, "Bàn laptop");
+
+        assertThat(agent.callTool("recall", "{'query':'Bán laptop'}")
+                        .at("/memories/0/score")
+                        .asDouble())
+                .isLessThan(0.999);
     }
 
     @Test

@@ -61,6 +61,7 @@ public final class ConnectionOptions {
     public boolean acceptsClusterId(String clusterId) {
         try {
             Optional<List<LocalCluster>> localClusters = Optional.ofNullable(directory)
+                    .map(this::findOuterDirectory)
                     .map(this::openClusters)
                     .or(() -> Optional.ofNullable(fleetFile)
                             .flatMap(file -> LocalFleet.findFleet(file, credentials.readCredentials()))
@@ -77,6 +78,14 @@ public final class ConnectionOptions {
         return directory == null
                 ? credentials.readCredentials()
                 : openClusters(directory).getFirst().getCredentials();
+    }
+
+    /** Returns the directory of the local fleet that contains {@code path}, whose clusters a client also uses, or else {@code path}. */
+    private Path findOuterDirectory(Path path) {
+        Path parent = path.toAbsolutePath().normalize().resolveSibling("");
+        boolean isMember = !LocalFleet.isFleetDirectory(path)
+                && openClusters(path).getFirst().getOptions().fleet() != null;
+        return isMember && LocalFleet.isFleetDirectory(parent) ? parent : path;
     }
 
     private List<LocalCluster> openClusters(Path path) {
