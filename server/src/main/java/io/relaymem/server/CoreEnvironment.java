@@ -82,7 +82,7 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
                         ApplyThreads.of(applyThreads),
                         this,
                         this,
-                        StateMachineHook.NONE));
+                        new StateMachineHook() {}));
         LOGGER.info(
                 "The disk is {}: {}",
                 core.getDiagnosis().detectedStatus(),

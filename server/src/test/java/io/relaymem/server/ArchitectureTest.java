@@ -4,6 +4,7 @@ import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -17,6 +18,21 @@ class ArchitectureTest {
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
             .importPackages("io.relaymem.server", "io.relaymem.consensus");
+
+    /** The warm-up initializes every class while other threads run, so such a cycle can deadlock a node's start. */
+    @Test
+    void noStaticInitializerCreatesASubtypeOfItsClass() {
+        JavaClasses classes = new ClassFileImporter()
+                .withImportOption(new ImportOption.DoNotIncludeTests())
+                .importPackages("io.relaymem");
+
+        assertThat(classes.stream()
+                        .flatMap(type -> type.getStaticInitializer().stream())
+                        .flatMap(initializer -> initializer.getConstructorCallsFromSelf().stream()))
+                .isNotEmpty()
+                .filteredOn(call -> call.getOriginOwner().getAllSubclasses().contains(call.getTargetOwner()))
+                .isEmpty();
+    }
 
     @Test
     void clientFacingCodeReadsClusterStateOnlyFromTheView() {

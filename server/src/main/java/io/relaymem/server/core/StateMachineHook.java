@@ -6,8 +6,6 @@ import io.relaymem.storage.snapshot.SnapshotContent;
 
 /** Lets a host observe everything that changes a node's state machine. */
 public interface StateMachineHook {
-    StateMachineHook NONE = new StateMachineHook() {};
-
     /** Returns the state machine that the replica calls in place of {@code stateMachine}. */
     default StateMachine decorate(StateMachine stateMachine) {
         return stateMachine;

@@ -216,7 +216,7 @@ class NodeCoreRestartTest implements Clock {
                         ApplyThreads.NONE,
                         (event, detail) -> {},
                         listener,
-                        StateMachineHook.NONE));
+                        new StateMachineHook() {}));
     }
 
     private void runUntil(NodeCore core, BooleanSupplier condition) {
