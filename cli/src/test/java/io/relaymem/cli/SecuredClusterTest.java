@@ -39,7 +39,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Uses three node processes with tokens and TLS through the commands, the Java client, curl and redis-cli. */
 class SecuredClusterTest {
@@ -115,7 +114,6 @@ class SecuredClusterTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Netty's BoringSSL engine closes its output too", withExceptions = AssertionError.class)
     void answersARequestThatPrecedesCloseNotify() throws IOException {
         ClusterNode node = cluster.getNode(1);
         SSLContext context = Objects.requireNonNull(cluster.getCredentials().tlsContext());

@@ -51,7 +51,11 @@ public final class ClientSecurity implements AutoCloseable {
         if (tls != null) {
             SslHandler handler = tls.createServerHandler();
             channel.pipeline()
-                    .addLast(new HandshakeThrottle(loop, handler), new PlaintextRefuser(plaintextFormat), handler);
+                    .addLast(
+                            new HandshakeThrottle(loop, handler),
+                            new PlaintextRefuser(plaintextFormat),
+                            new CloseNotifyHandler(handler),
+                            handler);
         }
         ClientIdentity identity = new ClientIdentity(tokens);
         if (identity.isAnonymous()) {
