@@ -78,6 +78,22 @@
       from: "state.getLayer(layer).getLeaderId() != ClusterView.NO_NODE"
       to: "true"
 
+- name: replaced_disk_generation_adopted
+  rule: A peer that does not know of a replacement passes on no disk generation of the replaced machine
+  test: scenario.MovedDiskTest#abandonedRejoinOfAReplacedMachineDoesNotDemoteItsReplacement
+  edits:
+    - in: consensus.recovery.DiskGenerationTracker
+      from: "envelope.generations(),"
+      to: "state.getHardState().generations(),"
+
+- name: replaced_disk_generation_kept
+  rule: A node that learns of a replacement drops the disk generation of the replaced machine
+  test: scenario.MovedDiskTest#abandonedRejoinOfAReplacedMachineDoesNotDemoteItsReplacement
+  edits:
+    - in: consensus.port.HardState
+      from: ".resetReplacedMachines(generations, value)"
+      to: ""
+
 - name: stale_node_writes_witness
   rule: A stale node keeps the previous witness
   test: scenario.MovedDiskTest#startOfAllNodesWithoutTheirVolumesChangesNothing

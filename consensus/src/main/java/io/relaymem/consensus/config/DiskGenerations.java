@@ -5,8 +5,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The highest known disk generation of each node id. A node takes a new one for each rejoin, so a disk with a lower one
- * is a copy from before that rejoin. Every peer message carries this immutable value, and the WAL stores it.
+ * The highest known disk generation of each node id's latest machine. A node takes a new one for each rejoin, so a disk with
+ * a lower one is a copy from before that rejoin. Every peer message carries this immutable value, and the WAL stores it.
  */
 public final class DiskGenerations {
     /** No node has rejoined. The encoding is one byte. */
@@ -47,6 +47,20 @@ public final class DiskGenerations {
         long[] changed = byNodeId.clone();
         changed[nodeId] = generation;
         return new DiskGenerations(changed);
+    }
+
+    /**
+     * Restarts the count of each node id whose machine in {@code machines} is superseded in {@code latestMachines}, and
+     * keeps only its overrides. The replaced machine counts in no quorum, so its rejoins must not demote its replacement.
+     */
+    public DiskGenerations resetReplacedMachines(Generations machines, Generations latestMachines) {
+        DiskGenerations result = this;
+        for (int nodeId = 1; !latestMachines.isInitial() && nodeId < byNodeId.length; nodeId++) {
+            if (latestMachines.getGeneration(nodeId).supersedes(machines.getGeneration(nodeId))) {
+                result = result.withGeneration(nodeId, byNodeId[nodeId] & -OVERRIDE_INCREMENT);
+            }
+        }
+        return result;
     }
 
     public int getEncodedSize() {

@@ -90,7 +90,10 @@ public record HardState(
     }
 
     public HardState withGenerations(Generations value) {
-        return copyWith(copy -> copy.generations = value);
+        return copyWith(copy -> {
+            copy.generations = value;
+            copy.diskGenerations = diskGenerations.resetReplacedMachines(generations, value);
+        });
     }
 
     public HardState withDigestVerdict(DigestVerdict value) {

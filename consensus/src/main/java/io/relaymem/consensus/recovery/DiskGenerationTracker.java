@@ -51,7 +51,9 @@ public final class DiskGenerationTracker {
 
     /** Adopts the generations in {@code envelope}, and returns whether its sender and this node use their latest. */
     public boolean admitMessage(Envelope envelope) {
-        DiskGenerations received = envelope.diskGenerations();
+        DiskGenerations received = envelope.diskGenerations()
+                .resetReplacedMachines(
+                        envelope.generations(), state.getHardState().generations());
         for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
             if (received.getGeneration(nodeId) > getRecordedGeneration(nodeId)) {
                 adoptGeneration(nodeId, received.getGeneration(nodeId), envelope.sender());

@@ -80,7 +80,9 @@ public final class RecoveredState implements WalRecordSink {
         if (configured.getGeneration(nodeId).supersedes(stored.getGeneration(nodeId))) {
             lowerStatus(DiskStatus.STALE);
         }
-        hardState = hardState.withGenerations(stored.merge(configured));
+        // The witness and the origin depend on this disk's own generation, so it must not decrease.
+        long diskGeneration = hardState.diskGenerations().getGeneration(nodeId);
+        hardState = hardState.withGenerations(stored.merge(configured)).withDiskGeneration(nodeId, diskGeneration);
     }
 
     /** Lowers both layers' statuses to {@code detected}, and returns the hard state that must be made durable. */

@@ -5,6 +5,7 @@ import static io.relaymem.consensus.log.Layer.RAFT;
 import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.consensus.config.Generation;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.request.CompactionOutcome;
@@ -212,6 +213,35 @@ class MovedDiskTest extends Scenario {
         script.runFor(SECOND);
 
         assertThat(getNode(B).getLowestStatus()).isEqualTo(DiskStatus.CURRENT);
+    }
+
+    @Test
+    void abandonedRejoinOfAReplacedMachineDoesNotDemoteItsReplacement() {
+        script.enterRaftPhase(A);
+        script.runOnly(A, B);
+        requestRejoinWithEmptyDisk();
+        getNode(B).restartProcess(CrashKind.PROCESS);
+        script.replicateLogs();
+        long abandonedGeneration = getNode(B).getDiskGeneration();
+        script.getNetwork().removeInterceptors();
+        getNode(B).crashProcess(CrashKind.PROCESS);
+        exchangeMessages();
+        script.getCluster().replaceMachine(B, new Generation(1, "host2"));
+        script.runOnly(B, C, D, E).runFor(SECOND);
+        getNode(B).startProcess();
+        script.electLeader(C, RAFT);
+        waitUntilCurrent(B, LEGACY);
+        long currentGeneration = getNode(B).getDiskGeneration();
+        script.requireStep("the replacement has the lower generation", currentGeneration < abandonedGeneration);
+
+        Interceptor toA = holdMessages(MessageFilter.ALL.to(A));
+        script.runOnly(A, B, C).runFor(SECOND);
+        toA.releasePackets();
+        script.runFor(SECOND);
+
+        assertThat(getNode(B).getLowestStatus()).isEqualTo(DiskStatus.CURRENT);
+        assertThat(getState(A).getHardState().diskGenerations().getGeneration(B))
+                .isEqualTo(currentGeneration);
     }
 
     private void startOnHost(int nodeId, int hostId) {
