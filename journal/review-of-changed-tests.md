@@ -24,7 +24,17 @@ New constructor arguments, moved helpers, added cases and mutations whose quotes
 | Two cases of `MinorityClocksTest.twoFastUptimesBesideTwoSilentNodesEndNoTtl` start the silent nodes | Necessary | [A suspension gives the same readings](suspended-node-set-the-time.md). They assert the wait, and then all that they did before. |
 | `MaintenanceTest` expects the phase `unknown` while a node loads | Necessary | It asserted the wrong `legacy`. |
 | Nine mutations name another test: `hung_download_ignored`, `failed_download_ignored`, `first_anchor_adopted`, `synchronized_across_freeze`, `leader_clock_as_time`, `unverified_counts_at_once`, `recall_ignores_pending_expiry`, `socket_backlog_gets_new_timeouts`, `failed_download_restarts_at_once` | As strict | A newer rule masks each in its old test, which remains. Each still removes only its own rule. |
-| Two expected failures left `ResourceLimitTest` | Replaced | `FingerprintTest` has the same case. `UpdateBacklogTest` checks the new bound, which counts updates and not bytes; it does not measure another user's latency. |
+| Two expected failures left `ResourceLimitTest` | Replaced | `FingerprintTest` has the same case. `UpdateBacklogTest` checks the new bound, which counts the bytes that updates rewrite; it does not measure another user's latency. |
+
+## A second review
+
+Another model read later changes, and found three tests that had become less strict.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| 9ed17124: `McpServerTest.refusesAClusterWhoseIdIsNotInItsDirectory` accepted an unreadable file instead of a matching id | Undone | It now checks both, each after a refusal. Run; passes. |
+| 0d6112f5: `UpdateBacklogTest` admitted 16,370 updates where it had admitted 16,384 | Undone | Its memory now has exactly 64 KiB. 16,384 updates are appended, and one more waits. Run; passes. |
+| 63a19d22: `ExistingFileTest` checked only the suffix of the recorded cluster ids | Undone | It compares the whole attribute again. |
 
 ## Before c1a6d1b
 

@@ -7,4 +7,4 @@ largest size, ended nodes with 384 MiB of heap. The entries were committed, so e
 - **Fix.** It stages a view of the body and the list of its updates, computes the size from their headers, and merges one
   memory at a time while it stores them. Results and formats are unchanged. The speed was not measured.
 - **Test.** `UpdateBatchTest` rewrites 65 MB in a JVM with 32 MiB of heap. It ended with `OutOfMemoryError` before the fix.
-- **Open.** The backlog is still bounded by command bytes, not by the bytes that the commands rewrite (`ResourceLimitTest`).
+- **Related.** The leader now also [bounds the bytes that its unapplied updates rewrite](update-bursts-block-cluster.md).

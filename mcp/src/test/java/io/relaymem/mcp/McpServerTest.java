@@ -160,16 +160,19 @@ class McpServerTest {
     void refusesAClusterWhoseIdIsNotInItsDirectory() throws IOException {
         String clusterId = cluster.getStatuses().getFirst().getClusterId();
         String otherId = UUID.randomUUID().toString();
-        replaceConfiguredId(clusterId, otherId);
-        try (McpAgent agent = McpAgent.connect(cluster, "empty")) {
-            agent.assertToolError("forget", "{'id':'m1'}", "another cluster");
+        // Invalid files stand for unreadable ones, which a test cannot create as root.
+        for (String acceptedId : List.of(clusterId, "invalid-id")) {
+            replaceConfiguredId(clusterId, otherId);
+            // A server checks the id only until it has accepted the cluster, so each case has its own.
+            try (McpAgent agent = McpAgent.connect(cluster, "empty")) {
+                agent.assertToolError("forget", "{'id':'m1'}", "another cluster");
 
-            // Invalid files stand for unreadable ones, which a test cannot create as root.
-            replaceConfiguredId(otherId, "invalid-id");
-            agent.callTool("forget", "{'id':'m1'}");
-        } finally {
-            replaceConfiguredId("invalid-id", clusterId);
-            replaceConfiguredId(otherId, clusterId);
+                replaceConfiguredId(otherId, acceptedId);
+                agent.callTool("forget", "{'id':'m1'}");
+            } finally {
+                replaceConfiguredId(acceptedId, clusterId);
+                replaceConfiguredId(otherId, clusterId);
+            }
         }
     }
 

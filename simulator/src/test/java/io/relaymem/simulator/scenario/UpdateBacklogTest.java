@@ -18,6 +18,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leader applies nothing for a while, as when each update rewrites a large memory. */
 class UpdateBacklogTest extends Scenario {
+    /** With its id and 32 fixed bytes, the memory has 64 KiB, so that 16,384 updates rewrite exactly 1 GiB. */
+    private static final int LARGE_TEXT_BYTES = 65_536 - 1 - 32;
+
     private final List<WriteAttempt> writes = new ArrayList<>();
     private long initialIndex;
 
@@ -26,7 +29,7 @@ class UpdateBacklogTest extends Scenario {
         script.getCluster().enableApplyThreads(new SeededRandom(1));
         script.getCluster().getNodes().forEach(node -> node.restartProcess(CrashKind.PROCESS));
         script.enterRaftPhase(A);
-        submitWrite("{large}", Requests.createRemember("m", "x".repeat(65_536), Operation.NO_TTL));
+        submitWrite("{large}", Requests.createRemember("m", "x".repeat(LARGE_TEXT_BYTES), Operation.NO_TTL));
         submitWrite("small", Requests.createRemember("m", "x", Operation.NO_TTL));
         writes.forEach(this::waitForIndex);
         writes.clear();
@@ -59,10 +62,13 @@ class UpdateBacklogTest extends Scenario {
         for (int count = 0; count < 20; count++) {
             submitUpdates("{large}busy" + count, 1_000);
         }
-        submitUpdates("{large}last", 370);
+        submitUpdates("{large}aboveTotal", 385);
+        assertThat(countAppendedWrites()).isEqualTo(16);
+        submitUpdates("{large}last", 384);
         assertThat(countAppendedWrites()).isEqualTo(17);
 
-        submitUpdates("{large}other", 15);
+        submitUpdates("{large}other", 16);
+        submitUpdates("{large}aboveReserve", 17);
 
         assertThat(countAppendedWrites()).isEqualTo(18);
         resumeApplying();
