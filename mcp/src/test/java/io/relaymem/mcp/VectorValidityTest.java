@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A score is reported only for vectors that represent the query and the memory's current text. */
 class VectorValidityTest extends SharedNamespaceFixture {
@@ -79,7 +78,6 @@ class VectorValidityTest extends SharedNamespaceFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "A capitalized syllable counts as a name", withExceptions = AssertionError.class)
     void capitalizedSyllablesThatDifferInToneDoNotMatch() throws IOException {
         rememberTexts(agent, "Bàn laptop");
 
@@ -87,6 +85,16 @@ class VectorValidityTest extends SharedNamespaceFixture {
                         .at("/memories/0/score")
                         .asDouble())
                 .isLessThan(0.999);
+    }
+
+    @Test
+    void textWithTheToneOfTheQueryComesFirst() throws IOException {
+        rememberTexts(agent, "Bàn laptop Dell", "Bán laptop Dell", "Seán is vegan");
+
+        for (String text : List.of("Bàn laptop Dell", "Bán laptop Dell")) {
+            assertThat(agent.recallTexts("{'query':'" + text + "'}")).startsWith(text);
+        }
+        assertThat(agent.recallTexts("{'query':'Sean'}")).startsWith("Seán is vegan");
     }
 
     @Test

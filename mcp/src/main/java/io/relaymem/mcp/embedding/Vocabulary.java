@@ -18,6 +18,7 @@ final class Vocabulary {
     private static final String NON_LATIN_LETTER = "[\\p{L}&&\\P{IsLatin}&&\\P{IsCommon}]";
     private static final String VIETNAMESE_LETTER = "[\\x{1EA0}-\\x{1EF9}ƠơƯư]";
     private static final int REGIONAL_INDICATOR_A = 0x1F1E6;
+    private static final int COMBINING_GRAVE_ACCENT = 0x300;
 
     /** A text is unsupported if at least one of this many words is foreign. */
     private static final int WORDS_PER_FOREIGN_WORD = 3;
@@ -52,14 +53,31 @@ final class Vocabulary {
         String withoutFlags = FLAG.matcher(text).replaceAll(flag -> " " + getCountryName(flag.group()) + " flag ");
         String prepared = SYMBOL.matcher(withoutFlags)
                 .replaceAll(symbol -> Matcher.quoteReplacement(nameIfUnknown(symbol.group())));
-        if (isForeignLanguage(text)
+        List<String> words = WORD.matcher(Normalizer.normalize(text, Normalizer.Form.NFC))
+                .results()
+                .map(MatchResult::group)
+                .toList();
+        // Beside words of another form, a capitalized syllable may be a name, such as Seán.
+        if (isForeignLanguage(words, words.stream().allMatch(Vocabulary::isVietnameseSyllable))
                 || hasUnknownToken(prepared)
                 || DROPPED_CHARACTER
                         .matcher(Normalizer.normalize(text, Normalizer.Form.NFD))
                         .find()) {
             throw new UnsupportedTextException("the local model reads English, and cannot read some of these words");
         }
-        return prepared;
+        return isForeignLanguage(words, /* countsCapitalizedSyllables= */ true) ? encodeTones(prepared) : prepared;
+    }
+
+    /** Appends a digit for each mark of a Vietnamese syllable, so that texts that differ in a tone get different tokens. */
+    private static String encodeTones(String text) {
+        return WORD.matcher(text)
+                .replaceAll(word -> isVietnameseSyllable(word.group())
+                        ? Normalizer.normalize(word.group(), Normalizer.Form.NFD)
+                                .chars()
+                                .filter(character -> character >= COMBINING_GRAVE_ACCENT)
+                                .mapToObj(mark -> Integer.toString(mark - COMBINING_GRAVE_ACCENT))
+                                .collect(Collectors.joining("", word.group(), ""))
+                        : word.group());
     }
 
     /** The tokenizer would drop the stroke of a symbol that decomposes, and so read a negation as its opposite. */
@@ -76,18 +94,12 @@ final class Vocabulary {
     }
 
     /** The tokenizer spells many scripts letter by letter, and the model then finds unrelated texts similar. */
-    private static boolean isForeignLanguage(String text) {
-        List<String> words = WORD.matcher(Normalizer.normalize(text, Normalizer.Form.NFC))
-                .results()
-                .map(MatchResult::group)
-                .toList();
-        // Beside words of another form, a capitalized syllable is a name, such as Seán.
-        boolean hasOnlySyllables = words.stream().allMatch(Vocabulary::isVietnameseSyllable);
+    private static boolean isForeignLanguage(List<String> words, boolean countsCapitalizedSyllables) {
         long foreignCount = words.stream()
                 .filter(word -> FOREIGN_LETTERS.matcher(word).find()
                         || (!Normalizer.isNormalized(word, Normalizer.Form.NFD)
                                 && isVietnameseSyllable(word)
-                                && (hasOnlySyllables || Character.isLowerCase(word.charAt(0)))))
+                                && (countsCapitalizedSyllables || Character.isLowerCase(word.charAt(0)))))
                 .count();
         return foreignCount > 0 && foreignCount * WORDS_PER_FOREIGN_WORD >= words.size();
     }
