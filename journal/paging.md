@@ -61,3 +61,30 @@ histories, in median CPU time for each write:
 |---|---|---|
 | LEB128, byte by byte; one run | 3,837 | 4,448 |
 | The same bytes through `Long.expand` and `Long.compress`; five runs | 4,201 to 4,479 | 4,573 to 4,881 |
+
+## Repeats after more than 8 rewrites
+
+Found by a model that tested the engine: a memory that was rewritten constantly appeared up to 5 times in one list.
+
+**Cause.** Its history had dropped its version at the first page's index, so it fell to a position that the cursor had yet to reach.
+
+**Limit.** Any memory can become hot after the cursor has passed it, or before. With a bounded record and a bounded cursor, two such runs end in
+the same state. So a list in version order needs unbounded state, or a repeat, or an error.
+
+**Fix.** Every replica applies every write, so each keeps the last 32,768 dropped versions of a partition in a ring buffer, `DroppedVersions`. A page
+takes a missing position from there, on any node. If the buffer has wrapped or a snapshot was loaded since the first page, the page fails with
+`VERSION_MISMATCH`, a code that released clients know. It fails when it first sees the memory: if it skipped it, a node that knows the position could take it as returned.
+
+The cursor prefix `duplicates:` selects the former behaviour for the rest of the list. `export` and the MCP server, which remove duplicates, add it after the error.
+Cursors of earlier releases keep that behaviour too, because their pages may have passed an exact position.
+
+| Option | Why not (reasoned) |
+|---|---|
+| The error without the buffer | One memory with 100 writes a second would fail nearly every list that lasts 0.1 s. |
+| Hashes of the returned ids in the cursor | Every memory that was ever rewritten needs one, so a large namespace overflows it. |
+
+**Tests.** `PagingTest.memoryThatIsRewrittenConstantlyIsReturnedOnce` was an expected failure. `pageFailsIfTheNodeLacksADroppedVersionUnlessDuplicatesAreAllowed`
+checks the bound, and `ReindexTest.scanContinuesWhereAPageWithoutDuplicatesFails` the fallback on real nodes. `PagingModelTest` and the simulator's invariant now
+require the exact order until an error. The test of 1 to 5 appearances now sends the prefix.
+
+**Cost.** Up to 12 MiB of heap. A rewrite compares two histories, and a page with such a memory reads the buffer once. Neither was timed. A long list beside a hot memory can now fail.

@@ -9,6 +9,9 @@ public sealed interface RecallRequest extends Request {
     /** The {@code minIndex} of a linearizable recall. */
     long LINEARIZABLE = -1;
 
+    /** Before a list's cursor, this makes its remaining pages repeat a memory instead of failing with {@code VERSION_MISMATCH}. */
+    String DUPLICATES_CURSOR_PREFIX = "duplicates:";
+
     long minIndex();
 
     default boolean withVector() {

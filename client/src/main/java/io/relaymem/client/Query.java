@@ -6,6 +6,7 @@ import io.relaymem.api.RecallRequest;
 import io.relaymem.api.filter.Filter;
 import io.relaymem.api.parse.JsonRequestParser;
 import io.relaymem.api.parse.Utf8;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ public final class Query {
     private double minScore = Double.NEGATIVE_INFINITY;
     private long minIndex = RecallRequest.LINEARIZABLE;
     private boolean allFields;
+    private boolean duplicatesAllowed;
 
     private Query(Kind kind, String id, float... vector) {
         this.kind = kind;
@@ -47,6 +49,7 @@ public final class Query {
         minScore = source.minScore;
         minIndex = source.minIndex;
         allFields = source.allFields;
+        duplicatesAllowed = source.duplicatesAllowed;
     }
 
     public static Query get(String id) {
@@ -99,6 +102,14 @@ public final class Query {
         return copy;
     }
 
+    /** Lets a list repeat a frequently rewritten memory where a page would otherwise fail with {@code VERSION_MISMATCH}. */
+    public Query withDuplicatesAllowed() {
+        requireApplicable("duplicatesAllowed", kind == Kind.LIST);
+        Query copy = new Query(this);
+        copy.duplicatesAllowed = true;
+        return copy;
+    }
+
     public Query withMinScore(double minScore) {
         requireApplicable("minScore", kind == Kind.SEARCH);
         Query copy = new Query(this);
@@ -122,6 +133,14 @@ public final class Query {
 
     private void requireApplicable(String option, boolean applicable) {
         Arguments.requireValid(applicable, option + " does not apply to " + kind);
+    }
+
+    /** Returns the query to send after {@code VERSION_MISMATCH}, or null. Earlier releases refuse its cursor as malformed. */
+    @Nullable
+    Query createFallback() {
+        return duplicatesAllowed && cursor != null
+                ? withCursor(RecallRequest.DUPLICATES_CURSOR_PREFIX + new String(cursor, StandardCharsets.UTF_8))
+                : null;
     }
 
     RecallRequest toRequest(byte[] namespace) {

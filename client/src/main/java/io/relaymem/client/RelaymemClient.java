@@ -173,7 +173,15 @@ public final class RelaymemClient implements AutoCloseable {
     }
 
     public CompletableFuture<Recall> recallAsync(String namespace, Query query) {
-        return submitRequest(query.toRequest(Utf8.encodeText("namespace", namespace)), Recall.class);
+        byte[] name = Utf8.encodeText("namespace", namespace);
+        CompletableFuture<Recall> page = submitRequest(query.toRequest(name), Recall.class);
+        Query fallback = query.createFallback();
+        return fallback == null
+                ? page
+                : page.exceptionallyCompose(
+                        failure -> failure instanceof RequestException e && e.getCode() == ErrorCode.VERSION_MISMATCH
+                                ? submitRequest(fallback.toRequest(name), Recall.class)
+                                : page);
     }
 
     /** Counts the memories on all pages of the list {@code query}. */

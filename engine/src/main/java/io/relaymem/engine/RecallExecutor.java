@@ -189,7 +189,7 @@ final class RecallExecutor {
     private Scan beginScan(EngineState state, MemoryStore memories, RecallRequest request) {
         return switch (request) {
             case RecallRequest.Get get -> getScan.begin(get, memories);
-            case RecallRequest.ListByTags list -> listScan.begin(list);
+            case RecallRequest.ListByTags list -> listScan.begin(list, memories);
             case RecallRequest.Count count -> new CountScan(count, memories);
             case RecallRequest.ListNamespaces _ -> throw new IllegalArgumentException("request has no namespace");
             case RecallRequest.Search search -> {

@@ -252,6 +252,7 @@ final class Transaction {
                     namespace = memories.createNamespace(namespaceName);
                 }
                 memories.raiseMaxRecordBytes(slot, record);
+                memories.saveDroppedVersion(namespace, memory.id, record, memory.storedRecord);
                 memories.putRecord(namespace, record, memory.storedRecord);
             } else if (memory.storedRecord != NULL) {
                 memories.deleteRecord(namespace, memory.storedRecord);

@@ -3,7 +3,9 @@ package io.relaymem.engine;
 import static io.relaymem.engine.Requests.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RecallRequest;
+import io.relaymem.api.RequestException;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.api.filter.Filter;
 import io.relaymem.engine.store.VersionHistory;
@@ -75,6 +77,8 @@ final class PagingModelTest {
         private final Map<String, Integer> writeCountById = new HashMap<>();
 
         private final Set<String> frequentlyWrittenIds = new HashSet<>();
+        private boolean hasLoadedSnapshot;
+        private boolean allowsDuplicates;
 
         PagedList(int limit, int maxWriteCount) {
             this.limit = limit;
@@ -83,17 +87,32 @@ final class PagingModelTest {
         }
 
         void checkAllPages() {
-            for (byte[] cursor = checkPage(null); cursor != null; cursor = checkPage(cursor)) {
+            for (byte[] cursor = checkPage(null); cursor != null; cursor = checkLaterPage(cursor)) {
                 applyWrites(random.nextInt(maxWriteCount + 1));
                 if (random.nextInt(20) == 0) {
                     latestSnapshot = new SnapshotCopy(driver.engine, latestSnapshot).readAll();
                     latestSnapshot.restoreInto(driver.engine, 5000);
+                    hasLoadedSnapshot = true;
                 }
             }
             idsMatchingThroughout.removeAll(new HashSet<>(returnedIds));
             assertThat(idsMatchingThroughout).as("ids on no page").isEmpty();
-            returnedIds.removeAll(frequentlyWrittenIds);
+            if (allowsDuplicates) {
+                returnedIds.removeAll(frequentlyWrittenIds);
+            }
             assertThat(returnedIds).doesNotHaveDuplicates();
+        }
+
+        private byte[] checkLaterPage(byte[] cursor) {
+            try {
+                return checkPage(cursor);
+            } catch (RequestException e) {
+                assertThat(e.getCode()).isEqualTo(ErrorCode.VERSION_MISMATCH);
+                assertThat(hasLoadedSnapshot && !allowsDuplicates).isTrue();
+                assertThat(frequentlyWrittenIds).isNotEmpty();
+                allowsDuplicates = true;
+                return checkPage(PagingTest.allowDuplicates(cursor));
+            }
         }
 
         private byte[] checkPage(byte[] cursor) {
@@ -101,7 +120,7 @@ final class PagingModelTest {
             matchingIds.retainAll(writeCountById.keySet());
             idsMatchingThroughout.retainAll(matchingIds);
             Map<String, StoredMemory> memories = getMemories();
-            boolean isOrderKnown = frequentlyWrittenIds.isEmpty();
+            boolean isOrderKnown = !allowsDuplicates;
             RecallResult page = new RecallResult() {
                 @Override
                 public void checkDeadline() {

@@ -10,18 +10,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.engine.format.Command;
+import io.relaymem.engine.store.DroppedVersions;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Loops that write while they follow a list's cursors. */
 final class PagingTest {
@@ -90,7 +92,6 @@ final class PagingTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A record keeps 12 earlier versions", withExceptions = AssertionError.class)
     void memoryThatIsRewrittenConstantlyIsReturnedOnce() {
         List<String> ids = rememberAll(40);
         SplittableRandom random = new SplittableRandom(1);
@@ -107,12 +108,51 @@ final class PagingTest {
         SplittableRandom random = new SplittableRandom(1);
         for (int run = 0; run < 10; run++) {
             List<String> visitedIds = visitPages(
-                    2, _ -> random.ints(writesPerMemory, 0, ids.size()).forEach(i -> rememberMemory(ids.get(i))));
+                    2,
+                    PagingTest::allowDuplicates,
+                    _ -> random.ints(writesPerMemory, 0, ids.size()).forEach(i -> rememberMemory(ids.get(i))));
 
             assertThat(ids)
                     .allSatisfy(id ->
                             assertThat(Collections.frequency(visitedIds, id)).isBetween(1, 5));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void pageFailsIfTheNodeLacksADroppedVersionUnlessDuplicatesAreAllowed(boolean loadsSnapshot) {
+        rememberAll(4);
+        IntStream.range(0, 20).forEach(_ -> rememberMemory("m0"));
+        rememberMemory("m3");
+        RecallResult firstPage = driver.recall(createList("n", 3, null));
+        assertThat(firstPage.getIds()).containsExactly("m3", "m0", "m2");
+        IntStream.range(0, DroppedVersions.MAX_ENTRY_COUNT).forEach(_ -> rememberMemory("m0"));
+        assertThat(driver.recall(createList("n", 3, firstPage.cursor)).getIds()).containsExactly("m1");
+
+        if (loadsSnapshot) {
+            new SnapshotCopy(driver.engine, null).readAll().restoreInto(driver.engine, 100);
+        } else {
+            rememberMemory("m0");
+        }
+
+        assertThatThrownBy(() -> driver.recall(createList("n", 3, firstPage.cursor)))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.VERSION_MISMATCH);
+        RecallResult page = driver.recall(createList("n", 1, allowDuplicates(firstPage.cursor)));
+        assertThat(page.getIds()).containsExactly("m1");
+        assertThat(driver.recall(createList("n", 1, page.cursor)).getIds()).containsExactly("m0");
+    }
+
+    @Test
+    void unknownPositionOfAMemoryThatDoesNotMatchFailsNoPage() {
+        List.of("a", "b", "c").forEach(id -> driver.applyOperations("n", createRemember(id, "", null, "t")));
+        rememberMemory("b");
+        rememberMemory("other");
+        driver.applyOperations("n", createRemember("d", "", null, "t"));
+        byte[] cursor = driver.recall(createList("n", 2, null, "t")).cursor;
+        IntStream.range(0, 100).forEach(_ -> rememberMemory("b"));
+        new SnapshotCopy(driver.engine, null).readAll().restoreInto(driver.engine, 100);
+
+        assertThat(driver.recall(createList("n", 2, cursor, "t")).getIds()).containsExactly("a");
     }
 
     @Test
@@ -152,7 +192,15 @@ final class PagingTest {
         assertThat(driver.engine.isExpensive(createList("n", 1, cursor))).isFalse();
     }
 
+    static byte[] allowDuplicates(byte[] cursor) {
+        return toBytes(RecallRequest.DUPLICATES_CURSOR_PREFIX + new String(cursor, StandardCharsets.US_ASCII));
+    }
+
     private List<String> visitPages(int limit, Consumer<String> onMemory) {
+        return visitPages(limit, UnaryOperator.identity(), onMemory);
+    }
+
+    private List<String> visitPages(int limit, UnaryOperator<byte[]> mapCursor, Consumer<String> onMemory) {
         List<String> visitedIds = new ArrayList<>();
         byte[] cursor = null;
         do {
@@ -160,7 +208,7 @@ final class PagingTest {
             visitedIds.addAll(page.getIds());
             assertThat(visitedIds).hasSizeLessThan(1000);
             page.getIds().forEach(onMemory);
-            cursor = page.cursor;
+            cursor = page.cursor == null ? null : mapCursor.apply(page.cursor);
         } while (cursor != null);
         return visitedIds;
     }

@@ -64,7 +64,7 @@ final class PinnedScanTest {
             Scan scan = switch (request) {
                 case RecallRequest.Search search -> new SearchScan().begin(search, memories.getVectorIndex());
                 case RecallRequest.Count count -> new CountScan(count, memories);
-                default -> new ListScan().begin((RecallRequest.ListByTags) request);
+                default -> new ListScan().begin((RecallRequest.ListByTags) request, memories);
             };
             scan.setExpiryTimeMs(memories.getExpiryTimeMs(namespace));
             if (!scan.runStep(namespace, state.getAppliedIndex())) {

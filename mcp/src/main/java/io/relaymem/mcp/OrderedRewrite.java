@@ -109,7 +109,7 @@ final class OrderedRewrite {
 
     /** Lists the memories whose version exceeds {@code afterIndex}. */
     private Listing readPositions(long afterIndex) {
-        Query list = Query.list().withLimit(PAGE_SIZE);
+        Query list = Query.list().withDuplicatesAllowed().withLimit(PAGE_SIZE);
         Recall page = runWithRetries(() -> memory.runQuery(list));
         Listing listing = new Listing(page.index(), new HashMap<>());
         while (true) {

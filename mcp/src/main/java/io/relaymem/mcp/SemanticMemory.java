@@ -43,12 +43,13 @@ record SemanticMemory(RelaymemClient client, String namespace, Embedder embedder
         return client.count(namespace, list).count();
     }
 
-    /** Visits the pages of {@code list} until it has seen {@code maxCount} memories. Returns whether it saw all. */
+    /** Visits the pages of {@code list} until it has seen {@code maxCount} memories. Returns whether it saw all. A memory can repeat. */
     boolean visitMemories(Query list, long maxCount, Consumer<Memory> visitor) {
         String cursor = null;
         long visitedCount = 0;
         do {
-            Recall page = runQuery(list.withLimit(PAGE_SIZE).withCursor(cursor));
+            Recall page =
+                    runQuery(list.withDuplicatesAllowed().withLimit(PAGE_SIZE).withCursor(cursor));
             page.memories().forEach(visitor);
             visitedCount += page.memories().size();
             cursor = page.cursor();

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.relaymem.api.ErrorCode;
 import io.relaymem.client.Change;
 import io.relaymem.client.Memory;
+import io.relaymem.client.Query;
 import io.relaymem.client.RelaymemClient;
 import io.relaymem.cluster.support.Polling;
 import io.relaymem.mcp.MockEmbeddingEndpoint.Refusal;
@@ -18,8 +20,10 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -263,9 +267,37 @@ class ReindexTest extends SharedNamespaceFixture {
         assertThat(listMemories()).map(Memory::id).containsExactly("new", "old");
     }
 
+    @Test
+    void scanContinuesWhereAPageWithoutDuplicatesFails() {
+        List<String> ids = IntStream.range(0, 1_000).mapToObj(i -> "m" + i).toList();
+        Change[] changes = ids.stream().map(id -> Change.remember(id, "aaa")).toArray(Change[]::new);
+        applyChanges(changes);
+        applyChanges(changes);
+        Set<String> visitedIds = new HashSet<>();
+        try (RelaymemClient client = connectClient()) {
+            Query secondPage = Query.list()
+                    .withCursor(client.recall(NAMESPACE, Query.list()).cursor());
+
+            new SemanticMemory(client, NAMESPACE, Embedder.loadLocalModel(64))
+                    .visitMemories(Query.list(), Long.MAX_VALUE, stored -> {
+                        if (visitedIds.isEmpty()) {
+                            IntStream.range(0, 50).forEach(_ -> applyChanges(changes));
+                        }
+                        visitedIds.add(stored.id());
+                    });
+
+            assertThatThrownBy(() -> client.recall(NAMESPACE, secondPage))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.VERSION_MISMATCH);
+        }
+        assertThat(visitedIds).containsExactlyInAnyOrderElementsOf(ids);
+    }
+
+    private RelaymemClient connectClient() {
+        return RelaymemClient.connect("127.0.0.1:" + cluster.getNode(1).respPort());
+    }
+
     private void runReindexInProcess(Consumer<String> progress) {
-        try (RelaymemClient client =
-                RelaymemClient.connect("127.0.0.1:" + cluster.getNode(1).respPort())) {
+        try (RelaymemClient client = connectClient()) {
             new Reindexer(new SemanticMemory(client, NAMESPACE, Embedder.loadLocalModel(64)), false, progress)
                     .reindexMemories();
         }

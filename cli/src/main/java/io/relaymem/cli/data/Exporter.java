@@ -91,7 +91,12 @@ final class Exporter {
 
     private CompletableFuture<Recall> requestPage(String namespace, int limit, @Nullable String cursor) {
         return recall.apply(
-                namespace, Query.list().withLimit(limit).withCursor(cursor).withAllFields());
+                namespace,
+                Query.list()
+                        .withDuplicatesAllowed()
+                        .withLimit(limit)
+                        .withCursor(cursor)
+                        .withAllFields());
     }
 
     private String encodeLine(String namespace, Memory memory) {

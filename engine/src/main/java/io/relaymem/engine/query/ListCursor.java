@@ -10,6 +10,7 @@ import io.relaymem.engine.format.StableHash;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.VersionHistory;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.function.LongPredicate;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * the order of list versions, so a write does not move a memory past the cursor. A cursor names no local state, so it
  * is valid on every node. Its text is the URL-safe Base64 of a format version, the fields and a checksum.
  *
+ * @param allowsDuplicates whether list versions are lower bounds, so that a memory can be returned again. Once it is set,
+ *     all later cursors keep it: an exact list version could lie before a cursor that has passed it.
  * @param startIndex the index of the first page
  * @param pageIndex the highest index of the pages so far
  * @param maxPendingVersion an upper bound of the list versions of the memories that follow the cursor and whose version is
@@ -27,11 +30,17 @@ import org.jspecify.annotations.Nullable;
  * @param version the list version of the last memory returned
  * @param id the id of that memory
  */
-public record ListCursor(long startIndex, long pageIndex, long maxPendingVersion, long version, byte[] id) {
+public record ListCursor(
+        boolean allowsDuplicates, long startIndex, long pageIndex, long maxPendingVersion, long version, byte[] id) {
     /** The format of release 0.1.0, which has only {@code version} and {@code id}. */
     private static final byte FORMAT_VERSION_1 = 1;
 
-    private static final byte FORMAT_VERSION = 2;
+    /** The fields of {@link #FORMAT_VERSION}, for a list that allows duplicates. */
+    private static final byte FORMAT_VERSION_2 = 2;
+
+    private static final byte FORMAT_VERSION = 3;
+    private static final byte[] DUPLICATES_PREFIX =
+            RecallRequest.DUPLICATES_CURSOR_PREFIX.getBytes(StandardCharsets.US_ASCII);
     private static final int FIXED_BYTES = 1 + 4 * Long.BYTES + Integer.BYTES;
     private static final int VERSION_1_FIXED_BYTES = 1 + Long.BYTES + Integer.BYTES;
     private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
@@ -68,9 +77,11 @@ public record ListCursor(long startIndex, long pageIndex, long maxPendingVersion
         if (text == null) {
             return null;
         }
+        boolean hasPrefix = Arrays.mismatch(text, DUPLICATES_PREFIX) == DUPLICATES_PREFIX.length;
         byte[] bytes;
         try {
-            bytes = Base64.getUrlDecoder().decode(text);
+            bytes = Base64.getUrlDecoder()
+                    .decode(hasPrefix ? Arrays.copyOfRange(text, DUPLICATES_PREFIX.length, text.length) : text);
         } catch (IllegalArgumentException notBase64) {
             return null;
         }
@@ -83,11 +94,12 @@ public record ListCursor(long startIndex, long pageIndex, long maxPendingVersion
         if (formatVersion == FORMAT_VERSION_1) {
             long version = input.getLong();
             byte[] id = Buffers.readArray(input, bytes.length - VERSION_1_FIXED_BYTES);
-            return new ListCursor(version, version, VersionHistory.ABSENT, version, id);
+            return new ListCursor(true, version, version, VersionHistory.ABSENT, version, id);
         }
-        return formatVersion != FORMAT_VERSION || bytes.length <= FIXED_BYTES
+        return (formatVersion != FORMAT_VERSION && formatVersion != FORMAT_VERSION_2) || bytes.length <= FIXED_BYTES
                 ? null
                 : new ListCursor(
+                        hasPrefix || formatVersion == FORMAT_VERSION_2,
                         input.getLong(),
                         input.getLong(),
                         input.getLong(),
@@ -98,7 +110,7 @@ public record ListCursor(long startIndex, long pageIndex, long maxPendingVersion
     byte[] encode() {
         byte[] bytes = new byte[FIXED_BYTES + id.length];
         Buffers.wrap(bytes)
-                .put(FORMAT_VERSION)
+                .put(allowsDuplicates ? FORMAT_VERSION_2 : FORMAT_VERSION)
                 .putLong(startIndex)
                 .putLong(pageIndex)
                 .putLong(maxPendingVersion)

@@ -6,12 +6,14 @@ import io.relaymem.api.RecallRequest;
 import io.relaymem.engine.offheap.Prefetcher;
 import io.relaymem.engine.store.Expiry;
 import io.relaymem.engine.store.MemoryRecord;
+import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.Namespace;
 import io.relaymem.engine.store.Tags;
 import io.relaymem.engine.store.VersionHistory;
 import io.relaymem.engine.store.VersionIndex;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +37,9 @@ public final class ListScan implements Scan {
     private int readsPerStep;
     private int signature;
     private int limit;
+    private @Nullable MemoryStore memories;
     private @Nullable ListCursor cursor;
+    private @Nullable ListVersions listVersions;
     private @Nullable RewrittenRecordScan rewrittenRecords;
     private long pageIndex;
     private long maxPendingVersion;
@@ -60,7 +64,9 @@ public final class ListScan implements Scan {
                 : NANOS_PER_REWRITTEN_RECORD * VersionIndex.estimateCountAbove(namespace, cursor.selectBaseIndex(0));
     }
 
-    public Scan begin(RecallRequest.ListByTags request) {
+    public Scan begin(RecallRequest.ListByTags request, MemoryStore store) {
+        memories = store;
+        listVersions = null;
         cursor = request.cursor() == null ? null : ListCursor.decode(request.cursor());
         tags = request.tags();
         signature = Tags.computeSignature(tags);
@@ -93,8 +99,9 @@ public final class ListScan implements Scan {
                 return cursor == null;
             }
             long minListVersion = results.size() > limit ? MemoryRecord.getVersion(results.getLong(limit)) : 0;
-            rewrittenRecords =
-                    new RewrittenRecordScan(cursor, cursor.selectBaseIndex(minListVersion), limit, this::matchesRecord);
+            listVersions = new ListVersions(cursor, Objects.requireNonNull(memories), namespace);
+            rewrittenRecords = new RewrittenRecordScan(
+                    cursor, listVersions, cursor.selectBaseIndex(minListVersion), limit, this::matchesRecord);
         }
         boolean isComplete = rewrittenRecords.collectCandidates(namespace, index, readsPerStep, candidates);
         if (!readsMetadata()) {
@@ -177,8 +184,15 @@ public final class ListScan implements Scan {
         // A linearizable page has all earlier writes of its namespace, but its node may have applied fewer of the
         // others.
         long highestIndex = cursor == null ? pageIndex : Math.max(pageIndex, cursor.pageIndex());
-        long listVersion = VersionHistory.findVersionAt(last, startIndex);
-        return new ListCursor(startIndex, highestIndex, maxPendingVersion, listVersion, MemoryRecord.copyId(last))
+        long listVersion = listVersions == null ? MemoryRecord.getVersion(last) : listVersions.findVersion(last);
+        boolean allowsDuplicates = cursor != null && cursor.allowsDuplicates();
+        return new ListCursor(
+                        allowsDuplicates,
+                        startIndex,
+                        highestIndex,
+                        maxPendingVersion,
+                        listVersion,
+                        MemoryRecord.copyId(last))
                 .encode();
     }
 

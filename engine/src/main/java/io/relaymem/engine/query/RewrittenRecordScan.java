@@ -2,6 +2,9 @@ package io.relaymem.engine.query;
 
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
+import io.relaymem.api.ErrorCode;
+import io.relaymem.api.RecallRequest;
+import io.relaymem.api.RequestException;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.VersionHistory;
 import io.relaymem.engine.store.VersionIndex;
@@ -25,6 +28,7 @@ final class RewrittenRecordScan {
     }
 
     private final ListCursor cursor;
+    private final ListVersions listVersions;
     private final long baseIndex;
     private final int limit;
     private final LongPredicate isMatch;
@@ -38,7 +42,9 @@ final class RewrittenRecordScan {
     private long resumeRecord = NULL;
 
     /** Scans the records whose version is above {@code baseIndex}, a result of {@link ListCursor#selectBaseIndex}. */
-    RewrittenRecordScan(ListCursor cursor, long baseIndex, int limit, LongPredicate isMatch) {
+    RewrittenRecordScan(
+            ListCursor cursor, ListVersions listVersions, long baseIndex, int limit, LongPredicate isMatch) {
+        this.listVersions = listVersions;
         this.cursor = cursor;
         this.baseIndex = baseIndex;
         this.limit = limit;
@@ -66,8 +72,17 @@ final class RewrittenRecordScan {
     void addMatches(LongArrayList records) {
         for (int i = 0; i < records.size(); i++) {
             long record = records.getLong(i);
-            if (MemoryRecord.getVersion(record) > baseIndex) {
-                offerEntry(new ListEntry(VersionHistory.findVersionAt(record, cursor.startIndex()), record));
+            if (MemoryRecord.getVersion(record) <= baseIndex || cursor.hasIdOf(record)) {
+                continue;
+            }
+            long listVersion = listVersions.findVersion(record);
+            if (listVersion != ListVersions.UNKNOWN) {
+                offerEntry(new ListEntry(listVersion, record));
+            } else if (isMatch.test(record)) {
+                // Its position may be on this page. A later page on another node would then take it as returned.
+                throw createUnknownPositionError();
+            } else {
+                maxUnmatchedVersion = cursor.version();
             }
         }
     }
@@ -94,11 +109,18 @@ final class RewrittenRecordScan {
         return maxPendingVersion;
     }
 
+    private static RequestException createUnknownPositionError() {
+        return new RequestException(
+                ErrorCode.VERSION_MISMATCH,
+                "a memory was rewritten so often since the list's first page that this node cannot tell whether it was"
+                        + " returned; start the list again, or prefix the cursor with '"
+                        + RecallRequest.DUPLICATES_CURSOR_PREFIX + "' and skip repeated ids");
+    }
+
     private void offerEntry(ListEntry entry) {
         if (entry.listVersion == VersionHistory.ABSENT
                 || (entries.size() > limit && entry.compareTo(entries.last()) >= 0)
-                || !cursor.precedesRecord(entry.record, entry.listVersion)
-                || cursor.hasIdOf(entry.record)) {
+                || !cursor.precedesRecord(entry.record, entry.listVersion)) {
             return;
         }
         if (!isMatch.test(entry.record)) {

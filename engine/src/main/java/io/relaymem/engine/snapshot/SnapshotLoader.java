@@ -70,6 +70,7 @@ public final class SnapshotLoader {
         for (MemoryStore memories : state.getStores()) {
             ByteLog deletions = memories.getDeletions();
             deletions.discardBefore(deletions.getTailOffset());
+            memories.getDroppedVersions().setBaseIndex(summary.index());
             memories.publishChanges();
             memories.signalGarbage();
         }

@@ -33,6 +33,7 @@ public final class MemoryStore {
     private final ExpiryAccounting expiryAccounting;
     private final Expirer expirer;
     private final ByteLog deletions;
+    private final DroppedVersions droppedVersions = new DroppedVersions();
 
     /** By the position of a slot in the partition, the logical size of its largest record since the state was loaded. */
     private final AtomicIntegerArray maxRecordBytes =
@@ -74,6 +75,25 @@ public final class MemoryStore {
     public void raiseMaxRecordBytes(int slot, long record) {
         if (MemoryRecord.getLogicalBytes(record) > getMaxRecordBytes(slot)) {
             maxRecordBytes.set(slot / EngineState.PARTITION_COUNT, MemoryRecord.getLogicalBytes(record));
+        }
+    }
+
+    public DroppedVersions getDroppedVersions() {
+        return droppedVersions;
+    }
+
+    /** Returns a seeded 64-bit hash that identifies the memory {@code id} within this store. */
+    public long computeMemoryKey(long namespace, byte[] id) {
+        return hashId(id) ^ namespace;
+    }
+
+    /** Must precede a write's {@link #putRecord} of {@code record}, the memory {@code id}. */
+    public void saveDroppedVersion(long namespace, byte[] id, long record, long replacedRecord) {
+        long version = replacedRecord == NULL
+                ? VersionHistory.ABSENT
+                : VersionHistory.findDroppedVersion(replacedRecord, record);
+        if (version != VersionHistory.ABSENT) {
+            droppedVersions.addVersion(computeMemoryKey(namespace, id), version, MemoryRecord.getVersion(record));
         }
     }
 

@@ -47,6 +47,32 @@ public final class VersionHistory {
         return versions.version;
     }
 
+    /** Returns whether no version between {@link #findVersionAt} and {@code index} can have been dropped. */
+    public static boolean isExactAt(long record, long index) {
+        Decoder versions = new Decoder(record);
+        int count = 0;
+        do {
+            if (versions.version == index || (versions.version < index && count <= RECENT_VERSION_COUNT)) {
+                return true;
+            }
+            count++;
+        } while (versions.decodeNext());
+        return count <= MAX_VERSION_COUNT;
+    }
+
+    /** Returns the version of {@code replacedRecord} that the history of {@code record} omits, or {@link #ABSENT}. */
+    static long findDroppedVersion(long replacedRecord, long record) {
+        Decoder previous = new Decoder(replacedRecord);
+        Decoder current = new Decoder(record);
+        while (current.decodeNext()) {
+            if (current.version != previous.version) {
+                return previous.version;
+            }
+            previous.decodeNext();
+        }
+        return ABSENT;
+    }
+
     /** Returns the history of the record with {@code version} that replaces {@code replacedRecord}. */
     static byte[] encodeSuccessor(long replacedRecord, long version) {
         // An age is the distance below version. The array is in ascending order.

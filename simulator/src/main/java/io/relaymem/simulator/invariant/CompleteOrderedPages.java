@@ -16,13 +16,10 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * The pages of a list have the order of its first page, and return each memory that exists and matches throughout: exactly
- * once, or up to five times after more than eight rewrites. No page has an older index than the previous one.
+ * The pages of a list have the order of its first page, and return each memory that exists and matches throughout exactly
+ * once. No page has an older index than the previous one.
  */
 final class CompleteOrderedPages extends Invariant {
-    private static final int MAX_EXACT_REWRITE_COUNT = 8;
-    private static final int MAX_RETURN_COUNT = 5;
-
     /** The indexes of a list's first and latest page, and the ids on all its pages so far. */
     private record Progress(long firstIndex, long lastIndex, List<String> returnedIds) {}
 
@@ -75,13 +72,13 @@ final class CompleteOrderedPages extends Invariant {
             int returnCount = Collections.frequency(progress.returnedIds, id);
             boolean isMissing =
                     isLastPage && returnCount == 0 && versions.stream().allMatch(matches);
-            if (isMissing || returnCount > MAX_RETURN_COUNT) {
+            if (isMissing || returnCount > 1) {
                 throw createViolation("memory " + id + " was returned " + returnCount + " times: " + progress);
             }
             if (matches.test(versions.getLast())) {
                 permittedIds.add(id);
             }
-            if (returnCount > 0 && versions.size() - 1 <= MAX_EXACT_REWRITE_COUNT) {
+            if (returnCount > 0) {
                 exactIds.add(id);
             }
         }
