@@ -25,4 +25,17 @@ the result of up to 64 abandoned writes above 256 KiB until its epoch ends, and 
 successes, because the retry of a failed write can succeed. A lookup in the engine's request ids was rejected: apply threads own them.
 Test: `SlowLinkTest.retryOfASlowEntryGetsItsResultWithoutAnotherEntry`.
 
-**Not fixed.** Writes behind such an entry can still miss their own deadline, and a slow write that fails, or that a follower forwards, crosses the link again at each retry.
+A follower ignored a reply that came after its deadline, and forwarded the whole command at each retry. It now keeps the late results of its large
+forwards in the same way. Unlike the leader, it forwards a retry while no result is known, because the first forward may have been lost.
+Tests: `forwardedRetryOfASlowWriteGetsItsResult`, whose retry now has the first attempt's bytes, as a client's does, and
+`retryOfALostForwardIsForwardedAndAnswersTheNextRetry`. Cost: one SHA-256 of each large forward that misses its deadline, and of each later command of that length.
+
+**Not fixed.** Writes behind such an entry can still miss their own deadline, and a slow write that fails crosses the link again at each retry
+(`retryOfAFailedSlowWriteGetsItsResult`). Keeping the failure was rejected on paper: another attempt may have succeeded since, also under a
+leader that this one has not heard of, and the client would be told that an applied write had failed.
+
+## Slow legacy entries and the Raft election
+
+A partial message names no layer, so it counts as contact in each layer that its sender leads. If a lease holder gives up Raft's leadership in the phase
+`shadow` without telling anyone, its slow legacy entries hide that. The same limit of 3.6 s ends this
+(`slowLegacyEntriesDelayARaftElectionOnlyForABoundedTime`), and only migration commands wait for Raft in that phase, so nothing was changed.

@@ -24,3 +24,8 @@ the old rule. Random runs allow any minority of old disks. The tests of forks ne
 **Cost.** Five nodes stall while one is absent and two or more are unverified, as after a power failure from which one machine
 does not return, until it returns or is replaced. If a quarantined node has the longest Raft log then, it must be replaced too.
 Three nodes are unaffected.
+
+**One broken link.** A model that read the quorum rule predicted a stall after a reboot of all machines. `UnverifiedPartitionTest` shows that a node
+which reaches all others is elected, except in Raft if the longest log is only on an end of the broken link. That node lacks one of the five
+answers, and refuses its vote to the others. Counting its refusal as presence would lose the writes that only it holds. Raft would need a fetch
+like the lease's, a new path in every election, for an outage that ends with the link's repair. It stays an expected failure.

@@ -1,6 +1,5 @@
 package io.relaymem.consensus.write;
 
-import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.StateMachine;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.WriteOutcome;
@@ -12,54 +11,57 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers the retries of large writes whose entries missed their deadline. An equal command has the same request id, so its
  * entry would only return the first result, and would miss its deadline too.
+ *
+ * @param <K> identifies one attempt: the position of its entry, or the id of its forward
  */
-final class AbandonedWrites {
+final class AbandonedWrites<K> {
     private static final int MAX_COUNT = 64;
     private static final WriteOutcome PENDING = new WriteOutcome.Refused(Refusal.OUTCOME_UNKNOWN);
 
     private record Write(int commandLength, byte[] commandHash, WriteOutcome outcome) {}
 
-    private final SequencedMap<Position, Write> writesByPosition = new LinkedHashMap<>();
+    private final SequencedMap<K, Write> writesByKey = new LinkedHashMap<>();
     private final StateMachine stateMachine;
 
     AbandonedWrites(StateMachine stateMachine) {
         this.stateMachine = stateMachine;
     }
 
-    void addWrite(Position position, byte[] command) {
-        writesByPosition.put(position, new Write(command.length, stateMachine.hashCommand(command), PENDING));
-        if (writesByPosition.size() > MAX_COUNT) {
-            writesByPosition.pollFirstEntry();
+    void addWrite(K key, byte[] command) {
+        writesByKey.put(key, new Write(command.length, stateMachine.hashCommand(command), PENDING));
+        if (writesByKey.size() > MAX_COUNT) {
+            writesByKey.pollFirstEntry();
         }
     }
 
-    boolean containsWrite(Position position) {
-        return !writesByPosition.isEmpty() && writesByPosition.containsKey(position);
+    boolean containsWrite(K key) {
+        return !writesByKey.isEmpty() && writesByKey.containsKey(key);
     }
 
     /** Keeps only a success, because the retry of a failed write can have another result. */
-    void recordResult(Position position, WriteOutcome.Applied result) {
-        writesByPosition.computeIfPresent(
-                position,
+    void recordResult(K key, WriteOutcome.Applied result) {
+        writesByKey.computeIfPresent(
+                key,
                 (_, write) -> result.status() == 0 ? new Write(write.commandLength, write.commandHash, result) : null);
     }
 
-    /** Returns the answer to {@code command} if it repeats one of these writes. */
+    /** Returns the answer to {@code command} if it repeats any of these writes, preferring one that has a result. */
     @Nullable
     WriteOutcome findOutcome(byte[] command) {
         byte[] hash = null;
-        for (Write write : writesByPosition.values()) {
+        WriteOutcome outcome = null;
+        for (Write write : writesByKey.values()) {
             if (write.commandLength == command.length) {
                 hash = hash == null ? stateMachine.hashCommand(command) : hash;
-                if (Arrays.equals(write.commandHash, hash)) {
-                    return write.outcome;
+                if (!(outcome instanceof WriteOutcome.Applied) && Arrays.equals(write.commandHash, hash)) {
+                    outcome = write.outcome;
                 }
             }
         }
-        return null;
+        return outcome;
     }
 
     void clear() {
-        writesByPosition.clear();
+        writesByKey.clear();
     }
 }

@@ -30,11 +30,13 @@ final class WriteForwarder {
 
     private final ReplicaContext context;
     private final Map<Long, Forwarded> forwardedById = new LinkedHashMap<>();
+    private final AbandonedWrites<Long> abandoned;
     private long lastForwardId;
     private long pendingBytes;
 
     WriteForwarder(ReplicaContext context) {
         this.context = context;
+        this.abandoned = new AbandonedWrites<>(context.ports().stateMachine());
         // A random start keeps a reply to an earlier process of this node from matching a new forward.
         this.lastForwardId = context.ports().random().nextLong();
     }
@@ -44,6 +46,11 @@ final class WriteForwarder {
     }
 
     void forward(PendingWrite write, int leaderId, long historyEpoch, long leaderIncarnation) {
+        // An abandoned forward without a result may have been lost, so its retry is forwarded.
+        if (abandoned.findOutcome(write.submission.getCommand()) instanceof WriteOutcome.Applied firstResult) {
+            write.answer(firstResult);
+            return;
+        }
         if (pendingBytes >= MAX_PENDING_BYTES) {
             write.refuse(Refusal.OVERLOADED);
             return;
@@ -61,6 +68,9 @@ final class WriteForwarder {
 
     void onReply(long incarnation, Message.ForwardReply reply) {
         Forwarded forwarded = forwardedById.get(reply.forwardId());
+        if (forwarded == null && reply.outcome() instanceof WriteOutcome.Applied lateResult) {
+            abandoned.recordResult(reply.forwardId(), lateResult);
+        }
         // A restarted leader cannot know whether its earlier process appended the write.
         if (forwarded == null || forwarded.leaderIncarnation != incarnation) {
             return;
@@ -86,6 +96,7 @@ final class WriteForwarder {
      * already has, its request id makes the next leader return the first result.
      */
     List<PendingWrite> removeSuperseded(long appliedEpoch) {
+        abandoned.clear();
         List<PendingWrite> superseded = new ArrayList<>();
         for (Iterator<Forwarded> iterator = forwardedById.values().iterator(); iterator.hasNext(); ) {
             Forwarded forwarded = iterator.next();
@@ -100,15 +111,20 @@ final class WriteForwarder {
     }
 
     void expireWrites(long nowNanos) {
-        forwardedById.values().removeIf(forwarded -> expireIfDue(forwarded, nowNanos));
+        forwardedById.entrySet().removeIf(entry -> expireIfDue(entry.getKey(), entry.getValue(), nowNanos));
     }
 
-    private boolean expireIfDue(Forwarded forwarded, long nowNanos) {
+    private boolean expireIfDue(long forwardId, Forwarded forwarded, long nowNanos) {
         boolean expired = forwarded.refusedUnappended
                 ? forwarded.write.refuseIfHeldTooLong(nowNanos, Refusal.NO_LEADER)
                 : forwarded.write.abandonIfPastDeadline(nowNanos);
         if (expired) {
             releaseBytes(forwarded);
+            byte[] command = forwarded.write.submission.getCommand();
+            if (!forwarded.refusedUnappended
+                    && command.length > context.getLimits().batchBytes()) {
+                abandoned.addWrite(forwardId, command);
+            }
         }
         return expired;
     }

@@ -48,7 +48,7 @@ public final class WriteRouter {
     private final TimeConfirmation timeConfirmation;
     private final Function<Layer, Leader> leaders;
     private final WriteForwarder forwarder;
-    private final AbandonedWrites abandoned;
+    private final AbandonedWrites<Position> abandoned;
     private final Deque<PendingWrite> held = new ArrayDeque<>();
 
     /** The writes in this node's log, in order. All were appended in the layer and epoch of {@link #batchEnd}. */
@@ -73,7 +73,7 @@ public final class WriteRouter {
         this.peers = peers;
         this.timeConfirmation = timeConfirmation;
         this.leaders = leaders;
-        this.abandoned = new AbandonedWrites(context.ports().stateMachine());
+        this.abandoned = new AbandonedWrites<>(context.ports().stateMachine());
         this.forwarder = new WriteForwarder(context);
     }
 

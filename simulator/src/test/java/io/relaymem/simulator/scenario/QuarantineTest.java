@@ -22,6 +22,7 @@ import io.relaymem.simulator.script.Script;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A majority contradicts the digest of node E, whose state must then reach no peer and no client. */
 class QuarantineTest extends Scenario {
@@ -196,6 +197,31 @@ class QuarantineTest extends Scenario {
 
     @Test
     void onlyCopyOfCommittedWritesIsUsedOnlyOnTheOperatorsCommand() {
+        leaveTheOnlyCopyOnE();
+
+        script.runFor(10 * SECOND);
+        assertThat(script.getCluster().getNodes()).noneMatch(node -> node.isLeader(Layer.RAFT));
+        getNode(E).callReplica(Replica::declareCurrent);
+
+        waitUntilCurrent(A, Layer.RAFT);
+    }
+
+    @Test
+    @ExpectedToFail(value = "The check that ends a quarantine needs a leader", withExceptions = AssertionError.class)
+    void repairedOnlyCopyIsUsedWithoutAnOperator() {
+        leaveTheOnlyCopyOnE();
+
+        getNode(E).setDigestDiverged(false);
+        getNode(E).restartProcess(CrashKind.PROCESS);
+        script.runFor(10 * SECOND);
+        boolean hasLeader = script.getCluster().getNodes().stream().anyMatch(node -> node.isLeader(Layer.RAFT));
+
+        getNode(E).callReplica(Replica::declareCurrent);
+        waitUntilCurrent(A, Layer.RAFT);
+        assertThat(hasLeader).isTrue();
+    }
+
+    private void leaveTheOnlyCopyOnE() {
         script.enterRaftPhase(A);
         checkDigests();
         script.runOnly(A, B, E);
@@ -203,12 +229,6 @@ class QuarantineTest extends Scenario {
         restartWithEmptyDisk(A);
         restartWithEmptyDisk(B);
         script.runAll().allowElections();
-
-        script.runFor(10 * SECOND);
-        assertThat(script.getCluster().getNodes()).noneMatch(node -> node.isLeader(Layer.RAFT));
-        getNode(E).callReplica(Replica::declareCurrent);
-
-        waitUntilCurrent(A, Layer.RAFT);
     }
 
     private Interceptor holdVerdictsOfE() {

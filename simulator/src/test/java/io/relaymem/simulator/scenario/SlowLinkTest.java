@@ -15,6 +15,7 @@ import io.relaymem.consensus.request.WriteSubmission;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.WriteAttempt;
 import io.relaymem.simulator.model.Requests;
+import io.relaymem.simulator.network.Interceptor;
 import io.relaymem.simulator.network.MessageFilter;
 import io.relaymem.simulator.script.Script;
 import java.util.ArrayList;
@@ -31,7 +32,7 @@ class SlowLinkTest extends Scenario {
     private static final int LARGE_TEXT_BYTES = 3 * BYTES_PER_SECOND;
 
     /** Has the same bytes as {@code first}, as a client's retry does. Each {@link WriteAttempt} has its own trailer. */
-    private record Retry(WriteAttempt first, long deadlineNanos, List<WriteOutcome> outcomes)
+    private record Retry(WriteAttempt first, boolean isForwardable, long deadlineNanos, List<WriteOutcome> outcomes)
             implements WriteSubmission {
         @Override
         public long getNamespaceHash() {
@@ -41,11 +42,6 @@ class SlowLinkTest extends Scenario {
         @Override
         public byte[] getCommand() {
             return first.getCommand().clone();
-        }
-
-        @Override
-        public boolean isForwardable() {
-            return false;
         }
 
         @Override
@@ -79,17 +75,7 @@ class SlowLinkTest extends Scenario {
         assertThat(first.getOutcome()).isEqualTo(new WriteOutcome.Refused(Refusal.OUTCOME_UNKNOWN));
         script.runFor(3 * SECOND);
 
-        Retry retry = new Retry(first, getNode(A).getClock().getMonotonicNanos() + SECOND, new ArrayList<>());
-        getNode(A).callReplica(replica -> replica.submitWrite(retry));
-        script.runFor(SECOND / 2);
-
-        assertThat(retry.outcomes)
-                .singleElement()
-                .isInstanceOfSatisfying(
-                        WriteOutcome.Applied.class,
-                        result -> assertThat(result.index())
-                                .isEqualTo(
-                                        first.getCommittedEntries().getFirst().index()));
+        assertRetryGetsTheFirstResult(first, A);
     }
 
     @Test
@@ -122,19 +108,63 @@ class SlowLinkTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a follower forwards the whole command at each retry",
-            withExceptions = AssertionError.class)
     void forwardedRetryOfASlowWriteGetsItsResult() {
         script.enterRaftPhase(A);
         limitLinksFrom(E);
-        WriteRequest request = createLargeWrite();
-        script.getCluster().submitWrite(E, request, true);
+        WriteAttempt first = script.getCluster().submitWrite(E, createLargeWrite(), true);
+        script.runFor(5 * SECOND);
+        assertThat(first.getOutcome()).isEqualTo(new WriteOutcome.Refused(Refusal.OUTCOME_UNKNOWN));
+
+        assertRetryGetsTheFirstResult(first, E);
+    }
+
+    @Test
+    void retryOfALostForwardIsForwardedAndAnswersTheNextRetry() {
+        script.enterRaftPhase(A);
+        Interceptor forwards = holdMessages(MessageFilter.ofType(Message.Forward.class));
+        WriteAttempt first = script.waitForAnswer(script.getCluster().submitWrite(E, createLargeWrite(), true));
+        forwards.stopIntercepting();
+        limitLinksFrom(E);
+
+        submitRetry(first, E);
         script.runFor(5 * SECOND);
 
-        WriteAttempt retry = script.getCluster().submitWrite(E, request, true);
+        assertRetryGetsTheFirstResult(first, E);
+    }
 
-        assertThat(script.waitForAnswer(retry).isAcknowledged()).isTrue();
+    @Test
+    @ExpectedToFail(value = "only the results of successful writes are kept", withExceptions = AssertionError.class)
+    void retryOfAFailedSlowWriteGetsItsResult() {
+        script.enterRaftPhase(A);
+        limitLinksFrom(A);
+        WriteRequest request = Requests.createWrite(
+                Script.NAMESPACE,
+                script.getCluster().generateRequestId(),
+                createLargeWrite().operations().getFirst(),
+                new Operation.Forget(Requests.toBytes("absent"), 1));
+        WriteAttempt first = script.getCluster().submitWrite(A, request, true);
+        script.runFor(5 * SECOND);
+        script.requireStep("the entry is committed", first.isCommitted());
+
+        Retry retry = submitRetry(first, A);
+        script.runFor(5 * SECOND);
+
+        assertThat(retry.outcomes).singleElement().isInstanceOf(WriteOutcome.Applied.class);
+    }
+
+    @Test
+    void slowLegacyEntriesDelayARaftElectionOnlyForABoundedTime() {
+        script.enterShadowPhase(A, A);
+        limitLinksFrom(A);
+        script.allowElections();
+        getNode(A).callReplica(replica -> replica.getState().clearLeader(RAFT, "no follower is told"));
+
+        for (int count = 0; count < 2; count++) {
+            script.getCluster().submitWrite(A, createLargeWrite(), false);
+        }
+        script.runFor(5 * SECOND);
+
+        assertThat(IntStream.of(B, C, D, E)).anyMatch(nodeId -> getNode(nodeId).isLeader(RAFT));
     }
 
     @Test
@@ -194,6 +224,26 @@ class SlowLinkTest extends Scenario {
 
         assertThat(IntStream.of(C, D, E))
                 .anyMatch(nodeId -> getNode(nodeId).getView().acceptsWrites());
+    }
+
+    private Retry submitRetry(WriteAttempt first, int nodeId) {
+        long deadlineNanos = getNode(nodeId).getClock().getMonotonicNanos() + SECOND;
+        Retry retry = new Retry(first, first.isForwardable(), deadlineNanos, new ArrayList<>());
+        getNode(nodeId).callReplica(replica -> replica.submitWrite(retry));
+        return retry;
+    }
+
+    private void assertRetryGetsTheFirstResult(WriteAttempt first, int nodeId) {
+        Retry retry = submitRetry(first, nodeId);
+        script.runFor(SECOND / 2);
+
+        assertThat(retry.outcomes)
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        WriteOutcome.Applied.class,
+                        result -> assertThat(result.index())
+                                .isEqualTo(
+                                        first.getCommittedEntries().getFirst().index()));
     }
 
     private void assertSlowEntryKeepsTheEpoch() {
