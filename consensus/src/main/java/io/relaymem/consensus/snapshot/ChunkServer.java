@@ -88,6 +88,13 @@ final class ChunkServer {
         updateRetainedSnapshots();
     }
 
+    /** Stops retaining the backup's snapshot, so that the backup fails unless it reads the latest. */
+    void releaseBackup() {
+        backup = null;
+        backupEndNanos = context.getNowNanos();
+        updateRetainedSnapshots();
+    }
+
     private void updateRetainedSnapshots() {
         Set<Long> snapshotIds = new HashSet<>();
         transfersByNodeId

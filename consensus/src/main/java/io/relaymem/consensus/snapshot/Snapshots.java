@@ -261,6 +261,8 @@ public final class Snapshots implements StorageCommands {
         boolean isWalReleasable = compactor.releaseWal(snapshot.metadata());
         context.reportEvent(ReplicaListener.Event.SNAPSHOT_CREATED, describe(snapshot));
         if (isForCompaction) {
+            // A backup whose lease had expired can have resumed while this snapshot was written.
+            server.releaseBackup();
             compaction.onSnapshotCreated(isWalReleasable);
         }
     }

@@ -8,6 +8,8 @@ import io.relaymem.consensus.config.SnapshotLimits;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.port.ReplicaListener.Event;
+import io.relaymem.simulator.cluster.ClusterObserver;
 import io.relaymem.consensus.request.CompactionOutcome;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.ClusterSettings;
@@ -86,6 +88,29 @@ class CompactionTest extends Scenario {
         script.waitForAnswer(script.getCluster().submitWrite(A, original.getRequest(), false));
         script.replicateLogs();
 
+        assertThat(findSecret(C)).isEmpty();
+    }
+
+    @Test
+    void backupThatResumesDuringTheSnapshotRetainsNoText() {
+        useSettings(LONG_LEASE);
+        script.enterRaftPhase(A);
+        rememberText(SECRET);
+        commitWrites(A, 400);
+        List<CompactionOutcome> outcomes = new ArrayList<>();
+        getNode(C).callReplica(replica -> replica.getStorageCommands().beginBackup(outcomes::add));
+        script.runUntil("the backup begins", () -> !outcomes.isEmpty());
+        long snapshotId = ((CompactionOutcome.Done) outcomes.removeFirst()).snapshotId();
+        rememberText("replaced");
+        script.runFor(15 * SECOND);
+        List<Event> events = recordEvents(C);
+        getNode(C).callReplica(replica -> replica.getStorageCommands().compactFiles(outcomes::add));
+        script.runUntil("the snapshot starts", () -> events.contains(Event.SNAPSHOT_STARTED));
+
+        getNode(C).callReplica(replica -> replica.getStorageCommands().readBackup(snapshotId, 0, _ -> {}));
+        script.runUntil("the compaction ends", () -> !outcomes.isEmpty());
+
+        assertThat(outcomes).singleElement().isInstanceOf(CompactionOutcome.Done.class);
         assertThat(findSecret(C)).isEmpty();
     }
 
@@ -288,6 +313,19 @@ class CompactionTest extends Scenario {
         getNode(nodeId).callReplica(replica -> replica.getStorageCommands().compactFiles(outcomes::add));
         script.runUntil("the compaction ends", () -> !outcomes.isEmpty());
         return outcomes.getFirst();
+    }
+
+    private List<Event> recordEvents(int nodeId) {
+        List<Event> events = new ArrayList<>();
+        script.getCluster().addObserver(new ClusterObserver() {
+            @Override
+            public void onReplicaEvent(SimulatedNode node, Event event, String detail) {
+                if (node.getId() == nodeId) {
+                    events.add(event);
+                }
+            }
+        });
+        return events;
     }
 
     private List<Path> findSecret(int nodeId) {
