@@ -127,7 +127,15 @@ public final class Replica {
         diskGenerations = new DiskGenerationTracker(state, this::discardReplies, reads::refuseWaitingReads);
         forks = new ForkDetector(state);
         rejoin = new Rejoin(state, controlRequests, diskGenerations);
-        applier = new Applier(state, writes, rejoin, digests, migrationRequests, settingsRequests, idleActions);
+        applier = new Applier(
+                state,
+                writes,
+                rejoin,
+                digests,
+                migrationRequests,
+                settingsRequests,
+                idleActions,
+                snapshots::requireFullSnapshot);
         slotReads = new SlotReads(state, peers.getClock(), snapshots::isLoading);
         views = new ViewPublisher(state, peers, this::getLeader, snapshots);
         replacements = new Replacements(state, peers, this::onPeerReplaced);
@@ -274,6 +282,11 @@ public final class Replica {
     /** Compares all nodes' state digests at one index. */
     public void checkDigests(Consumer<MigrationOutcome> callback) {
         migrationRequests.submit(null, _ -> true, callback);
+    }
+
+    /** Like {@link #checkDigests}, and keeps the data that is removed by now out of every node's later snapshots. */
+    public void prepareCompaction(Consumer<MigrationOutcome> callback) {
+        migrationRequests.submitCompactionCheck(callback);
     }
 
     /** Appends {@code jump} to the history if this node accepts writes. It takes effect where it is applied. */

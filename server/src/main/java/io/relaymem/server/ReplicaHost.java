@@ -266,6 +266,11 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     }
 
     @Override
+    public void prepareCompaction(Consumer<MigrationOutcome> callback) {
+        getReplica().prepareCompaction(callback);
+    }
+
+    @Override
     public StorageCommands getStorageCommands() {
         return getReplica().getStorageCommands();
     }

@@ -38,6 +38,7 @@ public final class Applier {
     private final SettingsRequests settingsRequests;
 
     private final IdleActions idleActions;
+    private final Runnable compactionListener;
 
     public Applier(
             ReplicaState state,
@@ -46,7 +47,8 @@ public final class Applier {
             DigestTable digests,
             MigrationRequests migrationRequests,
             SettingsRequests settingsRequests,
-            IdleActions idleActions) {
+            IdleActions idleActions,
+            Runnable compactionListener) {
         this.state = state;
         this.stateMachine = state.getContext().ports().stateMachine();
         this.applied = state.getApplied();
@@ -58,6 +60,7 @@ public final class Applier {
         this.migrationRequests = migrationRequests;
         this.settingsRequests = settingsRequests;
         this.idleActions = idleActions;
+        this.compactionListener = compactionListener;
     }
 
     /** Applies committed entries for a bounded time, also in a JVM that is still cold. Returns whether more may remain. */
@@ -166,7 +169,12 @@ public final class Applier {
         switch (entry.getType()) {
             case REJOIN -> rejoin.onRejoinApplied(layer, entry.getKey());
             case RAFT_ENABLED -> applied.enableRaft();
-            case DIGEST_CHECK -> digests.onCheckApplied(applied.getClientIndex(), entry.getKey());
+            case DIGEST_CHECK -> {
+                digests.onCheckApplied(applied.getClientIndex(), entry.getKey());
+                if (entry.getPayloadLength() > 0) {
+                    compactionListener.run();
+                }
+            }
             case DIGEST_VERDICTS -> digests.onVerdictsApplied(entry);
             case HANDOFF_INTENT -> {
                 if (!digests.hasRecordedDifference()) {

@@ -33,6 +33,7 @@ public final class MigrationRequests {
         final @Nullable MigrationStep step;
 
         final long token;
+        final byte[] checkPayload;
         final long startNanos;
         final Consumer<MigrationOutcome> callback;
 
@@ -47,9 +48,15 @@ public final class MigrationRequests {
         long appliedIndex;
         long appliedNanos;
 
-        Request(@Nullable MigrationStep step, long token, long startNanos, Consumer<MigrationOutcome> callback) {
+        Request(
+                @Nullable MigrationStep step,
+                long token,
+                byte[] checkPayload,
+                long startNanos,
+                Consumer<MigrationOutcome> callback) {
             this.step = step;
             this.token = token;
+            this.checkPayload = checkPayload;
             this.startNanos = startNanos;
             this.callback = callback;
         }
@@ -76,12 +83,26 @@ public final class MigrationRequests {
     /** Starts {@code step}, or a digest check if it is null, once a view meets {@code precondition}. */
     public void submit(
             @Nullable MigrationStep step, Predicate<ClusterView> precondition, Consumer<MigrationOutcome> callback) {
+        submit(step, new byte[0], precondition, callback);
+    }
+
+    /** Starts a digest check whose entry announces a compaction. */
+    public void submitCompactionCheck(Consumer<MigrationOutcome> callback) {
+        submit(null, new byte[1], _ -> true, callback);
+    }
+
+    private void submit(
+            @Nullable MigrationStep step,
+            byte[] checkPayload,
+            Predicate<ClusterView> precondition,
+            Consumer<MigrationOutcome> callback) {
         if (pending.size() >= MAX_PENDING_COUNT) {
             callback.accept(new MigrationOutcome.Unavailable(
                     Refusal.OVERLOADED, MAX_PENDING_COUNT + " migration commands are in progress"));
             return;
         }
-        Request request = new Request(step, context.ports().random().nextLong(), context.getNowNanos(), callback);
+        Request request =
+                new Request(step, context.ports().random().nextLong(), checkPayload, context.getNowNanos(), callback);
         request.precondition = precondition;
         pending.add(request);
     }
@@ -138,7 +159,9 @@ public final class MigrationRequests {
         }
         switch (type) {
             case RAFT_ENABLED -> controlRequests.requestEntry(Layer.LEGACY, type, 0);
-            case DIGEST_CHECK -> controlRequests.requestEntry(controlRequests.getHistoryLayer(), type, request.token);
+            case DIGEST_CHECK ->
+                controlRequests.requestEntry(
+                        controlRequests.getHistoryLayer(), type, request.token, request.checkPayload);
             default -> controlRequests.requestEntry(Layer.RAFT, type, request.token);
         }
     }

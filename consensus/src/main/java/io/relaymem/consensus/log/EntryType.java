@@ -10,7 +10,7 @@ public enum EntryType {
     EXPIRE,
     /** Makes the process whose incarnation is the key current. */
     REJOIN,
-    /** Makes every node report its state digest. */
+    /** Makes every node report its state digest. A payload, of any content, tells that a requested compaction follows. */
     DIGEST_CHECK,
     /** The legacy entry that lets Raft campaign. */
     RAFT_ENABLED,

@@ -52,6 +52,7 @@ public final class Snapshots implements StorageCommands {
     /** The backup that awaits the start of the next snapshot. */
     private @Nullable Consumer<CompactionOutcome> backupCallback;
 
+    private boolean isFullSnapshotRequired;
     private Activity activity = Activity.IDLE;
     private long retryNanos;
     private long lastProbeNanos;
@@ -110,6 +111,14 @@ public final class Snapshots implements StorageCommands {
             idleActions.runWhenIdle(() -> createSnapshot(compaction.needsSnapshot()));
         }
         logBudget.enforceLimits(latest, nowNanos);
+    }
+
+    /**
+     * Makes the next snapshot full, because the entry just applied precedes a node's compaction. That node downloads only
+     * snapshots after this entry, so none returns the data that it has erased.
+     */
+    public void requireFullSnapshot() {
+        isFullSnapshotRequired = true;
     }
 
     /** Starts to download {@code snapshot}. The caller has checked the sender's epoch or round. */
@@ -237,7 +246,10 @@ public final class Snapshots implements StorageCommands {
                 applied.getHistory());
         Consumer<CompactionOutcome> backup = backupCallback;
         backupCallback = null;
-        store.createSnapshot(metadata, isForCompaction || backup != null, snapshot -> {
+        boolean isFull = isForCompaction || backup != null || isFullSnapshotRequired;
+        // A failure clears it too: a disk without space for a full snapshot must still be able to free the log.
+        isFullSnapshotRequired = false;
+        store.createSnapshot(metadata, isFull, snapshot -> {
             activity = Activity.IDLE;
             if (snapshot == null) {
                 onSnapshotFailed(isForCompaction);

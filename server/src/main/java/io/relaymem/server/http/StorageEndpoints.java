@@ -48,14 +48,21 @@ final class StorageEndpoints {
 
     Map<String, BiConsumer<HttpExchange, byte[]>> getPostHandlers() {
         return Map.of(
-                "/v1/compact", (exchange, body) -> runCommand(exchange, body, StorageCommands::compactFiles),
-                "/v1/backup/begin", (exchange, body) -> runCommand(exchange, body, StorageCommands::beginBackup),
+                "/v1/compact",
+                        (exchange, body) ->
+                                runCommand(exchange, body, replica::prepareCompaction, StorageCommands::compactFiles),
+                "/v1/backup/begin",
+                        (exchange, body) ->
+                                runCommand(exchange, body, replica::checkDigests, StorageCommands::beginBackup),
                 "/v1/backup/read", this::handleRead);
     }
 
     /** The digest check is a log entry, so once it is applied, so is every write acknowledged before the request. */
     private void runCommand(
-            HttpExchange exchange, byte[] body, BiConsumer<StorageCommands, Consumer<CompactionOutcome>> command) {
+            HttpExchange exchange,
+            byte[] body,
+            Consumer<Consumer<MigrationOutcome>> digestCheck,
+            BiConsumer<StorageCommands, Consumer<CompactionOutcome>> command) {
         boolean isLocal = CommandParameters.parseFlag(body, LOCAL);
         Consumer<MigrationOutcome.@Nullable Checked> start = digests -> command.accept(
                 replica.getStorageCommands(),
@@ -65,7 +72,7 @@ final class StorageEndpoints {
                 start.accept(null);
                 return;
             }
-            replica.checkDigests(outcome -> {
+            digestCheck.accept(outcome -> {
                 if (outcome instanceof MigrationOutcome.Unavailable unavailable) {
                     sendErrorLater(exchange, Refusals.createError(unavailable.refusal(), unavailable.reason()));
                 } else {

@@ -19,6 +19,8 @@ public interface ReplicaGateway extends RequestGateway {
 
     void checkDigests(Consumer<MigrationOutcome> callback);
 
+    void prepareCompaction(Consumer<MigrationOutcome> callback);
+
     void declareCurrent();
 
     StorageCommands getStorageCommands();

@@ -9,9 +9,10 @@ import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.ReplicaListener.Event;
-import io.relaymem.simulator.cluster.ClusterObserver;
 import io.relaymem.consensus.request.CompactionOutcome;
+import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.simulator.cluster.ClusterObserver;
 import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.NodeDisk;
@@ -87,6 +88,31 @@ class CompactionTest extends Scenario {
 
         script.waitForAnswer(script.getCluster().submitWrite(A, original.getRequest(), false));
         script.replicateLogs();
+
+        assertThat(findSecret(C)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void downloadFromAnUncompactedPeerDoesNotStoreErasedTextAgain(boolean restartsSource) {
+        useSettings(LONG_LEASE.withSnapshotLimits(new SnapshotLimits(8_000, 8_000, 1_000, 1 << 20, 0)));
+        script.enterRaftPhase(A);
+        rememberText(SECRET);
+        commitWrites(A, 200);
+        rememberText("replaced");
+        List<MigrationOutcome> checks = new ArrayList<>();
+        getNode(C).callReplica(replica -> replica.prepareCompaction(checks::add));
+        script.runUntil("the check ends", () -> !checks.isEmpty());
+        compactFiles(C);
+        script.requireStep("the text is erased", findSecret(C).isEmpty());
+        script.runOnly(A, B, D, E);
+        if (restartsSource) {
+            restartAndElect(A, Layer.RAFT);
+        }
+        commitWrites(A, 200);
+        List<Event> events = recordEvents(C);
+
+        script.runAll().runUntil("C installs a snapshot", () -> events.contains(Event.SNAPSHOT_INSTALLED));
 
         assertThat(findSecret(C)).isEmpty();
     }
