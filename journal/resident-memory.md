@@ -58,3 +58,20 @@ Pauses for 1% of the time reach the p99, and the share grows with the rate. 40 M
   decides at 1 GB and above, and no JVM option changes it.
 
 The results with default settings, also at `1000m`, are in [docs/large-nodes.md](../docs/large-nodes.md#resident-memory).
+
+## Large batches filled the Java heap
+
+Found by a model that tested resource limits: under batches of 4 MB from four connections, the leader had 1,471 MiB against a planned 795.
+
+**Cause.** `VM.native_memory` showed 1,006 MiB of committed heap on the leader, and 224 on a follower. Direct memory matched the log, and
+a trim of the C library returned 2 MiB. A parsed batch outlives young collections, and Serial GC grows the old generation to the heap
+limit before its first full collection.
+
+**Fix.** `OldGenerationLimit` starts a full collection when the old generation exceeds its initial size and twice its live objects. A
+smaller heap limit was not tried, because the budget for requests is a quarter of it. With the original script, the leader's peak is 868 MiB
+against a planned 914.
+
+**Test.** `HeapGrowthTest`: the used heap peaks at 172 MiB, and at 976 without the fix.
+
+**Cost.** Under that load, a full collection stops the leader about every 0.7 s, for 40 to 60 ms of CPU time. A load that promotes few objects
+reaches its first full collection after about 85 MiB of them instead of 800. A larger `-Xms` raises that threshold.

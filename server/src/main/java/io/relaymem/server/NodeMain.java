@@ -49,6 +49,7 @@ public final class NodeMain {
     public static int run(Path configFile) {
         HostNames.configureCache();
         AsyncLogging.wrapAppenders();
+        OldGenerationLimit.startMonitoring();
         // Netty otherwise captures a stack trace for every 128th buffer.
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         Node node;

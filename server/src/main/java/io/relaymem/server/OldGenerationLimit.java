@@ -1,0 +1,39 @@
+package io.relaymem.server;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryUsage;
+import javax.management.NotificationEmitter;
+
+/**
+ * Starts a full collection when the old generation exceeds its initial size and twice its live objects. Serial GC would
+ * first fill the whole heap limit with large requests that outlived a young collection. See journal/resident-memory.md.
+ */
+final class OldGenerationLimit {
+    private static final String SERIAL_POOL_NAME = "Tenured Gen";
+
+    private OldGenerationLimit() {}
+
+    /** Does nothing under another collector. */
+    static void startMonitoring() {
+        for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
+            if (pool.getName().equals(SERIAL_POOL_NAME)) {
+                ((NotificationEmitter) ManagementFactory.getMemoryMXBean())
+                        .addNotificationListener((_, _) -> collectGarbage(pool), null, null);
+                updateThreshold(pool);
+            }
+        }
+    }
+
+    private static void collectGarbage(MemoryPoolMXBean pool) {
+        System.gc();
+        updateThreshold(pool);
+    }
+
+    private static void updateThreshold(MemoryPoolMXBean pool) {
+        MemoryUsage usage = pool.getUsage();
+        // A threshold at the pool's maximum would never be reached, and so never be lowered again.
+        long allowedGrowthBytes = Math.min(usage.getUsed(), (usage.getMax() - usage.getUsed()) / 2);
+        pool.setUsageThreshold(Math.max(usage.getInit(), usage.getUsed() + allowedGrowthBytes));
+    }
+}
