@@ -114,7 +114,7 @@ class ExistingFileTest {
         runOnCluster("export", file, "--namespace=u1").requireOutput();
         String recordedIds = new String((byte[]) Files.getAttribute(file, attribute), StandardCharsets.UTF_8);
         String idPrefix = cluster.getStatuses().getFirst().getClusterId().substring(0, 8);
-        assertThat(recordedIds).endsWith("=" + idPrefix);
+        assertThat(recordedIds).isEqualTo("c1=" + idPrefix);
 
         Files.setAttribute(
                 file, attribute, recordedIds.replace(idPrefix, "other").getBytes(StandardCharsets.UTF_8));
