@@ -19,5 +19,4 @@ Continuing after the last line that exists would stop an import from restoring o
 
 **Cost.** One more read of the file, and one fsync for each window. A repeated id ends a window. Not measured.
 
-**Still open.** A model that tested this fix pressed Ctrl-C on `producer | import -`. In 2 of 4 attempts the producer ended first, so the
-import took its input for complete and deleted the checkpoint. Waiting for the signal before the deletion is untried.
+Two more cases were fixed later: [a stopped producer](import-rerun-after-a-stopped-producer.md) and [a late rerun](import-rerun-after-eviction.md).

@@ -33,7 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Expiry times, and reruns of an import that stopped because the cluster was full. */
 class ImportCommandTest {
@@ -168,9 +167,6 @@ class ImportCommandTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The end of a stopped producer looks like a complete input",
-            withExceptions = AssertionError.class)
     void rerunAfterAStoppedProducerRevivesNothing() throws IOException {
         Files.writeString(file, formatLine("m0", "first", ""));
         importFromPipe().requireOutput();
@@ -180,6 +176,22 @@ class ImportCommandTest {
         importFromPipe().requireOutput();
 
         assertThat(listIds()).containsExactly("m1");
+    }
+
+    @Test
+    void rerunAfterACorrectedLineRevivesNothingButANewImportDoes() throws IOException {
+        // The repeated id makes the import send the first two lines before it parses the bad one.
+        String goodLines = formatLine("m0", "a", "") + formatLine("m1", "b", "").repeat(2);
+        Files.writeString(file, goodLines + formatLine("m2", "c", ",\"txet\":1"));
+        assertThat(importFromPipe().errorOutput()).contains("line 4");
+        client.write(NAMESPACE, Change.forget("m0"));
+        Files.writeString(file, goodLines + formatLine("m2", "c", ""));
+
+        importFromPipe().requireOutput();
+
+        assertThat(listIds()).containsExactly("m1", "m2");
+        importFromPipe().requireOutput();
+        assertThat(listIds()).containsExactly("m1", "m2", "m0");
     }
 
     @Test

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.relaymem.api.parse.MemoryLine;
 import io.relaymem.client.Query;
 import io.relaymem.client.RelaymemClient;
+import io.relaymem.cluster.support.StateDirectory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -35,6 +36,13 @@ public final class ImportCommand extends DataCommand {
     @Option(names = "--overwrite", description = "Replaces the memories that exist already. By default, they are kept.")
     private boolean overwrite;
 
+    @Option(
+            names = "--unknown-outcome",
+            paramLabel = "fail|store|skip",
+            description =
+                    "What a late rerun does with a line that the interrupted import may or may not have stored (default: fail).")
+    private Importer.UnknownOutcomePolicy unknownOutcomePolicy = Importer.UnknownOutcomePolicy.FAIL;
+
     @Option(names = "--json", description = "Prints the summary as one JSON object.")
     private boolean json;
 
@@ -52,6 +60,9 @@ public final class ImportCommand extends DataCommand {
         long nowMs =
                 Math.min(System.currentTimeMillis(), status.at("/clock/time_ms").asLong());
         Importer importer = new Importer(client::writeAsync, overwrite, nowMs);
+        importer.setUnknownOutcomePolicy(
+                unknownOutcomePolicy,
+                (namespace, id) -> client.get(namespace, id).isPresent());
         boolean isStandardInput = file.toString().equals("-");
         boolean isPipe = isStandardInput || !Files.isRegularFile(file);
         if (!isPipe) {
@@ -59,8 +70,8 @@ public final class ImportCommand extends DataCommand {
         }
         Importer.Summary summary;
         try (InputStream source = isStandardInput ? System.in : Files.newInputStream(file);
-                InputStream input = isPipe ? new PipeInput(source) : source) {
-            ImportCheckpoint checkpoint = openCheckpoint(client, input);
+                InputStream input = isPipe ? new PipeInput(source) : source;
+                ImportCheckpoint checkpoint = openCheckpoint(client, input, dimension)) {
             importer.useCheckpoint(
                     checkpoint,
                     namespace ->
@@ -68,13 +79,14 @@ public final class ImportCommand extends DataCommand {
             MemoryLineReader reader = new MemoryLineReader(input, dimension, targetNamespace);
             for (MemoryLine line = reader.readMemory(); line != null; line = reader.readMemory()) {
                 progress.countMemory();
+                checkpoint.recordLine(reader);
                 importer.addLine(line, reader.getLineNumber());
                 if (progress.isFlushDue() || (isPipe && !reader.hasBufferedInput())) {
                     importer.flushEarly();
                 }
             }
             summary = importer.finishImport();
-            checkpoint.deleteFile();
+            checkpoint.finishImport();
         }
         printLine(
                 json
@@ -83,11 +95,18 @@ public final class ImportCommand extends DataCommand {
                                 .formatted(summary.imported(), summary.existing(), summary.expired()));
     }
 
-    private ImportCheckpoint openCheckpoint(RelaymemClient client, InputStream input) throws IOException {
+    private ImportCheckpoint openCheckpoint(RelaymemClient client, InputStream input, int dimension)
+            throws IOException {
         String options = overwrite + Objects.toString(targetNamespace, "");
         Consumer<String> notices = command.commandLine().getErr()::println;
         return input instanceof PipeInput pipe
-                ? ImportCheckpoint.openForPipe(pipe, options, client.fetchClusterIds(), notices)
+                ? ImportCheckpoint.openForPipe(
+                        StateDirectory.getPath(),
+                        pipe,
+                        start -> new MemoryLineReader(start, dimension, targetNamespace),
+                        options,
+                        client.fetchClusterIds(),
+                        notices)
                 : ImportCheckpoint.openForFile(file, options, client.fetchClusterIds(), notices);
     }
 

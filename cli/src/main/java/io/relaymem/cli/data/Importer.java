@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,19 @@ final class Importer {
     record Summary(long imported, long existing, long expired) {}
 
     /** {@code ifVersion} is the condition of the next attempt. */
-    private record Write(long lineNumber, String namespace, MemoryLine line, long ifVersion, boolean isExpired) {}
+    private record Write(long lineNumber, String namespace, MemoryLine line, long ifVersion, boolean isExpired) {
+        /** A repeat only restores the order. Its condition fails after any other write to the memory. */
+        boolean isRepeat() {
+            return ifVersion > 0;
+        }
+    }
+
+    /** What a rerun does with a line that may have been stored and then forgotten or replaced, or never stored. */
+    enum UnknownOutcomePolicy {
+        FAIL,
+        STORE,
+        SKIP
+    }
 
     /** Sends one write. */
     interface Writer {
@@ -50,6 +63,11 @@ final class Importer {
     /** A result at or before this index is the stored result of the interrupted import's write. */
     private final Map<String, Long> resumeIndexByNamespace = new HashMap<>();
 
+    /** See {@link ImportWindow#outcomes}. */
+    private final Map<Long, Long> windowOutcomes = new HashMap<>();
+
+    private UnknownOutcomePolicy unknownOutcomePolicy = UnknownOutcomePolicy.FAIL;
+    private BiPredicate<String, String> memoryExists = (_, _) -> false;
     private Predicate<ImportWindow> saveWindow = _ -> false;
     private ToLongFunction<String> fetchIndex = _ -> 0;
     private @Nullable ImportWindow interruptedWindow;
@@ -71,6 +89,12 @@ final class Importer {
         this.fetchIndex = fetchIndex;
         saveWindow = checkpoint::saveWindow;
         interruptedWindow = checkpoint.getInterruptedWindow();
+    }
+
+    /** {@code memoryExists} takes a namespace and an id. */
+    void setUnknownOutcomePolicy(UnknownOutcomePolicy policy, BiPredicate<String, String> memoryExists) {
+        unknownOutcomePolicy = policy;
+        this.memoryExists = memoryExists;
     }
 
     void addLine(MemoryLine line, long lineNumber) {
@@ -129,21 +153,43 @@ final class Importer {
                 ? interruptedWindow
                 : ImportWindow.createWindow(
                         window.getFirst().lineNumber(), window.getLast().lineNumber(), nowMs);
-        boolean isResumable = interruptedWindow != null || saveWindow.test(idSource);
+        long lastLine = window.getLast().lineNumber();
+        windowOutcomes.clear();
+        windowOutcomes.putAll(idSource.outcomes());
+        // The rejected lines are about to be sent again.
+        windowOutcomes.values().removeIf(outcome -> outcome == ImportWindow.REJECTED);
+        boolean isResumable = saveWindow.test(idSource.withOutcomes(windowOutcomes)) || interruptedWindow != null;
         if (interruptedWindow != null) {
             window.forEach(write -> resumeIndexByNamespace.computeIfAbsent(write.namespace(), fetchIndex::applyAsLong));
         }
-        while (!window.isEmpty()) {
-            window = sendWrites(window, idSource, isResumable);
+        try {
+            while (!window.isEmpty()) {
+                window = sendWrites(window, idSource, isResumable);
+            }
+        } catch (RuntimeException e) {
+            var _ = saveWindow.test(idSource.withOutcomes(windowOutcomes));
+            throw e;
         }
+        var _ = saveWindow.test(ImportWindow.createEmptyWindow(lastLine));
         windowKeys.clear();
         windowBytes = 0;
     }
 
     /** Returns the writes to repeat: in each namespace, those from the first that overtook its predecessor. */
     private List<Write> sendWrites(List<Write> writes, ImportWindow idSource, boolean isResumable) {
-        List<CompletableFuture<WriteResult>> results =
-                writes.stream().map(write -> sendWrite(write, idSource)).toList();
+        List<CompletableFuture<WriteResult>> results = new ArrayList<>();
+        writes.forEach(write -> results.add(
+                sendWrite(write, idSource.deriveRequestId(write.lineNumber(), write.ifVersion(), write.isExpired()))));
+        List<Long> unknownLines =
+                interruptedWindow == null ? List.of() : replaceEvictedResults(writes, results, idSource);
+        for (int i = 0; i < writes.size(); i++) {
+            recordOutcome(writes.get(i), results.get(i));
+        }
+        if (!unknownLines.isEmpty()) {
+            throw new IllegalStateException(
+                    "the cluster no longer knows whether the interrupted import stored %d of the lines %d to %d. Run the import again with --unknown-outcome=store, which undoes any later forget or update of them, or with --unknown-outcome=skip, which omits them"
+                            .formatted(unknownLines.size(), unknownLines.getFirst(), unknownLines.getLast()));
+        }
         Map<String, Long> lastIndexByNamespace = new HashMap<>();
         List<Write> repeats = new ArrayList<>();
         for (int i = 0; i < writes.size(); i++) {
@@ -173,17 +219,75 @@ final class Importer {
         return repeats;
     }
 
-    /** If the cluster no longer knows whether an interrupted write was applied, the line is kept rather than lost. */
-    private CompletableFuture<WriteResult> sendWrite(Write write, ImportWindow idSource) {
-        String requestId = idSource.deriveRequestId(write.lineNumber(), write.ifVersion(), write.isExpired());
-        CompletableFuture<WriteResult> result = writer.sendWrite(write.namespace(), requestId, createChange(write));
-        if (interruptedWindow == null) {
-            return result;
+    private CompletableFuture<WriteResult> sendWrite(Write write, String requestId) {
+        return writer.sendWrite(write.namespace(), requestId, createChange(write));
+    }
+
+    /** Replaces each {@code REQUEST_ID_EXPIRED} in {@code results}, and returns the numbers of the lines for which that is unsafe. */
+    private List<Long> replaceEvictedResults(
+            List<Write> writes, List<CompletableFuture<WriteResult>> results, ImportWindow interrupted) {
+        List<Long> unknownLines = new ArrayList<>();
+        for (int i = 0; i < writes.size(); i++) {
+            Write write = writes.get(i);
+            if (waitForErrorCode(results.get(i)) != ErrorCode.REQUEST_ID_EXPIRED) {
+                continue;
+            }
+            Long outcome = interrupted.outcomes().get(write.lineNumber());
+            if (outcome == null && !write.isRepeat()) {
+                outcome = assumeOutcome(write);
+            }
+            if (write.isRepeat() || (outcome != null && outcome == ImportWindow.REJECTED)) {
+                results.set(i, sendWrite(write, RequestIds.generateId()));
+            } else if (outcome == null) {
+                unknownLines.add(write.lineNumber());
+            } else if (outcome == ImportWindow.KEPT) {
+                results.set(
+                        i,
+                        CompletableFuture.failedFuture(
+                                new RequestException(ErrorCode.VERSION_MISMATCH, "the line is not stored again")));
+            } else {
+                results.set(i, CompletableFuture.completedFuture(new WriteResult(0, outcome, 1)));
+            }
         }
-        return result.exceptionallyCompose(
-                failure -> failure instanceof RequestException e && e.getCode() == ErrorCode.REQUEST_ID_EXPIRED
-                        ? writer.sendWrite(write.namespace(), RequestIds.generateId(), createChange(write))
-                        : result);
+        return unknownLines;
+    }
+
+    private @Nullable Long assumeOutcome(Write write) {
+        return switch (unknownOutcomePolicy) {
+            case STORE -> ImportWindow.REJECTED;
+            case SKIP -> ImportWindow.KEPT;
+            case FAIL ->
+                !overwrite
+                                && memoryExists.test(
+                                        write.namespace(),
+                                        new String(write.line().memory().id(), UTF_8))
+                        ? Long.valueOf(ImportWindow.KEPT)
+                        : null;
+        };
+    }
+
+    private void recordOutcome(Write write, CompletableFuture<WriteResult> result) {
+        if (write.isRepeat()) {
+            return;
+        }
+        ErrorCode code = waitForErrorCode(result);
+        if (code == null) {
+            windowOutcomes.put(write.lineNumber(), result.join().index());
+        } else if (code == ErrorCode.VERSION_MISMATCH) {
+            windowOutcomes.put(write.lineNumber(), ImportWindow.KEPT);
+        } else if (code == ErrorCode.MEMORY_FULL) {
+            windowOutcomes.put(write.lineNumber(), ImportWindow.REJECTED);
+        }
+    }
+
+    /** Returns null if the write succeeds. */
+    private static @Nullable ErrorCode waitForErrorCode(CompletableFuture<WriteResult> result) {
+        try {
+            Futures.waitForResult(result);
+            return null;
+        } catch (RequestException e) {
+            return e.getCode();
+        }
     }
 
     /** Deletes the memories that {@code writes} created. A rerun would otherwise store a failed line after them. */

@@ -1,28 +1,27 @@
 package io.relaymem.cli.data;
 
-import com.google.common.io.ByteStreams;
 import io.relaymem.api.Limits;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
-import java.util.zip.CRC32;
-import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
-/** An input that can be read only once, and that is therefore identified by the part that has been read. */
+/** An input that can be read only once, but whose start can be inspected before that. */
 final class PipeInput extends InputStream {
-    /** The first bytes of an input. {@code checksum} joins two CRCs with different polynomials. */
-    record Prefix(long byteCount, long checksum) {}
+    /** Reads any number of bytes from the start of the input. */
+    interface Inspector {
+        void inspectInput(InputStream start) throws IOException;
+    }
 
-    private final CRC32 highChecksum = new CRC32();
-    private final CRC32C lowChecksum = new CRC32C();
     private InputStream source;
-    private long byteCount;
+    private @Nullable OutputStream spoolOutput;
 
     PipeInput(InputStream source) {
         this.source = source;
@@ -42,22 +41,21 @@ final class PipeInput extends InputStream {
         return line.toByteArray();
     }
 
-    /** Compares without consuming: the bytes wait in a temporary file, because they may exceed the heap. */
-    boolean startsWith(Prefix expected) throws IOException {
+    /** The bytes that {@code inspector} reads are not consumed. They wait in a temporary file, because they may exceed the heap. */
+    void peekInput(Inspector inspector) throws IOException {
         FileChannel spool = FileChannel.open(
                 Files.createTempFile("relaymem-import-", ".spool"),
                 StandardOpenOption.READ,
                 StandardOpenOption.WRITE,
                 StandardOpenOption.DELETE_ON_CLOSE);
-        PipeInput start = new PipeInput(ByteStreams.limit(source, expected.byteCount()));
-        source = new SequenceInputStream(Channels.newInputStream(spool), source);
-        start.transferTo(Channels.newOutputStream(spool));
+        spoolOutput = Channels.newOutputStream(spool);
+        try {
+            inspector.inspectInput(this);
+        } finally {
+            spoolOutput = null;
+            source = new SequenceInputStream(Channels.newInputStream(spool), source);
+        }
         spool.position(0);
-        return start.getConsumedPrefix().equals(expected);
-    }
-
-    Prefix getConsumedPrefix() {
-        return new Prefix(byteCount, highChecksum.getValue() << Integer.SIZE | lowChecksum.getValue());
     }
 
     @Override
@@ -69,10 +67,8 @@ final class PipeInput extends InputStream {
     @Override
     public int read(byte[] buffer, int offset, int length) throws IOException {
         int readCount = source.read(buffer, offset, length);
-        if (readCount > 0) {
-            highChecksum.update(buffer, offset, readCount);
-            lowChecksum.update(buffer, offset, readCount);
-            byteCount += readCount;
+        if (readCount > 0 && spoolOutput != null) {
+            spoolOutput.write(buffer, offset, readCount);
         }
         return readCount;
     }

@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scripts the interleavings of an export or import that a real cluster produces only by chance. */
 class TransferTest {
@@ -65,9 +64,6 @@ class TransferTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Nothing tells a forgotten memory from one that was never stored",
-            withExceptions = AssertionError.class)
     void rerunAfterEvictionRepeatsNoWrite(@TempDir Path directory) throws IOException {
         Path file = Files.createFile(directory.resolve("memories.jsonl"));
         List<String> appliedIds = new ArrayList<>();

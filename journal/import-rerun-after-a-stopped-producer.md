@@ -1,0 +1,22 @@
+# The rerun of a piped import revived memories after its producer had stopped
+
+Found by a model that tested the [fix for pipes](import-rerun-from-a-pipe.md).
+
+**Symptom.** At Ctrl-C on `producer | import -`, the producer ended first in 2 of 4 attempts. The rerun then started at line 1 and restored
+forgotten memories. So did a rerun with a corrected bad line, and one after another pipe with the same first line.
+
+**Cause.** The end of the input deleted the checkpoint. Its checksum covered the read buffer, and so lines that were never sent. A pipe that did
+not match it took over its file.
+
+**Fix.** A pipe's checkpoint has a hash of each line and outlasts the input's end. Only sent lines are compared. Each run writes its own
+checkpoint, and deletes only the one that it continues. An input that repeats the lines but ends earlier is refused.
+
+**Rejected on paper.** Waiting for SIGINT misses a producer that fails by itself. One checksum of all lines cannot tell a shorter rerun from
+the next export of a source that has shrunk, which must not be refused.
+
+**Tests.** `ImportCommandTest.rerunAfterAStoppedProducerRevivesNothing` and `rerunAfterACorrectedLineRevivesNothingButANewImportDoes`; `ImportRerunTest`.
+
+**Cost.** A pipe that extends an earlier one skips the earlier lines, as after a trial with `head`. The checkpoints of 20 ended pipes stay, with 8 bytes a line.
+Repeated lines are parsed twice and need temporary space. Not measured.
+
+**Limit.** A producer that stops twice at the same line delivers the same bytes as a deliberate second import, and counts as one.
