@@ -8,7 +8,7 @@ Found by a model that read the docs.
 
 **Fix.** `ExportOrigin` compares versions and times of the file's memories with the stored ones. A cluster id in the file was
 rejected: existing exports lack it, and earlier releases refuse unknown fields. A cluster that imported the file under exactly
-the same versions cannot be told from its source.
+the same versions cannot be told from its source, so [extended attributes](export-replaced-by-a-partial-copy.md) later replaced this check.
 
 **Test.** `ExistingFileTest.exportKeepsAnotherClustersExportOfTheSameNamespace`.
 

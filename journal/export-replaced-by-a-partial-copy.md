@@ -15,4 +15,13 @@ if it is interrupted.
 
 **Test.** `ExistingFileTest.exportKeepsAnotherClustersExportWhoseVersionsAnImportHasReproduced`.
 
-**Cost.** One status request for each cluster. A restored cluster needs `--overwrite` once. A file without the attribute has only the earlier check.
+**Cost.** One status request for each cluster. A restored cluster needs `--overwrite` once.
+
+## Files without the attribute
+
+A copy loses the attribute, and the comparison of versions then still replaced it. `cp` onto the cluster's own export kept the wrong attribute.
+No line can prove its origin, because an import can reproduce every field. So the comparison is removed, a second attribute holds the content's hash, and
+a file without both is kept. `ExistingFileTest.exportKeepsACopyWhoseLinesItPartlyHolds` shows both cases.
+
+A daily export to a file of an earlier release needs `--overwrite` once, and always on a file system without extended attributes. Both files are
+read once more. An export whose memories were all reindexed or imported again no longer needs the option.

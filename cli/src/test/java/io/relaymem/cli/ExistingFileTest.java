@@ -122,6 +122,25 @@ class ExistingFileTest {
         assertOneLineError(runOnCluster("export", file), "another cluster");
     }
 
+    /** Equal lines are what a cluster has whose import reproduced the versions of the file. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void exportKeepsACopyWhoseLinesItPartlyHolds(boolean isCopiedOntoOwnExport) throws IOException {
+        Path file = directory.resolve("copy.jsonl");
+        if (isCopiedOntoOwnExport) {
+            runOnCluster("export", file, "--namespace=u1").requireOutput();
+        }
+        String line = runOnCluster("export", "--namespace=u1").output();
+        String content = line + line.replace("m1", "absent");
+        Files.writeString(file, content);
+
+        assertOneLineError(runOnCluster("export", file, "--namespace=u1"), "from this cluster", "--overwrite");
+
+        assertThat(file).hasContent(content);
+        runOnCluster("export", file, "--namespace=u1", "--overwrite").requireOutput();
+        runOnCluster("export", file, "--namespace=u1").requireOutput();
+    }
+
     @Test
     void exportReplacesItsPredecessorAfterEveryMemoryWasRewritten() {
         Path file = directory.resolve("profile.jsonl");

@@ -7,14 +7,20 @@ import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Map;
 
 /** The extended attribute that names the clusters of an export. A field in the lines would fail earlier releases' imports. */
 final class ExportClusterIds {
     private static final String ATTRIBUTE = "user:relaymem.cluster_ids";
+
+    /** A copy onto an existing file replaces the content and keeps that file's attributes. */
+    private static final String HASH_ATTRIBUTE = "user:relaymem.sha256";
 
     /** On ext4, all attributes of a file share 4 KiB, which then suffice for about 250 clusters. */
     private static final int ID_PREFIX_LENGTH = 8;
@@ -25,8 +31,19 @@ final class ExportClusterIds {
         String value = Joiner.on(',').withKeyValueSeparator('=').join(shortenIds(clusterIds));
         try {
             Files.setAttribute(file, ATTRIBUTE, value.getBytes(US_ASCII));
+            Files.setAttribute(file, HASH_ATTRIBUTE, computeHash(file));
         } catch (IOException | UnsupportedOperationException _) {
-            // The file system has no extended attributes, so only ExportOrigin protects the file.
+            // The file system has no extended attributes, so the next export needs --overwrite.
+        }
+    }
+
+    /** Returns whether {@code file} names a cluster, and still has the content for which it was named. */
+    static boolean hasIdsOfContent(Path file) {
+        try {
+            return ((byte[]) Files.getAttribute(file, ATTRIBUTE)).length > 0
+                    && Arrays.equals((byte[]) Files.getAttribute(file, HASH_ATTRIBUTE), computeHash(file));
+        } catch (IOException | UnsupportedOperationException _) {
+            return false;
         }
     }
 
@@ -44,6 +61,10 @@ final class ExportClusterIds {
         } catch (IOException | UnsupportedOperationException _) {
             return false;
         }
+    }
+
+    private static byte[] computeHash(Path file) throws IOException {
+        return MoreFiles.asByteSource(file).hash(Hashing.sha256()).toString().getBytes(US_ASCII);
     }
 
     private static Map<String, String> shortenIds(Map<String, String> clusterIds) {

@@ -89,8 +89,7 @@ public final class ExportCommand extends DataCommand {
                 target,
                 clusterIds,
                 this::isSelected,
-                namespace -> client.count(namespace, Query.list()).count() > 0,
-                client::recallAsync);
+                namespace -> client.count(namespace, Query.list()).count() > 0);
         if (!overwrite) {
             replacement.requireEarlierExport();
         }

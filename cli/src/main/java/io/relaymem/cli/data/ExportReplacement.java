@@ -7,16 +7,12 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.relaymem.api.parse.RequestErrors;
-import io.relaymem.client.Query;
-import io.relaymem.client.Recall;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,14 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param clusterIds the ids of the clusters that the new export reads, by name
  * @param isSelected whether the new export selects a namespace
  * @param hasMemories whether a namespace has memories in the cluster
- * @param recall runs a query in a namespace
  */
 record ExportReplacement(
-        Path file,
-        Map<String, String> clusterIds,
-        Predicate<String> isSelected,
-        Predicate<String> hasMemories,
-        BiFunction<String, Query, CompletableFuture<Recall>> recall) {
+        Path file, Map<String, String> clusterIds, Predicate<String> isSelected, Predicate<String> hasMemories) {
     private static final ObjectMapper JSON = new ObjectMapper()
             .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
@@ -43,17 +34,13 @@ record ExportReplacement(
     record Line(
             @Nullable String namespace,
             @Nullable String id,
-            @Nullable Long version,
-            long createdAtMs,
-            long updatedAtMs) {}
+            @Nullable Long version) {}
 
     void requireEarlierExport() throws IOException {
         if (!hasContent()) {
             return;
         }
         boolean sharesNamespace = false;
-        boolean namespaceExists = false;
-        ExportOrigin origin = new ExportOrigin();
         try (JsonParser parser = JSON.createParser(file.toFile())) {
             String previousNamespace = null;
             while (parser.nextToken() != null) {
@@ -62,16 +49,8 @@ record ExportReplacement(
                 if (!isSelected.test(namespace)) {
                     throw createRefusal("this export omits its namespace " + RequestErrors.quoteValue(namespace));
                 }
-                if (!namespace.equals(previousNamespace) && !origin.hasOriginal()) {
-                    namespaceExists = hasMemories.test(namespace);
-                    sharesNamespace |= namespaceExists;
-                }
-                if (namespaceExists) {
-                    origin.addLine(
-                            line,
-                            () -> recall.apply(
-                                    namespace,
-                                    Query.get(Objects.requireNonNull(line.id())).withAllFields()));
+                if (!sharesNamespace && !namespace.equals(previousNamespace)) {
+                    sharesNamespace = hasMemories.test(namespace);
                 }
                 previousNamespace = namespace;
             }
@@ -84,8 +63,9 @@ record ExportReplacement(
         if (ExportClusterIds.namesAnotherCluster(file, clusterIds)) {
             throw createRefusal("it was exported from another cluster");
         }
-        if (!origin.isThisCluster()) {
-            throw createRefusal("none of its memories shows that it is from this cluster");
+        if (!ExportClusterIds.hasIdsOfContent(file)) {
+            throw createRefusal(
+                    "no extended attribute shows that its content is from this cluster, as after a copy, an edit or an upgrade");
         }
     }
 
