@@ -16,3 +16,13 @@ found that. Such a repeat is refused, as for any existing cluster.
 **Test.** `BackupCommandTest`, which constructs both states before its restore.
 
 **Cost.** To give up a failed restore for an empty cluster, delete that file, as the error says.
+
+## The marker outlived the restore
+
+Suspected by a model that read the fix, and then shown on three processes. The nodes of an interrupted command keep running and serve, but only a
+completed `cluster up` deletes `restoring.json`. After a forget and `cluster down`, a restore of the same backup exited with 0, and the memory was missing.
+
+A repeat now starts the nodes, and succeeds only if all report `restore.unchanged`. Discarding the files instead would lose acknowledged writes, and refusing
+every repeat after a node has run would bring back the first symptom. The test is `BackupCommandTest.repeatOfAnInterruptedRestoreFailsAfterAWrite`.
+
+A node that has loaded a later snapshot cannot tell whether it includes a write, so the repeat then fails too. The refused command leaves the cluster running.

@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +94,29 @@ class BackupCommandTest {
                         report.required("cluster_id").asText()))
                 .isEmpty();
         Commands.assertOneLineError(restoreCluster(file), "--restore needs a new cluster");
+    }
+
+    @Test
+    void repeatOfAnInterruptedRestoreFailsAfterAWrite() {
+        Path file = backupDirectory.resolve("backup");
+        LocalCluster source =
+                sourceFixture.startCluster(ClusterOptions.builder().nodeCount(3).dimension(8));
+        new MemoryRequests(source).rememberText("m", "backed up");
+        Commands.runCommand("backup", "create", "--dir", source.getDirectory(), "--file", file)
+                .requireOutput();
+        Path directory = restoredFixture.getDirectory();
+        BackupFile backup = new BackupFile(file);
+        ClusterOptions options = ClusterRestorer.createDefaultOptions(directory, backup.readHeader())
+                .nodeCount(3)
+                .basePort(FreePorts.findBasePort())
+                .build();
+        ClusterRestorer.restoreCluster(directory, options, backup);
+        LocalCluster restored = LocalCluster.open(directory);
+        restored.startNodes(1, 2, 3);
+        new MemoryRequests(restored).sendUntilSuccess(1, "forget", MemoryRequests.createForget("m"));
+
+        Commands.assertOneLineError(
+                Commands.runCommand("cluster", "up", "--dir", directory, "--restore", file), "has served since");
     }
 
     private void assertLocalBackupNeedsNoQuorum(LocalCluster source) {

@@ -1,11 +1,13 @@
 package io.relaymem.cluster;
 
+import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.support.JsonFiles;
 import io.relaymem.server.config.PathChecks;
 import io.relaymem.server.security.NodeRestorer;
 import io.relaymem.storage.snapshot.BackupFile;
 import io.relaymem.storage.snapshot.BackupHeader;
 import java.nio.file.Path;
+import java.util.List;
 
 /** Creates the files of a new local cluster, with a new cluster id, whose nodes all start from one backup. */
 public final class ClusterRestorer {
@@ -19,6 +21,20 @@ public final class ClusterRestorer {
         return LocalFleet.createDefaultOptions(path)
                 .dimension(header.dimension())
                 .maxMemoryBytes(header.maxMemoryBytes());
+    }
+
+    /** Throws unless the serving {@code cluster} has applied no write since its restore. */
+    public static void requireUnchangedBackup(LocalCluster cluster) {
+        List<NodeStatus> statuses = cluster.getStatuses();
+        if (statuses.isEmpty()
+                || !statuses.stream()
+                        .allMatch(
+                                status -> status.json().at("/restore/unchanged").asBoolean())) {
+            throw new ClusterException(
+                    ("--restore needs a new cluster, but %s holds one that has served since an earlier restore of this backup."
+                                    + " It is running, with any later writes; to get the backup's state, use another directory")
+                            .formatted(cluster.getDirectory()));
+        }
     }
 
     /** Changes nothing if an interrupted restore of {@code backup} has already created all files. */

@@ -45,9 +45,10 @@ final class ClusterUpCommand implements Runnable {
     @Override
     public void run() {
         ClusterOptions.Builder defaults = ClusterOptions.builder();
+        boolean hasCluster = LocalCluster.isClusterDirectory(directory.getPath());
         if (backupFile != null) {
             restoreCluster(new BackupFile(backupFile));
-        } else if (LocalCluster.isClusterDirectory(directory.getPath())) {
+        } else if (hasCluster) {
             creation.requireRequestedSecurity(directory.openCluster().getOptions());
         } else {
             defaults = LocalFleet.createDefaultOptions(directory.getPath());
@@ -58,6 +59,10 @@ final class ClusterUpCommand implements Runnable {
                     "without --restore, cluster " + options.getClusterName() + " of the fleet is created empty");
         }
         try (LocalCluster cluster = LocalCluster.start(directory.getPath(), options)) {
+            if (backupFile != null && hasCluster) {
+                // The nodes of an interrupted restore keep running, so clients may have used them since.
+                ClusterRestorer.requireUnchangedBackup(cluster);
+            }
             creation.warnAboutIgnoredOptions(cluster.getOptions(), output);
             ClusterStatus status = cluster.getClusterStatus();
             output.printReport(status.toJson(), TextReports.formatCluster(status) + describeCredentials(cluster));

@@ -21,6 +21,7 @@ public final class AppliedState {
     private long historyEpoch;
     private long clientIndex;
     private long clientEpoch;
+    private long lastWriteIndex;
     private long timestampMs;
     private boolean raftEnabled;
     private Phase phase = Phase.LEGACY;
@@ -61,6 +62,11 @@ public final class AppliedState {
 
     public long getClientEpoch() {
         return clientEpoch;
+    }
+
+    /** Returns a client index at or above the last applied write. It is exact if a write followed the loaded snapshot. */
+    public long getLastWriteIndex() {
+        return lastWriteIndex;
     }
 
     /** Returns the highest timestamp of any applied entry. */
@@ -137,6 +143,9 @@ public final class AppliedState {
     /** Records {@code entry}, to which {@link #advance} has just moved. */
     public void extendHistory(Entry entry) {
         history = history.withEntry(clientIndex, entry);
+        if (entry.getType() == EntryType.WRITE) {
+            lastWriteIndex = clientIndex;
+        }
     }
 
     /** Records a Raft entry before the fence. */
@@ -149,6 +158,7 @@ public final class AppliedState {
         history = snapshot.history();
         numbering = snapshot.numbering();
         advance(snapshot.position(), snapshot.fence(), snapshot.timestampMs());
+        lastWriteIndex = clientIndex;
         raftEnabled = snapshot.raftEnabled();
         if (snapshot.fence() != null) {
             phase = snapshot.finalized() ? Phase.FINALIZED : Phase.RAFT;

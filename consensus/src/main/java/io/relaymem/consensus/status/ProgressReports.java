@@ -74,7 +74,11 @@ public final class ProgressReports {
         long firstIndex = applied.isAtEndOfBackup()
                 ? 0
                 : applied.getNumbering().lostRanges().getLast().last() + 1;
-        return new RestoreStatus(origin.formatBackupId(), origin.backupIndex(), firstIndex);
+        return new RestoreStatus(
+                origin.formatBackupId(),
+                origin.backupIndex(),
+                firstIndex,
+                firstIndex == 0 || applied.getLastWriteIndex() < firstIndex);
     }
 
     private static long getCommittedHistoryIndex(ReplicaState state) {

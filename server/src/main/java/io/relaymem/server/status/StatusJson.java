@@ -141,7 +141,8 @@ public final class StatusJson {
             status.putObject("restore")
                     .put("backup_id", restore.backupId())
                     .put("backup_index", restore.backupIndex())
-                    .put("first_index", restore.firstIndex() == 0 ? null : Long.valueOf(restore.firstIndex()));
+                    .put("first_index", restore.firstIndex() == 0 ? null : Long.valueOf(restore.firstIndex()))
+                    .put("unchanged", restore.unchanged());
         }
     }
 
