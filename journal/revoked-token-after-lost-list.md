@@ -28,5 +28,14 @@ records its directory's device and inode at the start, and writes to no other.
 **Cost.** After a reboot, a node without a majority accepts its earlier tokens only for status, so an operator's command needs a newly added token.
 Each revocation writes a second small file. No format changed.
 
-**Remaining.** A node that runs without its volume confirms a revocation into the mount point. If it never rejoins, and later starts alone on the
-volume without a reboot, its list is intact but lacks that revocation. This follows from the code, and was not run.
+## A revocation was stored in the mount point
+
+Suspected by the model that wrote the fix above, and later shown on three processes, with a stopped node and with a running one. Its volume was not
+mounted, and `token revoke` succeeded. The node then started alone on the volume, whose list was intact, and the token read a memory.
+
+A running node now confirms only if its disk is not `stale`: once it has rejoined, the absent volume is no longer `current`. The command refuses a stopped
+node's directory that has no data files. `TokenRevocationTest` covers both. The cost is that the command fails, after it has reached all other nodes, until
+a wiped node has rejoined, which needs a quorum.
+
+A stopped node's mount point that holds the files of an earlier start without the volume still passes. That node reads the tokens file of its local
+directory, which the command updates, so only a node that was given another file is affected. This follows from the code, and was not run.

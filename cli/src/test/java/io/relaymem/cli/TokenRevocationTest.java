@@ -17,6 +17,7 @@ import io.relaymem.cluster.admin.AdminClient;
 import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.cluster.support.Polling;
 import io.relaymem.server.config.PrivateFiles;
+import io.relaymem.server.security.TokenEntry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,11 +46,15 @@ class TokenRevocationTest {
         revokeWhileANodeIsStopped("third");
 
         cluster.getDisk(1).wipe();
+        assertOneLineError(revokeToken("third"), "c1 node 1", "has no data files");
         cluster.getDisk(2).corrupt(1);
         cluster.killNodes(3);
         for (int nodeId : List.of(1, 2)) {
             cluster.startNode(nodeId);
             Polling.waitUntil("the refusal of all tokens", TIMEOUT, () -> requestStatusCode(nodeId, "third") == 503);
+            if (nodeId == 1) {
+                assertStaleNodeConfirmsNoRevocation(nodeId);
+            }
             cluster.killNodes(nodeId);
         }
         cluster.startNodes(1, 2, 3);
@@ -143,6 +148,20 @@ class TokenRevocationTest {
         cluster.killNodes(1, 2);
         cluster.startNode(3);
         assertThat(tokensByName.keySet()).noneMatch(revokedName -> acceptsToken(3, revokedName));
+    }
+
+    /** A token that is added while the node runs needs no peer. */
+    private void assertStaleNodeConfirmsNoRevocation(int nodeId) {
+        String token = runCommand("token", "add", "--file", getTokensFile(nodeId), "--name", "added", "--operator")
+                .requireOutput()
+                .strip();
+        ClusterNode node = cluster.getNode(nodeId);
+        AdminClient admin = new AdminClient(node.host(), node.httpPort(), Credentials.NONE.withToken(token));
+        Polling.waitUntil(
+                "the added token", TIMEOUT, () -> admin.get("/v1/status").statusCode() == 200);
+
+        assertThatThrownBy(() -> admin.revokeToken(TokenEntry.hashToken("unused")))
+                .hasMessageContaining("volume may not be mounted");
     }
 
     private void startCluster(String... tokenNames) throws IOException {

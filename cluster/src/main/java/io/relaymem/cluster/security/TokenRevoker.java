@@ -14,6 +14,7 @@ import io.relaymem.server.config.PathChecks;
 import io.relaymem.server.security.RevocationFile;
 import io.relaymem.server.security.Revocations;
 import io.relaymem.server.security.TokenEntry;
+import io.relaymem.storage.DataDirectory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
@@ -135,6 +136,9 @@ public final class TokenRevoker {
     /** A node without a data directory serves nothing before its peers have sent it their revocations. */
     private void revokeOnStoppedNode(Path dataDirectory) {
         if (PathChecks.isPresent(dataDirectory)) {
+            if (!PathChecks.isPresent(dataDirectory.resolve(DataDirectory.WAL_MANIFEST))) {
+                throw new ClusterException(dataDirectory + " has no data files; mount its volume, or start the node");
+            }
             new RevocationFile(dataDirectory).addRevocations(Revocations.ofHashes(tokenHashes));
         }
     }

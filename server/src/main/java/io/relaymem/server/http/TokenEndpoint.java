@@ -40,6 +40,12 @@ final class TokenEndpoint {
             throw RequestErrors.createInvalid(
                     "this node holds the maximum of " + Revocations.MAX_COUNT + " revocations");
         }
+        if (tokens.getRecovery().isDiskStale()) {
+            throw new RequestException(
+                    ErrorCode.RECOVERING,
+                    "this node refuses the token now, but its disk is empty or stale, so its volume may not be mounted;"
+                            + " it confirms once it has rejoined");
+        }
         var _ = stored.thenAccept(isDurable -> exchange.getLoop().execute(() -> sendOutcome(exchange, isDurable)));
     }
 

@@ -9,13 +9,13 @@ import java.util.BitSet;
  * must hear from enough peers to form a majority with them: only a minority loses its disks at once, so one of those peers
  * has them all.
  *
- * <p>Only the replica's thread reports events. Any thread may call {@link #isComplete} and {@link #hasKnownLoss}.
+ * <p>Only the replica's thread reports events. Any thread may call the other methods.
  */
 public final class RevocationRecovery {
     private final BitSet reportingPeerIds = new BitSet();
     private final int requiredPeerCount;
     private final Integrity integrity;
-    private DiskStatus diskStatus;
+    private volatile DiskStatus diskStatus;
     private volatile boolean complete;
     private volatile boolean knownLoss;
 
@@ -38,6 +38,11 @@ public final class RevocationRecovery {
             diskStatus = status;
             updateCompletion();
         }
+    }
+
+    /** A stale disk may be only the mount point of a volume that is still current, and that would lack a new revocation. */
+    public boolean isDiskStale() {
+        return diskStatus == DiskStatus.STALE;
     }
 
     boolean isComplete() {
