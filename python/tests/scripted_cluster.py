@@ -35,6 +35,7 @@ class ScriptedCluster:
     def __init__(self, node_count=3):
         self.token = None
         self.cluster_id = f"cluster-{id(self)}"
+        self.restored_from = ""
         self.slots = "0-16383"
         self.host = b"127.0.0.1"
         self.replies = []
@@ -52,6 +53,7 @@ class ScriptedCluster:
         if command == [b"CLUSTER", b"INFO"]:
             addresses = ",".join(f"{self.host.decode()}:{node.server_address[1]}" for node in self.nodes)
             fields = {"cluster_id": self.cluster_id, "slots": self.slots, "addresses": addresses}
+            fields["restored_from"] = self.restored_from
             return encode_bulk("".join(f"relaymem_{name}:{value}\r\n" for name, value in fields.items()).encode())
         if command[0] == b"CLUSTER":
             rows = [b"*2\r\n%b:%d\r\n" % (encode_bulk(self.host), node.server_address[1]) for node in self.nodes]

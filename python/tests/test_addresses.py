@@ -95,9 +95,19 @@ def test_listing_is_not_sent_to_the_owner_of_other_slots(cluster):
 
 def test_client_follows_a_restore_at_the_same_addresses(cluster):
     with Client(cluster.nodes[0].address) as client:
-        cluster.cluster_id = "restored"
+        cluster.cluster_id, cluster.restored_from = "restored", cluster.cluster_id
 
         assert client.forget("u1", "m1").count == 1
+
+
+@pytest.mark.parametrize("restored_from", ["", "unrelated"])
+def test_unrelated_cluster_at_the_same_addresses_gets_no_request(cluster, restored_from):
+    with Client(cluster.nodes[0].address, timeout_s=0.5) as client:
+        cluster.cluster_id, cluster.restored_from = "new", restored_from
+
+        with pytest.raises(RequestError):
+            client.forget("u1", "m1")
+    assert cluster.commands == []
 
 
 def test_client_uses_the_nodes_that_an_isolated_seed_omits(cluster):

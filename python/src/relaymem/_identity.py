@@ -8,7 +8,10 @@ from ._node import Address
 
 SlotRanges: TypeAlias = tuple[tuple[int, int], ...]
 
-_FIELDS = re.compile(r"relaymem_cluster_id:(\S+)\r\nrelaymem_slots:(\S+)\r\nrelaymem_addresses:(\S+)")
+_FIELDS = re.compile(
+    r"relaymem_cluster_id:(\S+)\r\nrelaymem_slots:(\S+)\r\nrelaymem_addresses:(\S+)"
+    r"(?:\r\nrelaymem_restored_from:(\S+))?"
+)
 
 
 class ClusterIdentity(NamedTuple):
@@ -17,6 +20,8 @@ class ClusterIdentity(NamedTuple):
     cluster_id: str
     slots: SlotRanges
     addresses: list[Address]
+    # `cluster_id`, and the id of the cluster whose backup the node restored, if any.
+    lineage: set[str]
 
     @classmethod
     def parse(cls, cluster_info: str) -> Self | None:
@@ -26,7 +31,8 @@ class ClusterIdentity(NamedTuple):
             return None
         ranges = (text.split("-") for text in fields[2].split(","))
         slots = tuple((int(bounds[0]), int(bounds[-1])) for bounds in ranges)
-        return cls(fields[1], slots, [Address.parse(text) for text in fields[3].split(",")])
+        addresses = [Address.parse(text) for text in fields[3].split(",")]
+        return cls(fields[1], slots, addresses, {fields[1], fields[4] or fields[1]})
 
 
 class KnownClusters:
@@ -35,6 +41,8 @@ class KnownClusters:
     def __init__(self) -> None:
         self.layout: Mapping[SlotRanges, Sequence[Address]] = {}
         self._identities: dict[SlotRanges, ClusterIdentity] = {}
+        # The ids of the admitted clusters and of the sources of their backups. Only a restore adds any.
+        self._lineages: dict[SlotRanges, set[str]] = {}
 
     def list_members(self, slots: SlotRanges) -> list[Address]:
         """Return the addresses that the cluster itself last stated. They include nodes that are down."""
@@ -44,8 +52,8 @@ class KnownClusters:
     def admit_node(self, expected_slots: SlotRanges | None, cluster_info: str) -> bool:
         """Admit any cluster before the first layout, and then the known id of the same slots.
 
-        A new id needs a majority of its nodes at the known addresses: that is a restored cluster, or the first contact
-        with a cluster of the fleet. `expected_slots` is None if any cluster of the fleet may answer.
+        A new id needs a majority of its nodes at the known addresses. Except at the first contact with a cluster of the
+        fleet, a restore must also relate it to the known one. `expected_slots` is None if any cluster may answer.
         """
         identity = ClusterIdentity.parse(cluster_info)
         if identity is None:
@@ -55,7 +63,10 @@ class KnownClusters:
         known = self._identities.get(identity.slots)
         known_count = sum(address in self.layout.get(identity.slots, ()) for address in identity.addresses)
         has_known_id = known is not None and known.cluster_id == identity.cluster_id
-        is_admitted = not self.layout or has_known_id or 2 * known_count > len(identity.addresses)
+        lineage = self._lineages.setdefault(identity.slots, set())
+        is_related = not lineage or not lineage.isdisjoint(identity.lineage)
+        is_admitted = not self.layout or has_known_id or (is_related and 2 * known_count > len(identity.addresses))
         if is_admitted:
             self._identities[identity.slots] = identity
+            lineage.update(identity.lineage)
         return is_admitted

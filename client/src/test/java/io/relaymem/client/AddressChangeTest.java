@@ -65,9 +65,31 @@ class AddressChangeTest {
 
                 assertThat(write).isNotDone();
                 reused.nodeTable = formatTable(reused.getAddress(), stopped.getAddress());
-                reused.clusterInfo = formatInfo("restored", "0-16383", reused.getAddress(), stopped.getAddress());
+                reused.clusterInfo = formatInfo("restored", "0-16383", reused.getAddress(), stopped.getAddress())
+                        + "relaymem_restored_from:own\r\n";
                 assertThat(write.join().index()).isEqualTo(1);
                 assertThat(foreign.dataCommands).isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void refusesAnUnrelatedClusterAtAllAddresses() throws IOException {
+        try (ScriptedNode node = startNode("127.0.0.1", 0, 1)) {
+            node.nodeTable = "a %s@0 master - 0 0 1 connected 0-16383\n".formatted(node.getAddress());
+            String template = formatInfo("%s", "0-16383", node.getAddress()) + "relaymem_restored_from:%s\r\n";
+            node.clusterInfo = template.formatted("first-restore", "original");
+            try (RelaymemClient client =
+                    RelaymemClient.connect(OPTIONS.withTimeout(Duration.ofSeconds(2)), node.getAddress())) {
+                for (String sourceId : List.of("", "unrelated")) {
+                    node.clusterInfo = template.formatted("new", sourceId);
+                    assertThatThrownBy(() -> writeMemory(client)).isInstanceOf(RequestException.class);
+                    assertThat(node.dataCommands).isEmpty();
+                }
+
+                node.clusterInfo = template.formatted("second-restore", "original");
+
+                assertThat(writeMemory(client)).isEqualTo(1);
             }
         }
     }

@@ -23,6 +23,7 @@ import io.relaymem.engine.MemoryEngine;
 import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.config.RestoreSourceFile;
 import io.relaymem.server.config.SettingsChange;
 import io.relaymem.server.core.NodeCore;
 import io.relaymem.server.loop.IoLoop;
@@ -40,6 +41,7 @@ import io.relaymem.server.status.StatusSource;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -75,6 +77,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     private final @Nullable TokenStore tokens;
     private final IdleDetector idleDetector = new IdleDetector();
     private final NodeReports probeReports;
+    private final @Nullable UUID restoreSourceId;
     private volatile @Nullable NodeCore core;
     private volatile long fileMaxMemoryBytes;
     private volatile boolean quarantined;
@@ -95,6 +98,8 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
         this.fileMaxMemoryBytes = config.settings().maxMemoryBytes();
         this.config = config;
         this.loop = loop;
+        restoreSourceId =
+                new RestoreSourceFile(config.dataDir(), config.clusterId().toString()).readSourceId();
         transport = new PeerTransport(config, loop, this);
         environment = new CoreEnvironment(config.settings().countApplyThreads(), events, onFatalError);
         probeReports = new NodeReports(
@@ -212,6 +217,11 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     @Override
     public boolean isLoaded() {
         return core != null;
+    }
+
+    @Override
+    public @Nullable UUID getRestoreSourceId() {
+        return restoreSourceId;
     }
 
     @Override

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +51,7 @@ record ClusterTopology(
     }
 
     /** The state is that of this cluster alone: clients that see "fail" would stop using the healthy clusters too. */
-    String formatClusterInfo() {
+    String formatClusterInfo(@Nullable UUID restoreSourceId) {
         boolean isAvailable = view.servesRecalls() || view.leader() != ClusterView.NO_NODE;
         List<Shard> shards = listShards();
         return joinLines(
@@ -71,7 +72,8 @@ record ClusterTopology(
                 "relaymem_addresses:"
                         + config.nodes().stream()
                                 .map(node -> node.host() + ":" + node.respPort())
-                                .collect(Collectors.joining(",")));
+                                .collect(Collectors.joining(",")),
+                "relaymem_restored_from:" + Objects.toString(restoreSourceId, ""));
     }
 
     /** {@code loading} is always 0: clients would wait for this node instead of using the others. */

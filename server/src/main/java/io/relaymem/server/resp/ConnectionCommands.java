@@ -147,7 +147,7 @@ record ConnectionCommands(
         return switch (getUpperCase(1)) {
             case "SLOTS" -> topology::writeSlots;
             case "NODES" -> writer -> writer.writeStrings(topology.formatNodes());
-            case "INFO" -> writer -> writer.writeStrings(topology.formatClusterInfo());
+            case "INFO" -> writer -> writer.writeStrings(topology.formatClusterInfo(statusSource.getRestoreSourceId()));
             case "MYID" -> writer -> writer.writeStrings(topology.formatOwnNodeId());
             case "KEYSLOT" -> {
                 int slot = HashSlots.computeSlot(copyArgument(2));

@@ -1,6 +1,7 @@
 package io.relaymem.server.security;
 
 import io.relaymem.consensus.port.HardState;
+import io.relaymem.server.config.RestoreSourceFile;
 import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.StorageConfig;
 import io.relaymem.storage.file.LocalDisk;
@@ -17,11 +18,10 @@ public final class NodeRestorer {
     public static void restoreBackup(StorageConfig config, HardState hardState, BackupFile backup) {
         RevocationFile file = new RevocationFile(config.dataDirectory());
         Revocations restored = Revocations.ofFingerprints(backup.readHeader().revokedTokens().stream());
-        NodeStorage.restoreBackup(
-                new LocalDisk(),
-                config,
-                hardState,
-                backup,
-                () -> file.writeRevocations(restored.merge(file.readRevocations())));
+        NodeStorage.restoreBackup(new LocalDisk(), config, hardState, backup, () -> {
+            file.writeRevocations(restored.merge(file.readRevocations()));
+            new RestoreSourceFile(config.dataDirectory(), config.clusterId())
+                    .writeSourceId(backup.readHeader().clusterId());
+        });
     }
 }

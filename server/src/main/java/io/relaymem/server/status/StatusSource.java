@@ -2,12 +2,18 @@ package io.relaymem.server.status;
 
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.server.config.NodeConfig;
+import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Provides what status, health, metrics and topology replies show. Any thread may use it, also during loading. */
 public interface StatusSource {
     NodeConfig getConfig();
+
+    /** Returns the id of the cluster whose backup this node restored, if any. */
+    @Nullable
+    UUID getRestoreSourceId();
 
     /** Returns the view as of now. */
     ClusterView getView();

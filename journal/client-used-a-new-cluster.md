@@ -1,0 +1,21 @@
+# A running client took a new cluster for a restore
+
+Found by a model that tested the MCP server.
+
+**Symptom.** After its cluster had stopped and an unrelated one had started at the same ports, a client read and wrote the other's memories.
+
+**Cause.** [A new id at the known addresses](client-at-a-reused-address.md) counted as a restore. Nothing that a node stated could prove one.
+
+**Fix.** A restore writes the id from the backup's header to `restored-from.txt`, and `CLUSTER INFO` states it. Both clients keep the ids and sources
+of the clusters that they have admitted, and a new id must share one. That covers a second restore of one backup, and a return to the original.
+
+**Rejected on paper.** The consensus state knows only that a backup was restored, not whose. Adding the id there would change the snapshot and peer formats.
+
+**Tests.** `AddressChangeTest.refusesAnUnrelatedClusterAtAllAddresses` and `test_unrelated_cluster_at_the_same_addresses_gets_no_request`. `FleetRestoreTest`
+follows a real restore. The two scripted restores now state their source.
+
+**Cost.** Clients and MCP servers need a restart after their cluster is created again without a backup. A node that lost its disk after the restore
+states no source, and is admitted once another node has.
+
+**Limits.** A cluster of a fleet that a client has never contacted has no known id, so the client takes what a new client would. If the fleet file
+lacks the replacement of most of a cluster's machines, a new client refuses that cluster until the file is updated: it looks like another cluster at a reused address.
