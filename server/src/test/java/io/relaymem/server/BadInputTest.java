@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import io.relaymem.api.Limits;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -45,6 +47,9 @@ class BadInputTest {
     private static final String AUTHORIZATION = "Authorization: Bearer " + TOKEN;
     private static final String MEMORY_TEXT = "confidential ";
     private static final int MAX_CONNECTIONS = 200;
+
+    /** Above the longest timeout of a request. */
+    private static final Duration FLOOD_INTERVAL = Duration.ofMillis(1_500);
 
     private static NodeAddress address;
     private static Process node;
@@ -337,12 +342,20 @@ class BadInputTest {
         }
     }
 
+    /** Repeats {@code requests}, because a node that lacks CPU refuses most recalls at their timeout, before its buffers fill. */
     private void floodWithoutReading(Protocol protocol, String requests) throws Exception {
         int logLength = Files.readString(logFile).length();
         while (clients.size() < 20) {
             sendUnlessClosed(connectClient(protocol), requests.getBytes(UTF_8));
         }
+        Stopwatch sinceLastSend = Stopwatch.createStarted();
         Conditions.waitUntil("the node closes a connection", () -> {
+            if (sinceLastSend.elapsed().compareTo(FLOOD_INTERVAL) > 0) {
+                for (SocketClient client : clients) {
+                    sendUnlessClosed(client, requests.getBytes(UTF_8));
+                }
+                sinceLastSend.reset().start();
+            }
             assertOtherClientIsServed();
             return Files.readString(logFile).indexOf("Client buffers are full", logLength) >= 0;
         });
