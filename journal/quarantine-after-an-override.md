@@ -17,3 +17,17 @@ reboot, deleted it at once instead of after half a compaction interval.
 
 **Cost.** After a crash between a rejoin and the deletion, the files stay until a compaction. A damaged node cannot tell when an override
 happened, so the same holds for every later quarantine in that cluster.
+
+## The quarantine then outlasted the compaction interval
+
+Predicted by a model that compared this fix with the promise that forgotten text is gone within one interval, and shown in the simulator.
+
+**Cause.** Only compactions looked at the quarantine. The first after the rejoin started its retention and the next deleted it, after up to two intervals.
+
+**Fix.** A node that has a quarantine checks it 16 times in each interval, and deletes it three quarters of an interval after it first was `current` at a check.
+A reboot does not restart that time, unless a compaction falls before its rejoin. Deleting at the rejoin if the override preceded the damage was rejected:
+only the damaged files could show that order.
+
+**Test.** `CompactionTest.quarantineAfterAnOverrideIsDeletedWithinOneIntervalOfTheRejoin`.
+
+**Cost.** By default, an operator has about 18 hours to move the files, instead of 24 to 48. The documented minimum of half an interval holds.

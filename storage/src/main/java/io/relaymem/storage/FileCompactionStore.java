@@ -15,7 +15,7 @@ final class FileCompactionStore implements CompactionStore {
     private static final Logger LOG = LoggerFactory.getLogger(FileCompactionStore.class);
     private static final String MANIFEST = "compaction.manifest";
 
-    /** The start of the last compaction, and of the first one that found deletable files in quarantine. */
+    /** The start of the last compaction, and the time of the first check that found deletable files in quarantine. */
     private record Times(long compactionMs, long quarantineMs) {}
 
     private final StorageContext context;
@@ -26,6 +26,7 @@ final class FileCompactionStore implements CompactionStore {
     private final long storedTimeMs;
 
     // Confined to the housekeeping executor.
+    private long compactionMs;
     private long quarantineMs;
 
     FileCompactionStore(StorageContext context, WalEraser wal, FileSnapshotStore snapshots, Quarantine quarantine)
@@ -37,12 +38,18 @@ final class FileCompactionStore implements CompactionStore {
         this.quarantine = quarantine;
         Times times = readTimes(directory);
         this.storedTimeMs = times.compactionMs();
+        this.compactionMs = times.compactionMs();
         this.quarantineMs = times.quarantineMs();
     }
 
     @Override
     public long getStoredTimeMs() {
         return storedTimeMs;
+    }
+
+    @Override
+    public boolean hasQuarantine() {
+        return quarantine.getNewestDirectory() != null;
     }
 
     @Override
@@ -58,20 +65,30 @@ final class FileCompactionStore implements CompactionStore {
 
     @Override
     public void finishCompaction(long startMs, long quarantineRetentionMs, Consumer<Boolean> callback) {
-        context.submitHousekeepingTask(() -> {
-            try {
-                expireQuarantine(startMs, quarantineRetentionMs);
-                ByteBuffer payload =
-                        Buffers.allocate(2 * Long.BYTES).putLong(startMs).putLong(quarantineMs);
-                directory.stageManifest(MANIFEST, payload.flip());
-                // This also makes the deletions durable.
-                directory.commitManifest(MANIFEST);
-                submitResult(callback, true);
-            } catch (IOException error) {
-                LOG.warn("Cannot finish a compaction: {}", error.toString());
-                submitResult(callback, false);
-            }
-        });
+        context.submitHousekeepingTask(
+                () -> submitResult(callback, storeTimes(startMs, startMs, quarantineRetentionMs)));
+    }
+
+    @Override
+    public void checkQuarantine(long nowMs, long quarantineRetentionMs, Consumer<Boolean> callback) {
+        context.submitHousekeepingTask(
+                () -> submitResult(callback, storeTimes(compactionMs, nowMs, quarantineRetentionMs)));
+    }
+
+    private boolean storeTimes(long startMs, long nowMs, long quarantineRetentionMs) {
+        try {
+            expireQuarantine(nowMs, quarantineRetentionMs);
+            ByteBuffer payload =
+                    Buffers.allocate(2 * Long.BYTES).putLong(startMs).putLong(quarantineMs);
+            directory.stageManifest(MANIFEST, payload.flip());
+            // This also makes the deletions durable.
+            directory.commitManifest(MANIFEST);
+            compactionMs = startMs;
+            return true;
+        } catch (IOException error) {
+            LOG.warn("Cannot update the quarantine or {}: {}", MANIFEST, error.toString());
+            return false;
+        }
     }
 
     private void expireQuarantine(long nowMs, long retentionMs) throws IOException {

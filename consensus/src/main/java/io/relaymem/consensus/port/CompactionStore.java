@@ -13,6 +13,8 @@ public interface CompactionStore {
     /** Returns the wall-clock time that was stored when the process started. */
     long getStoredTimeMs();
 
+    boolean hasQuarantine();
+
     /**
      * Moves the WAL to segments that never held other records. They contain no record that was durable before this
      * call, and every record that is appended after the callback.
@@ -27,4 +29,7 @@ public interface CompactionStore {
      * quarantineRetentionMs} earlier, which may be this one, found them.
      */
     void finishCompaction(long startMs, long quarantineRetentionMs, Consumer<Boolean> callback);
+
+    /** Treats the quarantined files as {@link #finishCompaction} does at {@code nowMs}, but stores no compaction time. */
+    void checkQuarantine(long nowMs, long quarantineRetentionMs, Consumer<Boolean> callback);
 }

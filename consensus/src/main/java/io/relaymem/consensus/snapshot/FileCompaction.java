@@ -8,6 +8,7 @@ import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.DiskStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ final class FileCompaction {
 
     private static final int MAX_WAITING_COUNT = 16;
     private static final int RETRY_CONTACT_COUNT = 32;
+    private static final int QUARANTINE_CHECKS_PER_INTERVAL = 16;
 
     private final ReplicaState state;
     private final ReplicaContext context;
@@ -38,6 +40,7 @@ final class FileCompaction {
     private boolean retryNeeded;
     private long retryNanos;
     private long switchNanos;
+    private long quarantineCheckNanos;
 
     /** The applied position when the running or last compaction started; null before this process's first. */
     private @Nullable Position startPosition;
@@ -54,6 +57,7 @@ final class FileCompaction {
         this.context = state.getContext();
         this.store = context.ports().compaction();
         this.turns = new Turns(context.getLimits().snapshots().compactionIntervalMs(), context.config());
+        this.quarantineCheckNanos = context.getNowNanos();
         // Without a stored time, only a disk that has received no entry is known not to have missed its turn.
         boolean hasReceivedEntries = state.getApplied().isAtEndOfBackup()
                 ? !state.getEnd().equals(state.getApplied().getPosition())
@@ -80,7 +84,9 @@ final class FileCompaction {
     }
 
     void runTimers(long nowNanos) {
-        if (step == Step.IDLE) {
+        if (step == Step.IDLE && isQuarantineCheckDue(nowNanos)) {
+            checkQuarantine(nowNanos);
+        } else if (step == Step.IDLE) {
             startIfDue(nowNanos);
         } else if (step == Step.AWAITING_SNAPSHOT
                 && !(runningRequests.isEmpty() && waitingRequests.isEmpty())
@@ -88,6 +94,24 @@ final class FileCompaction {
                 && nowNanos - switchNanos > context.getTimeouts().migrationNanos()) {
             endCompaction("the node has not applied its log through " + requiredPosition);
         }
+    }
+
+    /** An unverified node is not checked, so that a reboot does not restart the retention. Damage makes a node stale. */
+    private boolean isQuarantineCheckDue(long nowNanos) {
+        return turns.intervalMs() > 0
+                && nowNanos - quarantineCheckNanos >= 0
+                && store.hasQuarantine()
+                && state.getHardState().getLowestStatus() != DiskStatus.UNVERIFIED;
+    }
+
+    private void checkQuarantine(long nowNanos) {
+        step = Step.DELETING_FILES;
+        long periodNanos = TimeUnit.MILLISECONDS.toNanos(turns.intervalMs()) / QUARANTINE_CHECKS_PER_INTERVAL;
+        // The lower bound leaves time for compactions if the interval is very short.
+        quarantineCheckNanos =
+                nowNanos + Math.max(periodNanos, context.getTimeouts().getContactNanos());
+        store.checkQuarantine(
+                context.ports().clock().getWallClockMs(), getQuarantineRetentionMs(), _ -> step = Step.IDLE);
     }
 
     private boolean hasAppliedOldSegments() {
@@ -173,7 +197,7 @@ final class FileCompaction {
         }
     }
 
-    /** Files that an operator's override left in quarantine survive one periodic compaction, and not the next. */
+    /** Files that an operator's override left in quarantine stay for over half an interval, and for less than one. */
     private long getQuarantineRetentionMs() {
         if (needsQuarantine()) {
             return Long.MAX_VALUE;
@@ -181,7 +205,7 @@ final class FileCompaction {
         if (!runningRequests.isEmpty()) {
             return 0;
         }
-        return turns.intervalMs() == 0 ? Long.MAX_VALUE : turns.intervalMs() / 2;
+        return turns.intervalMs() == 0 ? Long.MAX_VALUE : turns.intervalMs() / 4 * 3;
     }
 
     /** Until the node has rejoined, its quarantine may hold the only copy of acknowledged writes. */

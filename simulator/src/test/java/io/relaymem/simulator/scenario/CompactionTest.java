@@ -203,6 +203,22 @@ class CompactionTest extends Scenario {
     }
 
     @Test
+    void quarantineAfterAnOverrideIsDeletedWithinOneIntervalOfTheRejoin() {
+        quarantineSecret();
+        restartWithEmptyDisk(D);
+        getNode(D).callReplica(replica -> replica.declareCurrent());
+        script.runOnly(A, B, D, E).runFor(SECOND);
+        script.runAll().runUntil("C is current", () -> getNode(C).getLowestStatus() == DiskStatus.CURRENT);
+
+        script.runFor(INTERVAL_MS / 2 * EventQueue.MILLISECOND);
+        assertThat(findSecret(C)).anyMatch(file -> file.toString().contains("quarantine"));
+        getNode(C).restartProcess(CrashKind.REBOOT);
+        script.runFor(INTERVAL_MS / 2 * EventQueue.MILLISECOND);
+
+        assertThat(findSecret(C)).noneMatch(file -> file.toString().contains("quarantine"));
+    }
+
+    @Test
     void requestDeletesTheQuarantineOfACurrentNode() {
         quarantineSecretAndOverride();
 
