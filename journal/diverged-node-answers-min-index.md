@@ -9,12 +9,19 @@
 
 **Partial fix.** A node that any peer contradicts refuses `min_index` with `NO_QUORUM` while it has no quorum. The side with the quorum is not affected.
 
-**Not fixed.** An isolated node has seen nothing that separates a fork from a partition, in which it must answer. Refusing after each restart until
-a majority is reached was rejected on paper: it misses the node that kept running, and takes away the only way to read a lone surviving disk.
+**Second partial fix.** A process without a quorum also refuses until, after its replay, messages of a majority have not contradicted it. That covers
+a node that was stopped during the fork. It had first been rejected on paper, because it takes away the way to read a lone surviving disk;
+`declare-current`, which changes nothing on a `current` disk, now ends the refusal.
+
+**Not fixed.** An isolated node that kept running has seen nothing that separates a fork from a partition, in which it must answer. An index jump
+after each override would make it refuse the new history's indexes. That was rejected on paper: a leader would have to know which overrides
+earlier jumps cover, which needs a new field in snapshots, and a fork without an override would get no jump.
 
 [The arguments](moved-disks-and-forks.md#why-two-kinds-of-fork-stay-unreported-reasoned) for the two unreported forks hold too. In the first,
 the disk equals one that must be truncated in an ordinary election. The second needs a record that grows with the number of elections.
 
-**Tests.** `ForkTest.contradictedNodeWithoutAQuorumRefusesMinIndex`. `isolatedDivergedNodeRefusesMinIndex` is expected to fail.
+**Tests.** `ForkTest.contradictedNodeWithoutAQuorumRefusesMinIndex` and `restartedDivergedNodeRefusesMinIndex`. `isolatedDivergedNodeRefusesMinIndex`,
+`forkOfAnEntryWithoutARecordedCommitIsReported` and `forkBeforeTheLeaderHistoryIsReported` are expected to fail.
 
 **Cost.** After a fork, an intact node that has met the diverged one also refuses `min_index` in a minority partition, until either of them starts again.
+A node that restarts inside a minority partition refuses it until the partition heals.

@@ -171,8 +171,16 @@
   test: scenario.ForkTest#minorityIsIgnoredButStopsNoNode
   edits:
     - in: consensus.recovery.ForkDetector
-      from: "context.config().getMajority()"
-      to: "1"
+      from: "nodeIds.size() >= context.config().getMajority()"
+      to: "nodeIds.size() >= 1"
+
+- name: restarted_node_serves_min_index
+  rule: A process serves min_index without a quorum only after it has compared its history with a majority
+  test: scenario.ForkTest#restartedDivergedNodeRefusesMinIndex
+  edits:
+    - in: consensus.recovery.ForkDetector
+      from: "!isHistoryAccepted &&"
+      to: "false &&"
 
 - name: divergence_not_durable
   rule: A diverged node does not start again

@@ -258,8 +258,8 @@ public final class Replica {
     }
 
     public void submitRead(ReadSubmission read) {
-        // Without a quorum, a contradicted node may be the diverged one, and min_index involves no peer.
-        if (read.getMinIndex() >= 0 && views.getView().quorumProblem() != null && forks.hasConflict()) {
+        // Without a quorum, a contradicted or restarted node may have diverged, and min_index involves no peer.
+        if (read.getMinIndex() >= 0 && views.getView().quorumProblem() != null && forks.mayHaveDiverged()) {
             read.refuse(Refusal.NO_QUORUM);
         } else {
             reads.submit(slotReads.wrapRead(read));
@@ -309,6 +309,7 @@ public final class Replica {
     /** Trusts this node's disk on the operator's word. Acknowledged writes that no reachable node holds are lost. */
     public void declareCurrent() {
         rejoin.declareCurrent();
+        forks.acceptHistory();
         digests.overrideVerdict();
     }
 

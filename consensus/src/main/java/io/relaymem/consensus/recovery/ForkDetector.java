@@ -6,6 +6,7 @@ import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.state.AppliedState;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.view.DiskStatus;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,13 +19,23 @@ import java.util.stream.IntStream;
  * <p>Only the node that has applied more can compare the histories, so it tells the other.
  */
 public final class ForkDetector {
+    private final ReplicaState state;
     private final ReplicaContext context;
     private final AppliedState applied;
 
     /** By node id, the incarnation whose history conflicts with this node's, or 0. */
     private final long[] conflictingIncarnations;
 
+    /** A bit for this node, and for each whose message did not contradict the history that this process replayed. */
+    private int comparedNodes;
+
+    /** Whether {@link #comparedNodes} is irrelevant, because this disk serves only after a rejoin or a declaration. */
+    private boolean isHistoryAccepted;
+
     public ForkDetector(ReplicaState state) {
+        this.state = state;
+        this.comparedNodes = 1 << state.getContext().getNodeId();
+        this.isHistoryAccepted = state.getHardState().legacyStatus() != DiskStatus.CURRENT;
         this.context = state.getContext();
         this.applied = state.getApplied();
         this.conflictingIncarnations = new long[context.getNodeCount() + 1];
@@ -44,12 +55,25 @@ public final class ForkDetector {
             return false;
         }
         conflictingIncarnations[envelope.sender()] = 0;
+        if (!state.hasApplyBacklog()) {
+            comparedNodes |= 1 << envelope.sender();
+        }
         return true;
     }
 
-    /** Returns whether the last known process of any node has another history. */
-    public boolean hasConflict() {
-        return Arrays.stream(conflictingIncarnations).anyMatch(incarnation -> incarnation != 0);
+    /** Replaces the comparison with a majority by the operator's declaration. */
+    public void acceptHistory() {
+        isHistoryAccepted = true;
+    }
+
+    /**
+     * Returns whether the last known process of any node has another history, or this process has not yet compared its
+     * history with a majority, which may have continued without its entries while the node was stopped.
+     */
+    public boolean mayHaveDiverged() {
+        return (!isHistoryAccepted
+                        && Integer.bitCount(comparedNodes) < context.config().getMajority())
+                || Arrays.stream(conflictingIncarnations).anyMatch(incarnation -> incarnation != 0);
     }
 
     /**

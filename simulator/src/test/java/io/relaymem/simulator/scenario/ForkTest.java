@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.log.LeaderHistory;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.request.MigrationStep;
+import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.ClusterObserver;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.RecallAttempt;
@@ -135,6 +137,72 @@ class ForkTest extends Scenario {
     }
 
     @Test
+    void restartedDivergedNodeRefusesMinIndex() {
+        script.enterRaftPhase(D);
+        forkWithWrites(RAFT, 10);
+        getNode(C).restartProcess(CrashKind.PROCESS);
+        script.runOnly(C).runFor(2 * SECOND);
+        script.requireStep("C is current", getNode(C).getLowestStatus() == DiskStatus.CURRENT);
+
+        boolean isServed = isServedWithMinIndex(C);
+
+        assertOnlyCStops();
+        assertThat(isServed).isFalse();
+    }
+
+    @Test
+    void restartedNodeServesMinIndexInIsolationOnceItHasReachedAQuorum() {
+        script.enterRaftPhase(D);
+        getNode(C).restartProcess(CrashKind.PROCESS);
+        script.runFor(SECOND);
+
+        script.runOnly(C).runFor(2 * SECOND);
+
+        assertThat(isServedWithMinIndex(C)).isTrue();
+    }
+
+    @Test
+    void restartedNodeServesMinIndexInIsolationOnceItIsDeclaredCurrent() {
+        script.enterRaftPhase(D);
+        script.runOnly(C);
+        getNode(C).restartProcess(CrashKind.PROCESS);
+        script.runFor(SECOND);
+
+        getNode(C).callReplica(Replica::declareCurrent);
+
+        assertThat(isServedWithMinIndex(C)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "The disk equals one whose entry never committed", withExceptions = AssertionError.class)
+    void forkOfAnEntryWithoutARecordedCommitIsReported() {
+        script.enterRaftPhase(C);
+        forkHistory(RAFT, () -> {
+            script.commitWrite(C);
+            getNode(C).crashProcess(CrashKind.DEVICE_POWER_LOSS);
+        });
+        commitWrites(E, 1);
+        getNode(C).startProcess();
+
+        assertOnlyCStops();
+    }
+
+    @Test
+    void forkWithinTheLeaderHistoryIsReported() {
+        forkBeforeElections(LeaderHistory.MAX_SPAN_COUNT - 10);
+
+        assertOnlyCStops();
+    }
+
+    @Test
+    @ExpectedToFail(value = "The leader history is bounded", withExceptions = AssertionError.class)
+    void forkBeforeTheLeaderHistoryIsReported() {
+        forkBeforeElections(LeaderHistory.MAX_SPAN_COUNT + 10);
+
+        assertOnlyCStops();
+    }
+
+    @Test
     void downloadedSnapshotKeepsTheLeaderHistoryAcrossARestart() {
         useSettings(FREQUENT_SNAPSHOTS);
         script.enterRaftPhase(A);
@@ -182,6 +250,17 @@ class ForkTest extends Scenario {
     private boolean isServedWithMinIndex(int nodeId) {
         return script.waitForAnswer(script.getCluster().submitRecall(nodeId, Requests.createList(Script.NAMESPACE, 0)))
                 .isServed();
+    }
+
+    private void forkBeforeElections(int electionCount) {
+        useSettings(FREQUENT_SNAPSHOTS);
+        script.enterRaftPhase(D);
+        forkWithWrites(RAFT, 1);
+        for (int count = 0; count < electionCount; count++) {
+            script.electLeader(count % 2 == 0 ? D : E, RAFT);
+            exchangeMessages();
+        }
+        commitWrites(getNode(E).isLeader(RAFT) ? E : D, 60);
     }
 
     private void forkWithWrites(Layer layer, int lostWriteCount) {
