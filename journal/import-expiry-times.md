@@ -8,6 +8,9 @@ Found by a model that tested the connectors.
 | A time in seconds was dropped, and one in microseconds changed | The parser clamped it | It is refused by line, as in the API |
 | With `--overwrite`, an earlier line stayed for ever if the last had expired | The last line was skipped | It deletes the memory |
 
+A node without a clock anchor stated its own wall clock as `time_ms`, as a model that read the fix found. Beside an importer with the same wrong clock, live
+lines would again have been skipped. It now states null, and the import writes every line (`ClockStepTest.nodeWithoutAnAnchorStatesNoTime`).
+
 The parser now also accepts `86400000.0`, as pandas writes it.
 
 **Test.** `ImportCommandTest`.

@@ -93,6 +93,32 @@ class ClockStepTest {
         assertThat(getMemory("corrected")).isEqualTo(memory);
     }
 
+    /** {@code import} skips the lines that have expired by that time. */
+    @Test
+    void nodeWithoutAnAnchorStatesNoTime() {
+        FakeClock clock = new FakeClock(directory.resolve("offset"), Duration.ZERO);
+        startCluster(fixture, clock, "--nodes=3", "--base-port=" + FreePorts.findBasePort());
+        cluster.killNodes(1, 2, 3);
+        cluster.getDisk(1).removeWitness();
+
+        cluster.startNode(1);
+
+        Polling.waitUntil(
+                "the end of loading",
+                ClusterFixture.TIMEOUT,
+                () -> !fetchStatus().requiredAt("/recovery/loading").asBoolean());
+        assertThat(fetchStatus().requiredAt("/clock/time_ms").isNull()).isTrue();
+        cluster.startNodes(2, 3);
+        Polling.waitUntil(
+                "a time",
+                ClusterFixture.TIMEOUT,
+                () -> fetchStatus().at("/clock/time_ms").isNumber());
+    }
+
+    private JsonNode fetchStatus() {
+        return cluster.getAdmin(1).get("/v1/status").requireSuccess();
+    }
+
     private void startCluster(ClusterFixture owner, FakeClock clock, String... options) {
         cluster = Commands.startCluster(clock.getEnvironment(), owner.getDirectory(), options);
         requests = new MemoryRequests(cluster);

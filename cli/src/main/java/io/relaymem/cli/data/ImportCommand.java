@@ -57,6 +57,7 @@ public final class ImportCommand extends DataCommand {
         JsonNode status = client.fetchStatus();
         int dimension = status.required("dimension").intValue();
         // Unless both clocks have passed a line's expiry time, it is written, and the cluster's time decides.
+        // A node without a clock anchor states null, which counts as 0.
         long nowMs =
                 Math.min(System.currentTimeMillis(), status.at("/clock/time_ms").asLong());
         Importer importer = new Importer(client::writeAsync, overwrite, nowMs);

@@ -229,7 +229,9 @@ public final class ClusterClock {
         ClockReading own = readClocks(context.getNodeId());
         long wallOffsetMs = stateMachine.getWallOffsetMs();
         return new ClockStatus(
-                own.hasClusterTime() ? own.wallClockMs() - own.clusterTimeMs() : wallOffsetMs, wallOffsetMs);
+                own.hasClusterTime() ? own.wallClockMs() - own.clusterTimeMs() : wallOffsetMs,
+                wallOffsetMs,
+                own.hasClusterTime());
     }
 
     /**

@@ -48,12 +48,11 @@ public final class StatusJson {
         status.put(
                 "unavailable",
                 (report.view().unavailableNodeMask() & (1 << report.config().nodeId())) != 0);
+        long timeMs = System.currentTimeMillis()
+                - report.progress().clock().offsetMs()
+                + report.progress().clock().clusterOffsetMs();
         status.putObject("clock")
-                .put(
-                        "time_ms",
-                        System.currentTimeMillis()
-                                - report.progress().clock().offsetMs()
-                                + report.progress().clock().clusterOffsetMs())
+                .put("time_ms", report.progress().clock().hasAnchor() ? Long.valueOf(timeMs) : null)
                 .put("offset_ms", report.progress().clock().offsetMs())
                 .put("cluster_offset_ms", report.progress().clock().clusterOffsetMs());
         putRecovery(status.putObject("recovery"), report);
