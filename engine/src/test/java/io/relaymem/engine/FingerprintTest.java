@@ -12,11 +12,13 @@ import static io.relaymem.engine.WriteStatus.REQUEST_ID_EXPIRED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.Operation;
+import io.relaymem.api.WriteRequest;
 import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Settings;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -126,6 +128,32 @@ final class FingerprintTest {
         driver.evictResults(100);
 
         assertThat(driver.getStatistics().fingerprintCount()).isZero();
+    }
+
+    @Test
+    void snapshotsBetweenForcedEvictionsChangeNoResultOrDigest() {
+        try (RequestIdDriver reference = new RequestIdDriver(EngineOptions.of(2, MAX_MEMORY_BYTES))) {
+            byte[] change = Settings.decode(Buffers.wrap(driver.log.engine.encodeSettings()))
+                    .encodeChange(200L << 20, DAY_MS);
+            for (EngineDriver log : List.of(driver.log, reference.log)) {
+                log.engine.applyControl(log.getNextIndex());
+                log.engine.applySettings(log.getNextIndex(), ByteBuffer.wrap(change), 0, change.length);
+            }
+            SplittableRandom random = new SplittableRandom(1);
+            for (int step = 0; step < 5_000; step++) {
+                driver.log.nowMs += random.nextInt(100) == 0 ? random.nextLong(2 * DAY_MS) : 1;
+                reference.log.nowMs = driver.log.nowMs;
+                String requestId =
+                        random.nextInt(4) == 0 ? driver.createUuid7(driver.log.nowMs) : "r" + random.nextInt(500);
+                WriteRequest write = createWrite("n" + random.nextInt(3), requestId, FORGET);
+                assertThat(driver.log.applyWrite(write)).isEqualTo(reference.log.applyWrite(write));
+                if (random.nextInt(25) == 0) {
+                    driver.reloadSnapshot();
+                }
+                assertThat(driver.log.engine.getDigest()).isEqualTo(reference.log.engine.getDigest());
+            }
+            assertThat(driver.getStatistics().fingerprintCount()).isBetween(1L, 500L);
+        }
     }
 
     @Test
