@@ -6,16 +6,23 @@ Found by a model that tested the connectors.
 
 **Cause.** The order was read once and kept only in the process.
 
-**Fix.** Before each round of writes, the run saves their order in the user's state directory, under a lock. It then lists what was written since, and moves
+**Fix.** Before each round of writes, the run saves their order in the cluster, under a lock. It then lists what was written since, and moves
 the memories that are out of order to the front, until none is. The next run continues from a saved order in the same way.
 
 **Failed attempt.** A limit of 100 rounds was never reached: a model that tested the fix saw rounds of 300, 1,111, 4,134 and 16,163 memories beside a faster
 writer. The limit now counts writes (`runStopsBesideAFasterWriter`).
 
 **Rejected on paper.** One batch gives all memories one version. `updated_at_ms` does not give the order after an import. A tag with the former version
-changes applications' memories and may not fit. A record in the namespace would appear in lists, and a token may not permit another namespace.
+changes applications' memories and may not fit. A record in the namespace would appear in lists.
+An update that keeps its version would remove the cause, but snapshot deltas, pinned readers and `if_version` all rely on a new version for new contents.
+
+**A second attempt.** The order and the lock were first files in the user's state directory, so a run on another machine or by another user had neither.
+They are now memories in `NAMESPACE~relaymem-reindex`, which every token prefix that permits the namespace permits too. The lock is a lease of 20 s that fences each write of the order.
+It cannot fence a write to the namespace itself, so a run gives a new version to every memory that the stored order still has to write. A late write of the previous holder then fails.
+
+**A faster writer** still ends the run with status 1. Each of its writes must be followed by another rewrite, so no run can finish beside it.
 
 **Tests.** `ReindexTest.nextRunRestoresTheOrderAfterAnAbortedRewrite`, `overlappingRunWaitsForTheWritesOfTheFirst` and
-`memoriesThatAreWrittenDuringTheRewriteStayNewest`. Another machine or user has neither the lock nor the order: `runOnAnotherMachineRestoresTheOrder` is expected to fail.
+`memoriesThatAreWrittenDuringTheRewriteStayNewest`. `runOnAnotherMachineRestoresTheOrder` was an expected failure, and `runWhoseLockExpiredChangesNoOrderAfterAnotherRun` checks the late write.
 
-**Cost.** The run needs a writable state directory, and lists the namespace twice more. The writes of one user's runs take turns. Not measured.
+**Cost.** The run lists the namespace twice more, which was not measured. Listings and exports show the second namespace until a run completes, and a full cluster refuses the lock.

@@ -3,20 +3,19 @@ package io.relaymem.mcp;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RequestException;
-import io.relaymem.api.RequestIds;
 import io.relaymem.client.Change;
 import io.relaymem.client.Memory;
 import io.relaymem.client.Query;
 import io.relaymem.client.Recall;
 import io.relaymem.mcp.RewritePlan.Position;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * memories that other clients wrote meanwhile back to the front.
  */
 final class OrderedRewrite {
-    private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(5);
-    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
     private static final int PROGRESS_INTERVAL_COUNT = 500;
     private static final int PAGE_SIZE = 200;
 
@@ -51,66 +48,97 @@ final class OrderedRewrite {
 
     private final SemanticMemory memory;
     private final Listener listener;
+    private final RequestRetrier requests;
+    private final RewritePlanStore planStore;
+    private final RewriteLock lock;
 
     OrderedRewrite(SemanticMemory memory, Listener listener) {
         this.memory = memory;
         this.listener = listener;
+        requests = new RequestRetrier(memory.client(), listener::onProgress);
+        planStore = new RewritePlanStore(requests, memory.namespace());
+        lock = planStore.getLock();
     }
 
+    /** Removes each of {@code updatesById} once it is applied or skipped. */
     void applyUpdates(Map<String, Update> updatesById) {
-        RewritePlanFile planFile =
-                new RewritePlanFile(memory.client().fetchClusterId(memory.namespace()), memory.namespace());
-        planFile.runLocked(() -> applyUpdates(updatesById, planFile));
-    }
-
-    private void applyUpdates(Map<String, Update> updatesById, RewritePlanFile planFile) {
-        Listing listing = readPositions(0);
-        Map<String, Change> changes = new HashMap<>();
-        updatesById.forEach((id, update) -> {
-            Position position = listing.positionsById().get(id);
-            if (position != null && position.version() == update.version()) {
-                changes.put(id, update.change());
-            } else {
-                listener.onSkipped(id, CONFLICT_REASON);
-            }
-        });
-        RewritePlan plan = planFile.readPlan()
-                .planNextRound(listing.index(), listing.positionsById().values(), changes.keySet());
+        if (updatesById.isEmpty() && planStore.isEmpty()) {
+            return;
+        }
+        lock.acquireLock();
         CountDownLatch finished = delayShutdown();
         try {
+            while (!tryWriteRounds(updatesById)) {
+                listener.onProgress("the lock has expired; acquiring it again");
+                lock.acquireLock();
+            }
+        } finally {
+            try {
+                lock.releaseLock();
+            } finally {
+                finished.countDown();
+            }
+        }
+    }
+
+    /** Returns false if the lock has expired. */
+    private boolean tryWriteRounds(Map<String, Update> updatesById) {
+        try {
+            RewritePlan plan = planFirstRound(updatesById);
             long remainingWriteCount = 2L * plan.positions().size() + EXTRA_WRITE_COUNT;
-            for (int roundCount = 0; !plan.positions().isEmpty(); roundCount++) {
-                planFile.savePlan(plan);
+            while (!plan.positions().isEmpty()) {
+                planStore.savePlan(plan);
                 remainingWriteCount -= plan.positions().size();
                 if (remainingWriteCount < 0) {
                     throw new IllegalStateException(
                             "other clients write faster than the reindex restores the list order;"
                                     + " run it again when they write less");
                 }
-                rewriteMemories(plan.positions(), roundCount == 0 ? changes : Map.of());
+                rewriteMemories(plan.positions(), updatesById);
                 Listing written = readPositions(plan.index());
                 plan = plan.planNextRound(
                         written.index(), written.positionsById().values(), List.of());
             }
-            planFile.deleteFile();
-        } finally {
-            finished.countDown();
+            planStore.deletePlan();
+            return true;
+        } catch (RewriteLock.ExpiredException _) {
+            return false;
         }
     }
 
-    private void rewriteMemories(List<Position> positions, Map<String, Change> changes) {
+    private RewritePlan planFirstRound(Map<String, Update> updatesById) {
+        RewritePlan storedPlan = planStore.readPlan();
+        Listing listing = readPositions(0);
+        Map.copyOf(updatesById).forEach((id, update) -> {
+            Position position = listing.positionsById().get(id);
+            if (position == null || position.version() != update.version()) {
+                updatesById.remove(id);
+                listener.onSkipped(id, CONFLICT_REASON);
+            }
+        });
+        // The run that stored the plan may still send one of its writes. A new version makes that write fail.
+        Set<String> rewrittenIds = new HashSet<>(updatesById.keySet());
+        storedPlan.positions().stream()
+                .filter(position -> position.equals(listing.positionsById().get(position.id())))
+                .forEach(position -> rewrittenIds.add(position.id()));
+        return storedPlan.planNextRound(listing.index(), listing.positionsById().values(), rewrittenIds);
+    }
+
+    private void rewriteMemories(List<Position> positions, Map<String, Update> updatesById) {
         for (int i = 0; i < positions.size(); i++) {
             if (i % PROGRESS_INTERVAL_COUNT == 0) {
                 listener.onProgress("writing " + (i + 1) + " of " + positions.size() + " memories");
             }
-            rewriteMemory(positions.get(i), changes.get(positions.get(i).id()));
+            lock.renewLockIfDue();
+            Update update = updatesById.remove(positions.get(i).id());
+            rewriteMemory(positions.get(i), update == null ? null : update.change());
         }
     }
 
     /** Lists the memories whose version exceeds {@code afterIndex}. */
     private Listing readPositions(long afterIndex) {
         Query list = Query.list().withDuplicatesAllowed().withLimit(PAGE_SIZE);
-        Recall page = runWithRetries(() -> memory.runQuery(list));
+        Recall page = requests.runWithRetries(() -> memory.runQuery(list));
         Listing listing = new Listing(page.index(), new HashMap<>());
         while (true) {
             for (Memory stored : page.memories()) {
@@ -124,7 +152,8 @@ final class OrderedRewrite {
             if (cursor == null) {
                 return listing;
             }
-            page = runWithRetries(() -> memory.runQuery(list.withCursor(cursor)));
+            lock.renewLockIfDue();
+            page = requests.runWithRetries(() -> memory.runQuery(list.withCursor(cursor)));
         }
     }
 
@@ -142,7 +171,7 @@ final class OrderedRewrite {
 
     private void rewriteMemory(Position position, @Nullable Change change) {
         try {
-            writeWithRetries(Objects.requireNonNullElse(change, Change.update(position.id()))
+            requests.writeWithRetries(memory.namespace(), Objects.requireNonNullElse(change, Change.update(position.id()))
                     .withUpdatedAt(Instant.ofEpochMilli(position.updatedAtMs()))
                     .ifVersion(position.version()));
             if (change != null) {
@@ -156,26 +185,6 @@ final class OrderedRewrite {
                 throw e;
             } else if (change != null) {
                 listener.onSkipped(position.id(), CONFLICT_REASON);
-            }
-        }
-    }
-
-    private void writeWithRetries(Change change) {
-        String requestId = RequestIds.generateId();
-        runWithRetries(() -> memory.client().write(memory.namespace(), requestId, change));
-    }
-
-    private <T> T runWithRetries(Supplier<T> request) {
-        long deadlineNanos = System.nanoTime() + OUTAGE_TIMEOUT.toNanos();
-        while (true) {
-            try {
-                return request.get();
-            } catch (RequestException e) {
-                if (!e.getCode().isRetryable() || System.nanoTime() - deadlineNanos > 0) {
-                    throw e;
-                }
-                listener.onProgress("retrying after " + e.getCode());
-                Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
             }
         }
     }

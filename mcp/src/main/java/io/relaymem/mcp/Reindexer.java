@@ -42,7 +42,7 @@ final class Reindexer implements OrderedRewrite.Listener {
 
     /** Returns the summary. If the model fails, the vectors that it has returned are stored first. */
     String reindexMemories() {
-        writeUpdates(); // An unwritable state directory fails the run before the first embedding.
+        writeUpdates(); // Restores the order of an interrupted run before the first embedding.
         SequencedSet<String> ids = new LinkedHashSet<>();
         memory.visitMemories(Query.list(), Long.MAX_VALUE, stored -> {
             if (needsEmbedding(stored)) {
@@ -139,7 +139,6 @@ final class Reindexer implements OrderedRewrite.Listener {
     /** Even without updates, this restores the order that an interrupted run has left. */
     private void writeUpdates() {
         new OrderedRewrite(memory, this).applyUpdates(pendingUpdates);
-        pendingUpdates.clear();
         pendingBytes = 0;
     }
 

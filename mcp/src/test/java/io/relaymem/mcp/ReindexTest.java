@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -33,7 +34,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReindexTest extends SharedNamespaceFixture {
     private MockEmbeddingEndpoint endpoint;
@@ -235,7 +235,7 @@ class ReindexTest extends SharedNamespaceFixture {
                         "the second run's end, or its wait for the lock",
                         McpAgent.TIMEOUT,
                         () -> !second.isAlive()
-                                || Arrays.toString(second.getStackTrace()).contains("FileLocks.runLocked"));
+                                || Arrays.toString(second.getStackTrace()).contains("RewriteLock.acquireLock"));
                 applyChanges(Change.remember("new", "bbb"));
             }
         });
@@ -247,7 +247,6 @@ class ReindexTest extends SharedNamespaceFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "The plan of a rewrite is a local file", withExceptions = AssertionError.class)
     void runOnAnotherMachineRestoresTheOrder() throws Exception {
         applyChanges(Change.remember("old", "aaa"));
         AtomicInteger roundCount = new AtomicInteger();
@@ -265,6 +264,53 @@ class ReindexTest extends SharedNamespaceFixture {
         waitForExit(startReindex());
 
         assertThat(listMemories()).map(Memory::id).containsExactly("new", "old");
+    }
+
+    @Test
+    void runWhoseLockExpiredChangesNoOrderAfterAnotherRun() {
+        applyChanges(IntStream.range(0, 5)
+                .mapToObj(i -> Change.remember("m" + i, "aaa"))
+                .toArray(Change[]::new));
+        List<Memory> before = listMemories();
+        AtomicInteger messageCount = new AtomicInteger();
+        String stateNamespace = RewritePlanStore.deriveStateNamespace(NAMESPACE);
+        try (RelaymemClient client = connectClient()) {
+            runReindexInProcess(_ -> {
+                if (messageCount.incrementAndGet() == 1) {
+                    // Forgetting the memories with a TTL has the effect of their expiry.
+                    client.recall(stateNamespace, Query.list().withAllFields()).memories().stream()
+                            .filter(stored -> stored.expiresAt() != null)
+                            .forEach(stored -> client.write(stateNamespace, Change.forget(stored.id())));
+                    runReindexInProcess(_ -> {});
+                }
+            });
+
+            assertOnlyEmbeddingsChanged(before);
+            assertThat(listMemories()).allMatch(stored -> stored.vector() != null);
+            assertThat(client.count(stateNamespace, Query.list()).count()).isZero();
+        }
+    }
+
+    @Test
+    void planOfManyChunksReplacesThePreviousOneInANamespaceWithTheLongestName() {
+        String namespace = "😀".repeat(64);
+        try (RelaymemClient client = connectClient()) {
+            RewritePlanStore store = new RewritePlanStore(new RequestRetrier(client, _ -> {}), namespace);
+            store.getLock().acquireLock();
+            for (int positionCount : List.of(40_000, 1)) {
+                RewritePlan plan = new RewritePlan(
+                        positionCount,
+                        IntStream.range(0, positionCount)
+                                .mapToObj(i -> new RewritePlan.Position("é" + UUID.randomUUID(), i, i))
+                                .toList());
+                store.savePlan(plan);
+                assertThat(store.readPlan()).isEqualTo(plan);
+            }
+            store.deletePlan();
+            store.getLock().releaseLock();
+
+            assertThat(client.listNamespaces("😀", 1, null).names()).isEmpty();
+        }
     }
 
     @Test

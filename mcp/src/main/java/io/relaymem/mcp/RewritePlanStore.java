@@ -1,0 +1,131 @@
+package io.relaymem.mcp;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
+import io.relaymem.api.Limits;
+import io.relaymem.client.Change;
+import io.relaymem.client.Query;
+import io.relaymem.client.Recall;
+import io.relaymem.cluster.support.JsonFiles;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+
+/**
+ * Keeps the plan of a namespace's unfinished rewrite for the next run, on any machine, in a state namespace. A plan is
+ * split into chunks with a common id prefix. A header that names this prefix is written last, so a save is atomic.
+ */
+final class RewritePlanStore {
+    private static final String NAMESPACE_SUFFIX = "~relaymem-reindex";
+    private static final String PLAN_TAG = "plan";
+    private static final int PAGE_SIZE = 16;
+
+    private final RequestRetrier requests;
+    private final String stateNamespace;
+    private final RewriteLock lock;
+
+    /** It has the cluster's id, because the indexes of a plan mean nothing after an import into another cluster. */
+    private final String headerId;
+
+    RewritePlanStore(RequestRetrier requests, String namespace) {
+        this.requests = requests;
+        stateNamespace = deriveStateNamespace(namespace);
+        lock = new RewriteLock(requests, stateNamespace);
+        headerId = "header/" + requests.client().fetchClusterId(namespace);
+    }
+
+    /** Returns a name that starts with {@code namespace}, as far as that fits, so that the same token prefix permits it. */
+    static String deriveStateNamespace(String namespace) {
+        String name = namespace + NAMESPACE_SUFFIX;
+        String suffix = "~" + Hashing.farmHashFingerprint64().hashString(namespace, UTF_8) + NAMESPACE_SUFFIX;
+        for (int length = namespace.length(); name.getBytes(UTF_8).length > Limits.MAX_NAME_BYTES; ) {
+            length = namespace.offsetByCodePoints(length, -1);
+            name = namespace.substring(0, length) + suffix;
+        }
+        return name;
+    }
+
+    /** The methods below {@link #isEmpty} require this lock. */
+    RewriteLock getLock() {
+        return lock;
+    }
+
+    boolean isEmpty() {
+        return readTextsById().isEmpty();
+    }
+
+    RewritePlan readPlan() {
+        Map<String, String> textsById = readTextsById();
+        lock.writeFenced(); // Another run may have replaced the plan between two pages.
+        String prefix = textsById.get(headerId);
+        return prefix == null
+                ? RewritePlan.NONE
+                : decodePlan(textsById.entrySet().stream()
+                        .filter(chunk -> chunk.getKey().startsWith(prefix))
+                        .map(Map.Entry::getValue)
+                        .collect(Collectors.joining()));
+    }
+
+    void savePlan(RewritePlan plan) {
+        List<String> obsoleteIds = new ArrayList<>(readTextsById().keySet());
+        obsoleteIds.remove(headerId);
+        String prefix = "chunk/" + UUID.randomUUID() + "/";
+        List<String> chunks = Splitter.fixedLength(Limits.MAX_TEXT_BYTES).splitToList(encodePlan(plan));
+        for (int i = 0; i < chunks.size(); i++) {
+            lock.writeFenced(Change.remember(prefix + "%08x".formatted(i), chunks.get(i))
+                    .withTags(PLAN_TAG));
+        }
+        lock.writeFenced(Change.remember(headerId, prefix).withTags(PLAN_TAG));
+        obsoleteIds.forEach(id -> lock.writeFenced(Change.forget(id)));
+    }
+
+    void deletePlan() {
+        lock.writeFenced(Change.forget(headerId));
+        readTextsById().keySet().forEach(id -> lock.writeFenced(Change.forget(id)));
+    }
+
+    /** Returns all headers and chunks, sorted by id. */
+    private Map<String, String> readTextsById() {
+        Map<String, String> textsById = new TreeMap<>();
+        String cursor = null;
+        do {
+            Query query = Query.list().withTags(PLAN_TAG).withLimit(PAGE_SIZE).withDuplicatesAllowed().withCursor(cursor);
+            Recall page = requests.runWithRetries(() -> requests.client().recall(stateNamespace, query));
+            page.memories().forEach(stored -> textsById.put(stored.id(), stored.text()));
+            cursor = page.cursor();
+        } while (cursor != null);
+        return textsById;
+    }
+
+    private static String encodePlan(RewritePlan plan) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (GZIPOutputStream output = new GZIPOutputStream(bytes)) {
+            JsonFiles.MAPPER.writeValue(output, plan);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return Base64.getEncoder().encodeToString(bytes.toByteArray());
+    }
+
+    private RewritePlan decodePlan(String text) {
+        try (GZIPInputStream input =
+                new GZIPInputStream(new ByteArrayInputStream(Base64.getDecoder().decode(text)))) {
+            return JsonFiles.MAPPER.readValue(input, RewritePlan.class);
+        } catch (IOException | IllegalArgumentException e) {
+            throw new IllegalStateException(
+                    "the list order in namespace " + stateNamespace + " is invalid; forget all its memories: " + e, e);
+        }
+    }
+}
