@@ -171,9 +171,11 @@ final class OrderedRewrite {
 
     private void rewriteMemory(Position position, @Nullable Change change) {
         try {
-            requests.writeWithRetries(memory.namespace(), Objects.requireNonNullElse(change, Change.update(position.id()))
-                    .withUpdatedAt(Instant.ofEpochMilli(position.updatedAtMs()))
-                    .ifVersion(position.version()));
+            requests.writeWithRetries(
+                    memory.namespace(),
+                    Objects.requireNonNullElse(change, Change.update(position.id()))
+                            .withUpdatedAt(Instant.ofEpochMilli(position.updatedAtMs()))
+                            .ifVersion(position.version()));
             if (change != null) {
                 listener.onUpdated();
             }

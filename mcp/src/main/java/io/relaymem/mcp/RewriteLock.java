@@ -67,7 +67,8 @@ final class RewriteLock {
     /** Atomically renews the lease and applies {@code changes} to the state namespace, or throws {@link ExpiredException}. */
     void writeFenced(Change... changes) {
         long startNanos = System.nanoTime();
-        Stream<Change> renewals = Stream.of(ownerId, LOCK_ID).map(id -> Change.update(id).withTtl(TTL));
+        Stream<Change> renewals =
+                Stream.of(ownerId, LOCK_ID).map(id -> Change.update(id).withTtl(TTL));
         try {
             requests.writeWithRetries(
                     stateNamespace, Stream.concat(renewals, Stream.of(changes)).toArray(Change[]::new));

@@ -84,8 +84,8 @@ final class RewritePlanStore {
         String prefix = "chunk/" + UUID.randomUUID() + "/";
         List<String> chunks = Splitter.fixedLength(Limits.MAX_TEXT_BYTES).splitToList(encodePlan(plan));
         for (int i = 0; i < chunks.size(); i++) {
-            lock.writeFenced(Change.remember(prefix + "%08x".formatted(i), chunks.get(i))
-                    .withTags(PLAN_TAG));
+            lock.writeFenced(
+                    Change.remember(prefix + "%08x".formatted(i), chunks.get(i)).withTags(PLAN_TAG));
         }
         lock.writeFenced(Change.remember(headerId, prefix).withTags(PLAN_TAG));
         obsoleteIds.forEach(id -> lock.writeFenced(Change.forget(id)));
@@ -101,7 +101,11 @@ final class RewritePlanStore {
         Map<String, String> textsById = new TreeMap<>();
         String cursor = null;
         do {
-            Query query = Query.list().withTags(PLAN_TAG).withLimit(PAGE_SIZE).withDuplicatesAllowed().withCursor(cursor);
+            Query query = Query.list()
+                    .withTags(PLAN_TAG)
+                    .withLimit(PAGE_SIZE)
+                    .withDuplicatesAllowed()
+                    .withCursor(cursor);
             Recall page = requests.runWithRetries(() -> requests.client().recall(stateNamespace, query));
             page.memories().forEach(stored -> textsById.put(stored.id(), stored.text()));
             cursor = page.cursor();
