@@ -85,3 +85,8 @@ A `remember` with a past `expires_at_ms` was stored until the entry's timestamp 
 record. On three processes, an update with a TTL revived it, both from the same batch and from the next pipelined command. The
 engine's reference model had copied that rule, so `ModelTest` agreed. The transaction now stages such a memory as absent: it
 replaces a stored one, counts 1, and needs no `Expire` entry.
+
+## Lists after a mass expiry
+
+A list still visits each expired memory until it is freed (`ResourceLimitTest.listSkipsExpiredMemoriesWithoutVisitingThem`). To skip them, the version index would
+need a tree of latest expiry times that every write maintains. That was not built: the error is retryable and ends with the freeing, whereas a mistake in that tree would omit live memories.

@@ -20,5 +20,7 @@ its id takes, so it is always accepted. A result is evicted once it is older tha
 **Cost.** If fingerprints have filled `max-memory`, writes with UUIDv7 ids can add that size again in memories. While the sum is above the limit, writes
 are applied one at a time, as in any full cluster.
 
-**What remains.** Only writes evict, a bounded number of ids each, so the first writes after a long pause can still be refused.
-`ResourceLimitTest.finiteRetentionFreesSpaceForTheNextWrite` is expected to fail.
+**After a long pause,** the first writes were still refused, because each evicted only a few ids. A write that does not fit now first evicts the expired ids of its own
+partition, up to 4 MiB of them. The time that this takes was not measured. `ResourceLimitTest.finiteRetentionFreesSpaceForTheNextWrite` was an expected failure.
+
+**A lead without a find.** `FingerprintTest.snapshotsBetweenForcedEvictionsChangeNoResultOrDigest` compares an engine that loads snapshots with one that does not. It passed at once.

@@ -22,6 +22,9 @@ final class WriteTask extends ApplyTask {
     /** A larger command can hold its shard's lock for over 0.1 ms. */
     private static final int LARGE_COMMAND_BYTES = 32 << 10;
 
+    /** Enough to free the size of the largest request. */
+    private static final int MAX_EVICTION_BATCH_COUNT = 512;
+
     final int slot;
     private final long epoch;
     private final UnsafeBuffer encodedCommand;
@@ -177,8 +180,15 @@ final class WriteTask extends ApplyTask {
         return getCommandLength() > LARGE_COMMAND_BYTES || (command != null && command.hasForgetByFilter());
     }
 
+    /** Frees expired request ids only if {@code byteCount} does not fit, in which case the task is serial on every node. */
     private boolean canAddBytes(EngineState state, Command command, long byteCount) {
-        return !isSerial || state.canAddBytes(command, byteCount);
+        for (int batchCount = 0; isSerial && !state.canAddBytes(command, byteCount); batchCount++) {
+            EvictionPolicy policy = state.createEvictionPolicy(command.version(), timestampMs);
+            if (batchCount == MAX_EVICTION_BATCH_COUNT || !state.getRequestIds().evictExpiredIds(command, policy)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private ApplyResult createResult(WriteStatus resultStatus, int count) {

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Known issues: work and memory that the engine's limits do not bound. */
+/** The bounds of work and memory. The expected failures are known issues. */
 final class ResourceLimitTest {
     @AutoClose
     private final EngineDriver driver = new EngineDriver(EngineDriver.createOptions(2));
@@ -26,7 +26,6 @@ final class ResourceLimitTest {
     private final List<ApplyResult> results = new ArrayList<>();
 
     @Test
-    @ExpectedToFail(value = "Only writes evict, a few ids each", withExceptions = AssertionError.class)
     void finiteRetentionFreesSpaceForTheNextWrite() {
         try (RequestIdDriver ids = new RequestIdDriver(EngineOptions.of(2, 16_000))) {
             byte[] change = Settings.decode(Buffers.wrap(ids.log.engine.encodeSettings()))

@@ -39,6 +39,9 @@ public final class RequestIdTable implements SummarySection {
      */
     private static final int EVICTIONS_PER_WRITE = 2;
 
+    /** Frees up to 8 KiB of fingerprints. */
+    private static final int EVICTIONS_PER_BATCH = 32;
+
     private final Version2RequestIds version2Ids;
 
     /** The partition of {@link #version2Ids}, then one for each partition of the state. */
@@ -144,6 +147,24 @@ public final class RequestIdTable implements SummarySection {
     /** Runs the evictions of a current command in its own partition. */
     public void evictResults(Command command, EvictionPolicy policy) {
         evictFromPartition(getSlotPartition(command), EVICTIONS_PER_WRITE, policy.getPartitionCapacity(), policy);
+    }
+
+    /**
+     * Evicts a batch of ids from the partition of {@code command}, which max-memory would refuse. Returns false if another
+     * call cannot free space for it.
+     */
+    public boolean evictExpiredIds(Command command, EvictionPolicy policy) {
+        if (command.version() <= Command.VERSION_3
+                || getFingerprintBytes(command) == 0
+                || policy.settings().fingerprintRetentionMs() == Settings.UNLIMITED_RETENTION) {
+            return false;
+        }
+        RequestIdPartition partition = getSlotPartition(command);
+        long resultCount = partition.getResults().getEntryCount();
+        long fingerprintCount = partition.getFingerprintCount();
+        evictFromPartition(partition, EVICTIONS_PER_BATCH, policy.getPartitionCapacity(), policy);
+        return partition.getResults().getEntryCount() < resultCount
+                || partition.getFingerprintCount() < fingerprintCount;
     }
 
     /** Evicts up to {@code maxCount} results without a write to {@code partition}. */
