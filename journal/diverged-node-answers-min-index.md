@@ -11,7 +11,7 @@
 
 **Second partial fix.** A process without a quorum also refuses until, after its replay, messages of a majority have not contradicted it. That covers
 a node that was stopped during the fork. It had first been rejected on paper, because it takes away the way to read a lone surviving disk;
-`declare-current`, which changes nothing on a `current` disk, now ends the refusal.
+`declare-current`, which changes nothing on a `current` disk, now ends the refusal (`DivergedNodeTest`, on real processes).
 
 **Not fixed.** An isolated node that kept running has seen nothing that separates a fork from a partition, in which it must answer. An index jump
 after each override would make it refuse the new history's indexes. That was rejected on paper: a leader would have to know which overrides

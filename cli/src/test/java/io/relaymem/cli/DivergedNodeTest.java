@@ -2,6 +2,7 @@ package io.relaymem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.MemoryRequests;
 import io.relaymem.cli.support.ProgramResult;
@@ -51,6 +52,24 @@ class DivergedNodeTest {
         }
     }
 
+    @Test
+    void loneRestartedNodeServesMinIndexOnlyAfterItIsDeclaredCurrent() throws IOException {
+        try (LocalCluster cluster = fixture.startCluster(ClusterOptions.builder())) {
+            MemoryRequests requests = new MemoryRequests(cluster);
+            requests.rememberText("kept", "on every disk");
+            requests.assertRecallOnEveryNode("kept", "on every disk");
+            cluster.killNodes(1, 2, 3, 4, 5);
+            cluster.startNode(1);
+            JsonNode recall = MemoryRequests.createGet("kept").put("min_index", 0);
+            assertThat(requests.sendOnce(1, "get", recall).body()).contains("NO_QUORUM");
+
+            declareFirstNodeCurrent();
+
+            assertThat(requests.sendOnce(1, "get", recall).parseJson().has("index"))
+                    .isTrue();
+        }
+    }
+
     private void forkHistory(LocalCluster cluster, MemoryRequests requests) {
         cluster.killNodes(4, 5);
         for (int nodeId : List.of(1, 2)) {
@@ -74,6 +93,11 @@ class DivergedNodeTest {
                 () -> Commands.runCommand("cluster", "status", "--dir", fixture.getDirectory())
                         .requireOutput()
                         .contains("start or reconnect"));
+        declareFirstNodeCurrent();
+        requests.sendUntilSuccess(4, "remember", MemoryRequests.createRemember("new", "written without node 3"));
+    }
+
+    private void declareFirstNodeCurrent() {
         Commands.runCommand(
                         "recover",
                         "declare-current",
@@ -83,6 +107,5 @@ class DivergedNodeTest {
                         1,
                         "--accept-data-loss")
                 .requireOutput();
-        requests.sendUntilSuccess(4, "remember", MemoryRequests.createRemember("new", "written without node 3"));
     }
 }

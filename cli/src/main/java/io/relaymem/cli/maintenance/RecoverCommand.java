@@ -64,6 +64,10 @@ public final class RecoverCommand {
         AdminClient admin = node.openAdmin(credentials);
         NodeStatus status = admin.getStatus();
         if (status.isDiskCurrent() && !status.isQuarantined()) {
+            // A restarted node without a quorum serves min_index recalls only after the declaration.
+            if (acceptsDataLoss && status.findQuorumProblem().isPresent()) {
+                admin.declareCurrent();
+            }
             output.printReport(status.json(), "Node " + status.node() + " is already current.");
             return;
         }
