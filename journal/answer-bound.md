@@ -58,10 +58,32 @@ ordinary requests that need over 150 ms for parsing or for their predecessors. S
 On d9230f0, the pair passed six of six runs and the whole suite. At the earlier rate of two failures in seven, seven passes have a
 probability of 10%, so this does not show that the tests can no longer fail.
 
+## 4. The second young collection ran under load
+
+A model repeated the chaos run beside four groups and other work, and sampled each loop's `schedstat` and the safepoints. All 66 late replies
+came from one node in one period. In the 3.0 s of the slowest, the replica's loop ran for 73 ms, waited 1.8 s for a CPU, and spent 1.2 s in the
+node's second young collection. Its next two collections, after the busy loops had ended, took 12 and 31 ms.
+
+The second collection promotes the objects of the start into memory that was never touched. With luck it runs during the warm-up, and otherwise in the first
+seconds of load. A node now runs a full collection before it opens its client ports. CPU time in one chaos run each, at a resolution of 10 ms:
+
+| | First young collection after the start's first, or after the full one | Full collection |
+|---|---|---|
+| `-XX:+DisableExplicitGC` | 20 to 50 ms on five nodes | |
+| Default | At most 10 ms on seven nodes | 40 to 100 ms, which each start now costs |
+
+`HeapGrowthTest.promotesTheObjectsOfItsStartBeforeItListens` checks the order. This shortens the longest stall, but a node without CPU is still late:
+`DeadlineTest.loopThatLosesItsCpuAnswersInTime` is expected to fail. `PartitionTest`, which has also missed the bound on a loaded machine, passed its one
+run at a load average of 22, so the cause of that failure is not proven. At load averages above 40, the chaos run's background load failed to
+load its memories in one run with the full collection and in one without.
+
+A resumed node that has CPU was not late in ten simulated cases, with and without a quorum, behind backlogs of 500 to 10,000 commands: 0 to 1.3 s.
+`DeadlineTest.resumedNodeAnswersARequestBehindItsBacklogInTime` keeps such a case.
+
 ## What remains
 
 - **Collections without a CPU.** With six groups, `-Xlog:safepoint` showed young collections of up to 1.9 s, which take 6 to 33 ms without the
-  busy loops. CPU pinning was a wrong guess: they are as long without it. Up to 20 ms of the first collection under load is system time, probably
-  page faults. `-XX:+AlwaysPreTouch` was not tried, because it would add about 85 MB to each node and at best halve that one pause.
+  busy loops. CPU pinning was a wrong guess: they are as long without it.
+  `-XX:+AlwaysPreTouch` was not tried, because it would add about 85 MB to each node.
 - A client loop without open requests does not notice a late wake-up, and a backlog that takes more than three iterations to parse may wait 0.9 s again.
 - The `power-loss` recorder writes its history synchronously, so a stall of the history's disk can count against a node.

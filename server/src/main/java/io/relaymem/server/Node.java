@@ -95,6 +95,8 @@ public final class Node implements AutoCloseable {
         start(() -> {
             jvmWarmup.join();
             warmUpRequests();
+            // Promotes the objects of the start, which would make the first young collection under load the longest.
+            System.gc();
         });
     }
 

@@ -19,10 +19,12 @@ import java.util.concurrent.Future;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Sends batches of 4 MB, which outlive young collections, to a node process with the default sizes of the heap. */
+/** Reads the collector's log of a node process with the default sizes of the heap. */
 class HeapGrowthTest {
     private static final int CONNECTION_COUNT = 4;
     private static final int BATCHES_PER_CONNECTION = 20;
@@ -32,21 +34,39 @@ class HeapGrowthTest {
             .mapToObj(id -> "{\"op\":\"remember\",\"id\":\"m%d\",\"text\":\"%s\"}".formatted(id, "x".repeat(4_000)))
             .collect(Collectors.joining(",", "[", "]"));
 
-    @Test
-    void finishedBatchesDoNotFillTheHeap(@TempDir Path directory) throws Exception {
-        NodeConfig config = TestConfigs.createConfigs(directory, 1, 10).getFirst();
-        Path logFile = directory.resolve("node.log");
+    private static NodeConfig config;
+    private static Path logFile;
+    private static Process node;
+
+    @BeforeAll
+    static void startNode(@TempDir Path directory) throws Exception {
+        config = TestConfigs.createConfigs(directory, 1, 10).getFirst();
+        logFile = directory.resolve("node.log");
         ProcessBuilder builder = NodeProcesses.prepareProcess(config, directory.resolve("node.json"));
         builder.command()
                 .addAll(
                         builder.command().indexOf("-cp"),
                         List.of("-Xmn64m", "-Xms160m", "-Xmx1g", "-XX:MaxDirectMemorySize=2g", "-Xlog:gc"));
-        Process node = builder.redirectErrorStream(true)
+        node = builder.redirectErrorStream(true)
                 .redirectOutput(logFile.toFile())
                 .start();
+        Conditions.waitUntil("the node listens", () -> Files.readString(logFile).contains("listens on"));
+    }
+
+    @AfterAll
+    static void stopNode() throws Exception {
+        node.destroyForcibly().waitFor();
+    }
+
+    @Test
+    void promotesTheObjectsOfItsStartBeforeItListens() throws Exception {
+        assertThat(Files.readString(logFile)).containsSubsequence("Pause Full (System.gc())", "listens on");
+    }
+
+    /** A batch of 4 MB outlives young collections. */
+    @Test
+    void finishedBatchesDoNotFillTheHeap() throws Exception {
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
-            Conditions.waitUntil(
-                    "the node listens", () -> Files.readString(logFile).contains("listens on"));
             Callable<Void> sender = () -> {
                 sendBatches(config.getNode(1).respPort());
                 return null;
@@ -54,8 +74,6 @@ class HeapGrowthTest {
             for (Future<Void> result : executor.invokeAll(Collections.nCopies(CONNECTION_COUNT, sender))) {
                 result.get();
             }
-        } finally {
-            node.destroyForcibly().waitFor();
         }
 
         assertThat(USED_MIB_BEFORE_COLLECTION
