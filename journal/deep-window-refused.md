@@ -15,3 +15,8 @@ answers a finite pipeline late, and refuses a client that keeps sending.
 
 Two tests in `DeadlineTest` are expected to fail: `clientThatRefillsADeepWindowGetsNoError`, and
 `mediumPipelineBesideAnotherClientIsAnsweredInTime`, which asserts the rule whose test 2f82887 removed.
+
+A second review changed nothing, because each of them contradicts a passing test. Once its 512 requests are open, the client of
+`streamThatOutrunsTheNodeIsRefusedInTime` sends one command for each reply, as the refilling client does, but must be refused. Only their first
+half second differs, and a pause of the node hides that. A threshold between 65 and 200 commands would satisfy both pipeline tests, but would only move the
+late answers to longer pipelines, and refuse pipelines that the manual promises to serve.

@@ -103,6 +103,33 @@ class DeadlineTest extends RequestScenario {
     }
 
     @Test
+    @ExpectedToFail(value = "A loop without CPU runs no timeout", withExceptions = AssertionError.class)
+    void loopThatLosesItsCpuAnswersInTime() {
+        script.getNetwork().isolateNodes(LEADER_ID);
+        Call write = connection.sendCall(createWrite("a"));
+        connection.exemptOpenCalls();
+        script.runFor(900 * MILLISECOND);
+        server.stallLoop(1_200 * MILLISECOND);
+        server.runUntilIdle();
+
+        assertThat(write.getLatencyNanos()).isLessThanOrEqualTo(2 * SECOND);
+    }
+
+    @Test
+    void resumedNodeAnswersARequestBehindItsBacklogInTime() {
+        script.getNode(LEADER_ID).pauseProcess();
+        script.getNetwork().isolateNodes(LEADER_ID);
+        sendCalls(connection, 3_000, this::createChainCall);
+        connection.exemptOpenCalls();
+        script.runFor(3 * SECOND);
+        script.getNode(LEADER_ID).resumeProcess();
+        Call recall = connection.sendCall(createRecall("b"));
+        server.runUntilIdle();
+
+        assertThat(recall.getLatencyNanos()).isLessThanOrEqualTo(2 * SECOND);
+    }
+
+    @Test
     void stoppingNodeAnswersALongPipelineInTime() {
         setMeanNetworkDelay(10 * MILLISECOND);
         List<Call> calls = sendCalls(connection, 2_000, this::createChainCall);
