@@ -71,6 +71,20 @@ final class ChunkServer {
         return applied.isAtLeast(position) ? applied : position;
     }
 
+    boolean hasTransfer(int nodeId) {
+        return transfersByNodeId.containsKey(nodeId);
+    }
+
+    /** Ends the downloads after which the peer would need another, because the log that continues them is dropped. */
+    void releaseTransfersWithoutLog() {
+        if (transfersByNodeId.values().removeIf(transfer -> {
+            Position position = transfer.snapshot().metadata().position();
+            return position.index() < state.getLog(position.layer()).getBase().index();
+        })) {
+            updateRetainedSnapshots();
+        }
+    }
+
     /** Releases the snapshots whose readers have finished or timed out. */
     void expireReaders(long nowNanos) {
         long timeoutNanos =

@@ -80,9 +80,15 @@ final class LogBudget {
                 uncoveredBytes >= limits.maxLogBytes() * 5 / 4,
                 isFull && hasWritablePeerMajority(nowNanos)));
         if (latest != null) {
-            long retentionBytes = Math.clamp(limits.maxLogBytes() - uncoveredBytes, 0, limits.maxBytes());
-            retentionBytes -= dropCoveredEntries(latest, Layer.RAFT, retentionBytes, nowNanos);
-            dropCoveredEntries(latest, Layer.LEGACY, latest.metadata().finalized() ? 0 : retentionBytes, nowNanos);
+            long freeBytes = Math.max(0, limits.maxLogBytes() - uncoveredBytes);
+            long retentionBytes = Math.min(freeBytes, limits.maxBytes());
+            long keptBytes = dropCoveredEntries(latest, Layer.RAFT, retentionBytes, freeBytes, nowNanos);
+            if (latest.metadata().finalized()) {
+                dropCoveredEntries(latest, Layer.LEGACY, 0, 0, nowNanos);
+            } else {
+                dropCoveredEntries(latest, Layer.LEGACY, Math.max(0, retentionBytes - keptBytes), freeBytes - keptBytes, nowNanos);
+            }
+            server.releaseTransfersWithoutLog();
         }
     }
 
@@ -109,8 +115,11 @@ final class LogBudget {
                 && writablePeers.stream().anyMatch(Message.PeerReport::mayLead);
     }
 
-    /** Keeps at most {@code retentionBytes} for peers that have not applied them. Returns the size that remains. */
-    private long dropCoveredEntries(SnapshotDescriptor snapshot, Layer layer, long retentionBytes, long nowNanos) {
+    /**
+     * Keeps at most {@code retentionBytes} for peers that have not applied them, and {@code transferBytes} for those that
+     * download an earlier snapshot. Returns the size that remains.
+     */
+    private long dropCoveredEntries(SnapshotDescriptor snapshot, Layer layer, long retentionBytes, long transferBytes, long nowNanos) {
         EntryLog log = state.getLog(layer);
         long coveredIndex = snapshot.metadata().getLastPosition(layer).index();
         long absentRetentionBytes = Math.min(retentionBytes, snapshot.byteCount() / ABSENT_RETENTION_DIVISOR);
@@ -120,7 +129,8 @@ final class LogBudget {
                     nodeId, peers.getReport(nodeId).applied());
             if (applied.layer().compareTo(layer) <= 0) {
                 long neededIndex = applied.layer() == layer ? applied.index() : 0;
-                long maxBytes = isAbsent(nodeId, nowNanos) ? absentRetentionBytes : retentionBytes;
+                long presentBytes = server.hasTransfer(nodeId) ? transferBytes : retentionBytes;
+                long maxBytes = isAbsent(nodeId, nowNanos) ? absentRetentionBytes : presentBytes;
                 if (log.getBufferByteCount(neededIndex, coveredIndex) <= maxBytes) {
                     index = Math.min(index, neededIndex);
                 }

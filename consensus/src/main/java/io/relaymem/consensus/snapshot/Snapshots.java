@@ -265,8 +265,8 @@ public final class Snapshots implements StorageCommands {
     }
 
     private void onSnapshotCreated(SnapshotDescriptor snapshot, boolean isForCompaction) {
-        if (isForCompaction || trigger.isUrgent(latest)) {
-            // A compaction erases the earlier snapshots. After an urgent one, the log that continues them is dropped.
+        if (isForCompaction) {
+            // A compaction erases the earlier snapshots.
             server.releaseTransfers();
         }
         latest = snapshot;

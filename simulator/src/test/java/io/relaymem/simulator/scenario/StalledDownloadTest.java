@@ -4,6 +4,9 @@ import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
 import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.api.Operation;
+import io.relaymem.api.WriteRequest;
+import io.relaymem.simulator.model.Requests;
 import io.relaymem.consensus.config.LogLimits;
 import io.relaymem.consensus.config.SnapshotLimits;
 import io.relaymem.consensus.message.Message;
@@ -102,13 +105,37 @@ class StalledDownloadTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the source drops the log that continues the snapshot in transfer",
-            withExceptions = AssertionError.class)
     void downloadOutlastsAnUrgentSnapshot() {
         commitWrites(A, WRITE_COUNT);
 
         assertDownloadCompletesWithoutRestart();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the source drops the log that continues the snapshot in transfer",
+            withExceptions = AssertionError.class)
+    void downloadOutlastsTheLogLimit() {
+        exceedLogLimit();
+
+        assertDownloadCompletesWithoutRestart();
+    }
+
+    @Test
+    void downloadWhoseLogIsDroppedIsNotInstalled() {
+        exceedLogLimit();
+        chunks.stopIntercepting();
+        script.runFor(2 * SECOND);
+
+        assertThat(eventsOfE).containsOnlyOnce(Event.SNAPSHOT_INSTALLED);
+    }
+
+    private void exceedLogLimit() {
+        for (int count = 0; count < 400; count++) {
+            Operation remember = Requests.createRemember("m", "x".repeat(3_000), Operation.NO_TTL);
+            WriteRequest request = Requests.createWrite("large", script.getCluster().generateRequestId(), remember);
+            script.waitForAnswer(script.getCluster().submitWrite(A, request, false));
+        }
     }
 
     private CompactionOutcome.Done beginBackup() {
