@@ -18,3 +18,28 @@ show memory that is damaged afterwards. A difference is lost if every node that 
 
 **Cost.** One entry a minute in a cluster that takes writes. A node that has known a difference after the handoff writes a WAL record of a new
 type, which c1a6d1b cannot read.
+
+## Why a differing node cannot be kept from serving
+
+This is an argument; nothing was built for it.
+
+**Claim.** No implementation has both properties:
+
+1. An intact node without contact to any peer answers a recall whose `min_index` it has applied (P6).
+2. A node whose state differs from the majority's at its applied index answers no recall from that state.
+
+**Proof.** In run X, all nodes are intact. A write stores "10 mg" at index i, node E applies it and is cut off, and a client recalls it from E with
+`min_index` i. By 1, E answers. In run Y, the client writes "90 mg" instead, but a fault in E's memory changes the entry to "10 mg" after its checksum was
+verified, and E derives everything else that it stores from the changed entry. The messages that E has received since are withheld by the same cut. If the fault
+also covers E's copy of the checksum, E's memory and disk equal those of X, and so do its later inputs. E therefore answers "10 mg", against 2. If every
+apply waited for a comparison with the peers, the same fault after the last comparison gives the same two runs.
+
+The proof needs a fault that leaves the node self-consistent, such as a wrong computation in the apply step, which is what comparing digests is for. The
+test injects such a fault: the node has no local evidence of it.
+
+| Partial measure | What remains |
+|---|---|
+| Check more often | The window shrinks but stays. Each check drains all 16 partitions, and blocks later entries meanwhile. |
+| Compare digests before each linearizable recall | It would pass the test, whose recall has no `min_index`. But a digest exists only on an idle engine and must be compared at one index, so each recall becomes a log entry that stops all applying. `min_index` recalls stay as they are. |
+| Let a majority compute each reply | Every recall costs three executions at one index, and the node that relays the reply can still change it. Only the client could vote, which Redis clients do not. |
+| A checksum in each record, verified by each recall | It finds a bit that flips in a stored record, which digests miss. It does not find a wrong apply, or damage to an index that hides a record. ECC memory covers such flips in all structures. |

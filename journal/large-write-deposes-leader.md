@@ -30,8 +30,8 @@ forwards in the same way. Unlike the leader, it forwards a retry while no result
 Tests: `forwardedRetryOfASlowWriteGetsItsResult`, whose retry now has the first attempt's bytes, as a client's does, and
 `retryOfALostForwardIsForwardedAndAnswersTheNextRetry`. Cost: one SHA-256 of each large forward that misses its deadline, and of each later command of that length.
 
-**Not fixed.** Writes behind such an entry can still miss their own deadline, and a slow write that fails crosses the link again at each retry
-(`retryOfAFailedSlowWriteGetsItsResult`). Keeping the failure was rejected on paper: another attempt may have succeeded since, also under a
+**Not fixed.** Writes behind such an entry can still miss their own deadline. The retry of a write that failed its condition is now
+[a small entry](retry-stored-erased-text-again.md) (`retryOfAFailedSlowWriteGetsItsResult`), but one that got `MEMORY_FULL` crosses the link again. Keeping the failure was rejected on paper: another attempt may have succeeded since, also under a
 leader that this one has not heard of, and the client would be told that an applied write had failed.
 
 ## Slow legacy entries and the Raft election

@@ -15,10 +15,14 @@ as a restart would cost, between 1.8 and 29 s.
 The first version kept only the snapshot. Its test then showed a second download, because the source measured the log to keep from the
 peer's applied position. It now measures from the snapshot in transfer.
 
-**Not fixed.** After 512 MiB of log growth a peer's download still restarts, because the source drops the log that continues the old
-snapshot. Resuming at the common prefix of both snapshots was considered, but each starts with a new summary part, so it needs a
+The source first dropped that log at its next urgent snapshot, after 512 MiB. It now keeps it while the whole log fits its 1 GiB, and ends the
+transfer when it drops it (`downloadOutlastsAnUrgentSnapshot`, `downloadWhoseLogIsDroppedIsNotInstalled`).
+
+**Not fixed.** After 1 GiB of log growth a peer's download still restarts (`downloadOutlastsTheLogLimit`). Any bounded log has such a limit, unless writes wait
+for one recovering node. Resuming at the common prefix of both snapshots was considered, but each starts with a new summary part, so it needs a
 transfer by parts. A compaction that starts during a stall also restarts the download, once.
 
-**Tests.** Four scenarios in `StalledDownloadTest`, and one that is expected to fail.
+**Tests.** `StalledDownloadTest`.
 
-**Cost.** Disk space for one more snapshot for each stalled reader. A long download notices a dead source after up to 29 s.
+**Cost.** Disk space for one more snapshot for each stalled reader. A long download notices a dead source after up to 29 s, and ignores other offers meanwhile.
+That wait is never longer than the transfer that a switch would discard, and a source that restarts can continue it.

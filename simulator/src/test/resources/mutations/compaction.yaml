@@ -5,3 +5,11 @@
     - in: consensus.snapshot.Snapshots
       from: "|| isFullSnapshotRequired"
       to: ""
+
+- name: retry_is_appended_whole
+  rule: The entry of a retry holds no data
+  test: scenario.CompactionTest#retryDoesNotStoreErasedTextAgain
+  edits:
+    - in: consensus.replication.Leader
+      from: "context.ports().stateMachine().stripRepeatedCommand(write.getCommand())"
+      to: "write.getCommand()"

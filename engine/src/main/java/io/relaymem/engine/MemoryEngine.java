@@ -163,6 +163,16 @@ public final class MemoryEngine implements AutoCloseable {
                 * getState().getStores().get(EngineState.getPartition(slot)).getMaxRecordBytes(slot);
     }
 
+    /** Returns {@code command} without its mutations if the applied state has its request id, and otherwise unchanged. */
+    public byte[] stripRepeatedCommand(byte[] command) {
+        requireOpen();
+        byte[] stripped = Command.stripMutations(command);
+        Command header = stripped.length < command.length
+                ? Command.decode(new UnsafeBuffer(stripped), options.dimension())
+                : null;
+        return header != null && getState().containsRequestId(header) ? stripped : command;
+    }
+
     /** Returns the settings in force. */
     public Settings getSettings() {
         return getState().getSettings();

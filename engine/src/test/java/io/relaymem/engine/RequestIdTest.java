@@ -12,11 +12,16 @@ import io.relaymem.api.RequestIds;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.engine.format.Command;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -42,6 +47,60 @@ final class RequestIdTest {
         assertThat(driver.applyWrite(createWrite("n", "r", createRemember("m", "tea", null, "b", "a", "b"))))
                 .isEqualTo(first);
         assertThat(driver.recall(createGet("n", "m")).memories).isEmpty();
+    }
+
+    @Test
+    void strippedRepeatHasTheResultOfTheWholeCommand() {
+        byte[] command = WriteCodec.encode(createWrite("n", "r", createRemember("m", "secret", null)));
+        byte[] conflicting = WriteCodec.encode(createWrite("n", "r", createRemember("m", "other secret", null)));
+        assertThat(driver.engine.stripRepeatedCommand(command)).isEqualTo(command);
+        ApplyResult first = driver.applyCommand(command);
+
+        assertThat(applyStripped(command)).isEqualTo(first);
+        assertThat(applyStripped(conflicting).status()).isEqualTo(WriteStatus.REQUEST_ID_CONFLICT.getCode());
+        for (int count = 0; count < 30; count++) {
+            driver.nowMs += 2 * RETENTION_MS;
+            driver.applyOperations("n", FORGET);
+        }
+        assertThat(applyStripped(command).status()).isEqualTo(WriteStatus.REQUEST_ID_EXPIRED.getCode());
+    }
+
+    /** A finite retention can free the id between the leader's lookup and the entry. */
+    @Test
+    void strippedCommandWithAnUnknownIdIsNotAcknowledged() {
+        byte[] command = WriteCodec.encode(createWrite("n", "r", createRemember("m", "tea", null)));
+
+        assertThat(driver.applyCommand(Command.stripMutations(command)).status())
+                .isEqualTo(WriteStatus.REQUEST_ID_EXPIRED.getCode());
+    }
+
+    @Test
+    void lookupFindsAppliedIdsWhileAnotherThreadAddsAndEvicts() throws Exception {
+        try (EngineDriver writer = new EngineDriver(EngineOptions.of(2, 4 << 20));
+                ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            AtomicInteger appliedCount = new AtomicInteger();
+            Future<?> writes = executor.submit(() -> {
+                for (int number = 0; number < 100_000; number++) {
+                    writer.nowMs += 100;
+                    writer.applyWrite(createWrite("n", "r" + number, FORGET));
+                    appliedCount.incrementAndGet();
+                }
+            });
+            for (SplittableRandom random = new SplittableRandom(1); !writes.isDone(); ) {
+                int count = appliedCount.get();
+                if (count > 0) {
+                    byte[] command = WriteCodec.encode(createWrite("n", "r" + random.nextInt(count), FORGET));
+                    assertThat(writer.engine.stripRepeatedCommand(command)).hasSizeLessThan(command.length);
+                }
+            }
+            writes.get();
+        }
+    }
+
+    private ApplyResult applyStripped(byte[] command) {
+        byte[] stripped = driver.engine.stripRepeatedCommand(command);
+        assertThat(stripped).asString(StandardCharsets.ISO_8859_1).doesNotContain("secret");
+        return driver.applyCommand(stripped);
     }
 
     @ParameterizedTest

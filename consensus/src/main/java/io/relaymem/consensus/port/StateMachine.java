@@ -76,6 +76,12 @@ public interface StateMachine {
     /** Returns a collision-resistant hash of all bytes of {@code command}. */
     byte[] hashCommand(byte[] command);
 
+    /**
+     * Returns {@code command} or, if the applied state shows that it will not be executed, an equivalent without its data. A
+     * retry must not return data to the log that was removed and erased since.
+     */
+    byte[] stripRepeatedCommand(byte[] command);
+
     /** Estimates how many stored bytes {@code command} rewrites, which its own size does not bound. */
     long estimateRewrittenBytes(byte[] command);
 

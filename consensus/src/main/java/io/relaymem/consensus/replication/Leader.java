@@ -92,8 +92,8 @@ public final class Leader {
         long previousIndex = log.getLastIndex();
         long timestampMs = peers.getClock().getTimestampMs();
         for (WriteSubmission write : writes) {
-            log.append(
-                    EntryType.WRITE, state.getEpoch(layer), timestampMs, write.getNamespaceHash(), write.getCommand());
+            byte[] command = context.ports().stateMachine().stripRepeatedCommand(write.getCommand());
+            log.append(EntryType.WRITE, state.getEpoch(layer), timestampMs, write.getNamespaceHash(), command);
         }
         recordAppend(previousIndex);
     }

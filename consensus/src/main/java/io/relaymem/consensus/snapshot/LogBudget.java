@@ -86,7 +86,8 @@ final class LogBudget {
             if (latest.metadata().finalized()) {
                 dropCoveredEntries(latest, Layer.LEGACY, 0, 0, nowNanos);
             } else {
-                dropCoveredEntries(latest, Layer.LEGACY, Math.max(0, retentionBytes - keptBytes), freeBytes - keptBytes, nowNanos);
+                dropCoveredEntries(
+                        latest, Layer.LEGACY, Math.max(0, retentionBytes - keptBytes), freeBytes - keptBytes, nowNanos);
             }
             server.releaseTransfersWithoutLog();
         }
@@ -119,7 +120,8 @@ final class LogBudget {
      * Keeps at most {@code retentionBytes} for peers that have not applied them, and {@code transferBytes} for those that
      * download an earlier snapshot. Returns the size that remains.
      */
-    private long dropCoveredEntries(SnapshotDescriptor snapshot, Layer layer, long retentionBytes, long transferBytes, long nowNanos) {
+    private long dropCoveredEntries(
+            SnapshotDescriptor snapshot, Layer layer, long retentionBytes, long transferBytes, long nowNanos) {
         EntryLog log = state.getLog(layer);
         long coveredIndex = snapshot.metadata().getLastPosition(layer).index();
         long absentRetentionBytes = Math.min(retentionBytes, snapshot.byteCount() / ABSENT_RETENTION_DIVISOR);

@@ -2,6 +2,7 @@ package io.relaymem.engine.format;
 
 import io.relaymem.api.HashSlots;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -101,6 +102,19 @@ public record Command(
         return HashSlots.computeSlot(Buffers.copyRange(input, HEADER_BYTES, input.getChar(NAMESPACE_LENGTH)));
     }
 
+    /**
+     * Returns the header and the namespace of an encoded command, which suffice to answer a repeat. It leaves an unfiltered
+     * forget-all whole: that has no data, and a version 2 result recognizes it only by its mutation.
+     */
+    public static byte[] stripMutations(byte[] command) {
+        if (command.length < HEADER_BYTES || command[0] <= VERSION_3) {
+            return command;
+        }
+        int contentOffset = HEADER_BYTES + new UnsafeBuffer(command).getChar(NAMESPACE_LENGTH);
+        boolean hasData = command.length - contentOffset > Mutation.HEADER_BYTES;
+        return hasData ? Arrays.copyOf(command, contentOffset) : command;
+    }
+
     /** Returns whether a mutation of an encoded command has a TTL. */
     public static boolean hasTtl(byte[] command) {
         return countMutations(command, Mutation::hasTtlAt) > 0;
@@ -121,6 +135,11 @@ public record Command(
         int headerBytes = Mutation.HEADER_BYTES + MemoryBody.HEADER_BYTES;
         int maxMutationCount = Math.min(MAX_MUTATION_COUNT, length / headerBytes);
         return length + (long) maxMutationCount * (MemoryBody.FIXED_LOGICAL_BYTES - headerBytes);
+    }
+
+    /** Returns whether this is a result of {@link #stripMutations}, and so cannot be executed. */
+    public boolean isStripped() {
+        return version > VERSION_3 && mutations.isEmpty();
     }
 
     /** Returns whether this is a forget-all, with or without a filter. */

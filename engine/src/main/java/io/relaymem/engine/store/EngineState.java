@@ -121,6 +121,12 @@ public final class EngineState implements AutoCloseable {
         return requestIds;
     }
 
+    /** Returns whether the request id of {@code command} has a result or counts as evicted. Any thread may call this. */
+    public boolean containsRequestId(Command command) {
+        return requestIds.getSlotPartition(command).containsId(command)
+                || requestIds.getVersion2Ids().getPartition().containsId(command);
+    }
+
     public SummarySections getSections() {
         return sections;
     }

@@ -11,6 +11,7 @@ import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.offheap.Allocator;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,10 @@ final class RequestIdPartition {
     private final IndexedLog results;
     private final EvictedUuids evictedUuids;
     private final Fingerprints fingerprints;
+
+    /** Excludes {@link #containsId} while the writer adds or removes an id. */
+    private final ShardLock lock = new ShardLock();
+
     private long oldestTimestampMs = Long.MAX_VALUE;
 
     /** Snapshots and digests hold only the sum over all partitions, so this is a change since the state was loaded. */
@@ -93,19 +98,39 @@ final class RequestIdPartition {
         return entry == NULL ? null : layout.readResult(entry, command);
     }
 
+    /** The id of a stripped command was known to its leader, even if a finite retention has freed it since. */
     boolean mayBeEvicted(Command command) {
+        return command.isStripped() || containsEvictedId(command);
+    }
+
+    private boolean containsEvictedId(Command command) {
         long fingerprint = Buffers.wrap(layout.getKey(command)).getLong(0);
         return EvictedIntervals.canRepresent(command.requestTimeMs())
                 ? evictedUuids.containsId(fingerprint, command.requestTimeMs())
                 : fingerprints.containsFingerprint(fingerprint);
     }
 
+    /** Returns whether the request id has a result or may be evicted. Any thread may call this. */
+    boolean containsId(Command command) {
+        lock.lockRead();
+        try {
+            return results.findEntry(layout.getKey(command)) != NULL || containsEvictedId(command);
+        } finally {
+            lock.unlockRead();
+        }
+    }
+
     void addResult(Command command, long timestampMs, int status, long epoch, long index, int count) {
-        long entry = results.appendEntry();
-        copyFromArray(layout.getKey(command), 0, entry, Command.REQUEST_KEY_BYTES);
-        layout.writeResult(entry, command, status, epoch, index, count);
-        ResultLayout.setTimestampMs(entry, timestampMs);
-        results.indexEntry(entry);
+        lock.lockWrite();
+        try {
+            long entry = results.appendEntry();
+            copyFromArray(layout.getKey(command), 0, entry, Command.REQUEST_KEY_BYTES);
+            layout.writeResult(entry, command, status, epoch, index, count);
+            ResultLayout.setTimestampMs(entry, timestampMs);
+            results.indexEntry(entry);
+        } finally {
+            lock.unlockWrite();
+        }
         if (results.getEntryCount() == 1) {
             updateOldestTimestamp();
         }
@@ -123,6 +148,10 @@ final class RequestIdPartition {
 
     /** Evicts up to {@code maxCount} results beyond {@code capacity}, and returns how many became fingerprints. */
     int evictResults(int maxCount, long capacity, EvictionPolicy policy) {
+        return runLocked(() -> moveResultsToEvictedIds(maxCount, capacity, policy));
+    }
+
+    private int moveResultsToEvictedIds(int maxCount, long capacity, EvictionPolicy policy) {
         int fingerprintCount = 0;
         for (int i = 0; i < maxCount && canEvict(capacity, policy); i++) {
             long fingerprint = getLong(results.getFirstEntry());
@@ -141,7 +170,7 @@ final class RequestIdPartition {
 
     /** Removes fingerprints that are past a finite retention, and returns their number. */
     int removeExpiredFingerprints(int evictionCount, EvictionPolicy policy) {
-        return fingerprints.removeExpired(evictionCount * FINGERPRINTS_PER_EVICTION, policy);
+        return runLocked(() -> fingerprints.removeExpired(evictionCount * FINGERPRINTS_PER_EVICTION, policy));
     }
 
     boolean canEvict(long capacity, EvictionPolicy policy) {
@@ -149,8 +178,21 @@ final class RequestIdPartition {
                 && (results.getEntryCount() > capacity || policy.isEvictionForced(oldestTimestampMs));
     }
 
-    /** Returns the time in the removed request id, or {@link Command#NO_REQUEST_TIME}. */
-    long removeOldestResult() {
+    /** Removes the oldest result without a record of its id. Returns the time in that id, or {@link Command#NO_REQUEST_TIME}. */
+    long discardOldestResult() {
+        return runLocked(this::removeOldestResult);
+    }
+
+    private <T> T runLocked(Supplier<T> change) {
+        lock.lockWrite();
+        try {
+            return change.get();
+        } finally {
+            lock.unlockWrite();
+        }
+    }
+
+    private long removeOldestResult() {
         long requestTimeMs = layout.getRequestTimeMs(results.getFirstEntry());
         results.removeFirstEntry();
         updateOldestTimestamp();

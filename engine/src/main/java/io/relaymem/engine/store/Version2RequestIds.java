@@ -44,7 +44,7 @@ public final class Version2RequestIds {
                 settings.maxMemoryBytes() / 10 / RequestIdTable.LOGICAL_RESULT_BYTES,
                 settings.maxRequestIdCount() - 1L);
         for (int i = 0; i < EVICTIONS_PER_WRITE && partition.canEvict(capacity, policy); i++) {
-            watermarkMs = Math.max(watermarkMs, partition.removeOldestResult());
+            watermarkMs = Math.max(watermarkMs, partition.discardOldestResult());
         }
     }
 

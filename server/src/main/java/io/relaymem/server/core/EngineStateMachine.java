@@ -136,6 +136,11 @@ public final class EngineStateMachine implements StateMachine {
     }
 
     @Override
+    public byte[] stripRepeatedCommand(byte[] command) {
+        return engine.stripRepeatedCommand(command);
+    }
+
+    @Override
     public long estimateRewrittenBytes(byte[] command) {
         return engine.estimateRewrittenBytes(command);
     }

@@ -142,6 +142,16 @@ record ObservedStateMachine(
     }
 
     @Override
+    public byte[] stripRepeatedCommand(byte[] command) {
+        int commandLength = command.length - WriteAttempt.TRAILER_BYTES;
+        byte[] stripped = engine.stripRepeatedCommand(Arrays.copyOf(command, commandLength));
+        return ByteBuffer.allocate(stripped.length + WriteAttempt.TRAILER_BYTES)
+                .put(stripped)
+                .put(command, commandLength, WriteAttempt.TRAILER_BYTES)
+                .array();
+    }
+
+    @Override
     public long estimateRewrittenBytes(byte[] command) {
         return engine.estimateRewrittenBytes(command);
     }

@@ -76,7 +76,6 @@ class CompactionTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail(value = "A retry is appended before it is recognized", withExceptions = AssertionError.class)
     void retryDoesNotStoreErasedTextAgain() {
         useSettings(SETTINGS);
         script.enterRaftPhase(A);
@@ -95,14 +94,32 @@ class CompactionTest extends Scenario {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void downloadFromAnUncompactedPeerDoesNotStoreErasedTextAgain(boolean restartsSource) {
+        downloadAfterCompaction(/* isLocal= */ false, restartsSource);
+
+        assertThat(findSecret(C)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "no entry tells the peers of a local compaction", withExceptions = AssertionError.class)
+    void downloadAfterALocalCompactionDoesNotStoreErasedTextAgain() {
+        downloadAfterCompaction(/* isLocal= */ true, /* restartsSource= */ false);
+
+        assertThat(findSecret(C)).isEmpty();
+    }
+
+    private void downloadAfterCompaction(boolean isLocal, boolean restartsSource) {
         useSettings(LONG_LEASE.withSnapshotLimits(new SnapshotLimits(8_000, 8_000, 1_000, 1 << 20, 0)));
         script.enterRaftPhase(A);
         rememberText(SECRET);
         commitWrites(A, 200);
         rememberText("replaced");
-        List<MigrationOutcome> checks = new ArrayList<>();
-        getNode(C).callReplica(replica -> replica.prepareCompaction(checks::add));
-        script.runUntil("the check ends", () -> !checks.isEmpty());
+        if (isLocal) {
+            script.replicateLogs();
+        } else {
+            List<MigrationOutcome> checks = new ArrayList<>();
+            getNode(C).callReplica(replica -> replica.prepareCompaction(checks::add));
+            script.runUntil("the check ends", () -> !checks.isEmpty());
+        }
         compactFiles(C);
         script.requireStep("the text is erased", findSecret(C).isEmpty());
         script.runOnly(A, B, D, E);
@@ -113,8 +130,6 @@ class CompactionTest extends Scenario {
         List<Event> events = recordEvents(C);
 
         script.runAll().runUntil("C installs a snapshot", () -> events.contains(Event.SNAPSHOT_INSTALLED));
-
-        assertThat(findSecret(C)).isEmpty();
     }
 
     @Test

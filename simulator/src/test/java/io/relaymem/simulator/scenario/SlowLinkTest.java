@@ -133,7 +133,6 @@ class SlowLinkTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail(value = "only the results of successful writes are kept", withExceptions = AssertionError.class)
     void retryOfAFailedSlowWriteGetsItsResult() {
         script.enterRaftPhase(A);
         limitLinksFrom(A);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.Operation;
 import io.relaymem.api.WriteRequest;
-import io.relaymem.simulator.model.Requests;
 import io.relaymem.consensus.config.LogLimits;
 import io.relaymem.consensus.config.SnapshotLimits;
 import io.relaymem.consensus.message.Message;
@@ -14,6 +13,7 @@ import io.relaymem.consensus.port.ReplicaListener.Event;
 import io.relaymem.consensus.request.CompactionOutcome;
 import io.relaymem.simulator.cluster.ClusterObserver;
 import io.relaymem.simulator.cluster.SimulatedNode;
+import io.relaymem.simulator.model.Requests;
 import io.relaymem.simulator.network.Interceptor;
 import io.relaymem.simulator.network.MessageFilter;
 import java.nio.file.Path;
@@ -133,7 +133,8 @@ class StalledDownloadTest extends Scenario {
     private void exceedLogLimit() {
         for (int count = 0; count < 400; count++) {
             Operation remember = Requests.createRemember("m", "x".repeat(3_000), Operation.NO_TTL);
-            WriteRequest request = Requests.createWrite("large", script.getCluster().generateRequestId(), remember);
+            WriteRequest request =
+                    Requests.createWrite("large", script.getCluster().generateRequestId(), remember);
             script.waitForAnswer(script.getCluster().submitWrite(A, request, false));
         }
     }
