@@ -15,7 +15,7 @@ import java.util.function.Function;
  * format versions keep the first two fields and the last, so that a newer file is distinguishable from a damaged one.
  */
 public final class MetadataCodec {
-    /** The version of all storage formats. */
+    /** The version of all storage formats except the WAL's batches. */
     public static final int FORMAT_VERSION = 1;
 
     /** "RMEM" in ASCII. */
@@ -32,12 +32,12 @@ public final class MetadataCodec {
         this.clusterId = config.clusterId().getBytes(StandardCharsets.US_ASCII);
     }
 
-    /** Throws {@link StorageException} unless this release reads the {@code version} found in {@code subject}. */
-    public static void requireSupportedVersion(int version, Object subject) {
-        if (version != FORMAT_VERSION) {
+    /** Throws {@link StorageException} unless the {@code version} found in {@code subject} is from 1 to {@code maxVersion}. */
+    public static void requireSupportedVersion(int version, int maxVersion, Object subject) {
+        if (version < 1 || version > maxVersion) {
             throw new StorageException(
-                    "%s has format version %d, but this release reads version %d; run the release that wrote it"
-                            .formatted(subject, version, FORMAT_VERSION));
+                    "%s has format version %d, but this release reads up to version %d; run the release that wrote it"
+                            .formatted(subject, version, maxVersion));
         }
     }
 
@@ -65,7 +65,7 @@ public final class MetadataCodec {
         if (input.getInt() != MAGIC || input.getInt(checksumOffset) != Buffers.computeChecksum(input, checksumOffset)) {
             throw new CorruptionException(path.getFileName() + " has a wrong checksum");
         }
-        requireSupportedVersion(input.getInt(), path);
+        requireSupportedVersion(input.getInt(), FORMAT_VERSION, path);
         try {
             verifyOwner(input.limit(checksumOffset), path);
             return decoder.apply(input);

@@ -2,7 +2,6 @@ package io.relaymem.storage.wal;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.relaymem.storage.MetadataCodec;
 import io.relaymem.storage.StorageConfig;
 import java.nio.ByteBuffer;
 
@@ -18,6 +17,12 @@ import java.nio.ByteBuffer;
 record BatchHeader(long hash, long writerId, BatchId previous, int byteCount, int version) {
     static final int BYTES = 2 * Long.BYTES + BatchId.ENCODED_BYTES + 2 * Integer.BYTES;
 
+    /**
+     * Version 1 has the same layout, and log commands up to version 3. The releases that read only version 1 would skip a
+     * later command, so each new command version needs a new batch version.
+     */
+    static final int FORMAT_VERSION = 2;
+
     /** Returns the hash function of one node's batches, under which no other node's batch is valid. */
     static Hasher64 createHasher(StorageConfig config) {
         return Hashing.komihash5_0(Hashing.komihash5_0(config.nodeId()).hashCharsToLong(config.clusterId()));
@@ -30,7 +35,7 @@ record BatchHeader(long hash, long writerId, BatchId previous, int byteCount, in
     /** Fills in the first {@link #BYTES} bytes of {@code batch}, which extends from index 0 to its limit. */
     static BatchId encode(ByteBuffer batch, long writerId, BatchId previous, Hasher64 hasher) {
         batch.position(Long.BYTES).putLong(writerId);
-        previous.encode(batch).putInt(batch.limit()).putInt(MetadataCodec.FORMAT_VERSION);
+        previous.encode(batch).putInt(batch.limit()).putInt(FORMAT_VERSION);
         long hash = computeHash(batch, hasher);
         batch.rewind().putLong(0, hash);
         return new BatchId(previous.sequence() + 1, hash);

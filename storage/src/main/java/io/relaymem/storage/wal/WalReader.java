@@ -107,7 +107,7 @@ public final class WalReader {
             return false;
         }
         MetadataCodec.requireSupportedVersion(
-                header.version(), directory.config().dataDirectory());
+                header.version(), BatchHeader.FORMAT_VERSION, directory.config().dataDirectory());
         lastBatch = header.getId();
         lastBatchOffset = offset;
         endOffset = offset + context.getLimits().roundUpToSector(header.byteCount());
