@@ -82,6 +82,10 @@ A resumed node that has CPU was not late in ten simulated cases, with and withou
 
 ## What remains
 
+- **Waits outside the timeout.** With all four fixes, `PowerLossCommandTest` failed its one run at load averages of 37 to 49: 39 replies were late, the five shown after 2.4 to 2.6 s. One of
+  four runs of its `load` step alone had acknowledgements after up to 2.8 s on the leader's unordered connection, where no timeout exceeds 1.4 s. Meanwhile
+  the leader's only loop ran for 0.6 s, waited 1.8 s for a CPU, and had no safepoint. The latency rose and fell steadily, so the requests probably waited
+  in the socket, which a loop parses for at most 2 ms in each phase of an iteration. A slow recorder is not excluded. Counting that wait was not tried; it must not refuse a bulk pipeline.
 - **Collections without a CPU.** With six groups, `-Xlog:safepoint` showed young collections of up to 1.9 s, which take 6 to 33 ms without the
   busy loops. CPU pinning was a wrong guess: they are as long without it.
   `-XX:+AlwaysPreTouch` was not tried, because it would add about 85 MB to each node.
