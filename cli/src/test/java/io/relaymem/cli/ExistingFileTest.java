@@ -114,7 +114,7 @@ class ExistingFileTest {
         runOnCluster("export", file, "--namespace=u1").requireOutput();
         String recordedIds = new String((byte[]) Files.getAttribute(file, attribute), StandardCharsets.UTF_8);
         String idPrefix = cluster.getStatuses().getFirst().getClusterId().substring(0, 8);
-        assertThat(recordedIds).isEqualTo("c1=" + idPrefix);
+        assertThat(recordedIds).isEqualTo("0=" + idPrefix);
 
         Files.setAttribute(
                 file, attribute, recordedIds.replace(idPrefix, "other").getBytes(StandardCharsets.UTF_8));
@@ -150,6 +150,18 @@ class ExistingFileTest {
         }
 
         assertThat(file).content().contains("second");
+    }
+
+    @Test
+    void exportReplacesItsPredecessorWithALongNumber() throws IOException {
+        Path file = directory.resolve("number.jsonl");
+        String line = "{'namespace':'number','id':'m1','text':'tea','metadata':{'n':" + "1".repeat(5_000) + "}}";
+        runOnCluster("import", Files.writeString(directory.resolve("input.jsonl"), line.replace('\'', '"')))
+                .requireOutput();
+        runOnCluster("export", file, "--namespace=number").requireOutput();
+
+        assertThat(runOnCluster("export", file, "--namespace=number").requireOutput())
+                .contains("exported: 1");
     }
 
     @Test

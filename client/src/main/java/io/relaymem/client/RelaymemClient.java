@@ -27,9 +27,7 @@ import io.relaymem.client.core.KnownClusters;
 import io.relaymem.client.core.RecallReply;
 import io.relaymem.client.core.RespProtocol;
 import java.net.InetSocketAddress;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -113,31 +111,30 @@ public final class RelaymemClient implements AutoCloseable {
 
     /** Returns the id of the cluster that owns {@code namespace}. */
     public String fetchClusterId(String namespace) {
-        int slot = HashSlots.computeSlot(Utf8.encodeText("namespace", namespace));
-        ClusterLayout owner = clusters.stream()
-                .filter(cluster ->
-                        cluster.slots().stream().anyMatch(range -> range.first() <= slot && slot <= range.last()))
-                .findAny()
-                .orElse(clusters.getFirst());
-        return Discovery.fetchStatus(owner.nodes(), options, knownClusters)
+        return fetchClusterId(findFirstSlot(namespace));
+    }
+
+    /** Returns the id of the cluster that owns {@code slot}. */
+    public String fetchClusterId(int slot) {
+        return Discovery.fetchStatus(findOwner(slot).nodes(), options, knownClusters)
                 .path("cluster_id")
                 .asText();
     }
 
-    /** Returns the id of each cluster that answers, by the cluster's name. */
-    public Map<String, String> fetchClusterIds() {
-        Map<String, String> clusterIds = new HashMap<>();
-        for (ClusterLayout cluster : clusters) {
-            try {
-                JsonNode status = Discovery.fetchStatus(cluster.nodes(), options, knownClusters);
-                clusterIds.put(
-                        status.path("cluster").asText(),
-                        status.path("cluster_id").asText());
-            } catch (RequestException _) {
-                // The other clusters of a fleet remain usable.
-            }
-        }
-        return clusterIds;
+    /** Returns the first slot of the cluster that owns {@code namespace}. It sends no request. */
+    public int findFirstSlot(String namespace) {
+        return findOwner(HashSlots.computeSlot(Utf8.encodeText("namespace", namespace)))
+                .slots()
+                .getFirst()
+                .first();
+    }
+
+    private ClusterLayout findOwner(int slot) {
+        return clusters.stream()
+                .filter(cluster ->
+                        cluster.slots().stream().anyMatch(range -> range.first() <= slot && slot <= range.last()))
+                .findAny()
+                .orElse(clusters.getFirst());
     }
 
     /** Applies {@code changes} atomically, exactly once, under a new UUIDv7 request id. */

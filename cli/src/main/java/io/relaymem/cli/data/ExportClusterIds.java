@@ -5,15 +5,16 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.google.common.base.Ascii;
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
-import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.function.IntFunction;
 
 /** The extended attribute that names the clusters of an export. A field in the lines would fail earlier releases' imports. */
 final class ExportClusterIds {
@@ -27,8 +28,10 @@ final class ExportClusterIds {
 
     private ExportClusterIds() {}
 
-    static void recordIds(Path file, Map<String, String> clusterIds) {
-        String value = Joiner.on(',').withKeyValueSeparator('=').join(shortenIds(clusterIds));
+    static void recordIds(Path file, Map<Integer, String> idsBySlot) {
+        String value = Joiner.on(',')
+                .withKeyValueSeparator('=')
+                .join(Maps.transformValues(idsBySlot, ExportClusterIds::shortenId));
         try {
             Files.setAttribute(file, ATTRIBUTE, value.getBytes(US_ASCII));
             Files.setAttribute(file, HASH_ATTRIBUTE, computeHash(file));
@@ -47,27 +50,30 @@ final class ExportClusterIds {
         }
     }
 
-    /** Returns false if {@code file} names no cluster. Either export may lack the id of a cluster that was down. */
-    static boolean namesAnotherCluster(Path file, Map<String, String> clusterIds) {
+    /** Returns false if {@code file} names no cluster. {@code getId} returns the id of a slot's owner. */
+    static boolean namesAnotherCluster(Path file, IntFunction<String> getId) {
+        Map<String, String> recordedIds;
         try {
-            Map<String, String> recordedIds = Splitter.on(',')
+            recordedIds = Splitter.on(',')
                     .omitEmptyStrings()
                     .withKeyValueSeparator('=')
                     .split(new String((byte[]) Files.getAttribute(file, ATTRIBUTE), US_ASCII));
-            MapDifference<String, String> difference = Maps.difference(recordedIds, shortenIds(clusterIds));
-            return !recordedIds.isEmpty()
-                    && (!difference.entriesDiffering().isEmpty()
-                            || difference.entriesInCommon().isEmpty());
         } catch (IOException | UnsupportedOperationException _) {
             return false;
+        } catch (IllegalArgumentException _) {
+            return true;
         }
+        return recordedIds.entrySet().stream().anyMatch(entry -> {
+            Integer slot = Ints.tryParse(entry.getKey());
+            return slot == null || !entry.getValue().equals(shortenId(getId.apply(slot)));
+        });
     }
 
     private static byte[] computeHash(Path file) throws IOException {
         return MoreFiles.asByteSource(file).hash(Hashing.sha256()).toString().getBytes(US_ASCII);
     }
 
-    private static Map<String, String> shortenIds(Map<String, String> clusterIds) {
-        return Maps.transformValues(clusterIds, id -> Ascii.truncate(id, ID_PREFIX_LENGTH, ""));
+    private static String shortenId(String id) {
+        return Ascii.truncate(id, ID_PREFIX_LENGTH, "");
     }
 }

@@ -15,9 +15,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -60,7 +60,7 @@ public final class ExportCommand extends DataCommand {
             throw new IllegalArgumentException("at most one of --namespace and --prefix is allowed");
         }
         if (file == null || file.toString().equals("-")) {
-            exportLines(client, this::printLine);
+            exportLines(client, _ -> {}, this::printLine);
             command.commandLine().getErr().println(formatSummary());
         } else {
             replaceFile(client, file);
@@ -84,10 +84,10 @@ public final class ExportCommand extends DataCommand {
             throw new IllegalArgumentException("FILE must be a regular file in an existing directory, got " + path);
         }
         boolean replacesFile = overwrite || Files.exists(target);
-        Map<String, String> clusterIds = client.fetchClusterIds();
+        ClusterIds clusterIds = new ClusterIds(client::findFirstSlot, client::fetchClusterId);
         ExportReplacement replacement = new ExportReplacement(
                 target,
-                clusterIds,
+                clusterIds::fetchCurrentId,
                 this::isSelected,
                 namespace -> client.count(namespace, Query.list()).count() > 0);
         if (!overwrite) {
@@ -99,12 +99,14 @@ public final class ExportCommand extends DataCommand {
             Writer writer = new BufferedWriter(Channels.newWriter(channel, UTF_8));
             exportLines(
                     client,
+                    clusterIds::useNamespace,
                     line -> writer.append(TerminalText.escapeControls(line)).append('\n'));
             writer.flush();
-            ExportClusterIds.recordIds(temporaryFile, clusterIds);
+            ExportClusterIds.recordIds(temporaryFile, clusterIds.getUsedIds());
             channel.force(true);
             if (!overwrite) {
                 replacement.requireLines(lineCount);
+                replacement.requireSameClusters();
             }
             if (!replacesFile) {
                 replacement.requireEarlierExport(); // Another process may have created the file meanwhile.
@@ -120,16 +122,17 @@ public final class ExportCommand extends DataCommand {
         return namespaces == null ? prefix == null || namespace.startsWith(prefix) : namespaces.contains(namespace);
     }
 
-    private void exportLines(RelaymemClient client, LineSink output) {
+    private void exportLines(RelaymemClient client, Consumer<String> beforeNamespace, LineSink output) {
         LineSink countingOutput = line -> {
             output.writeLine(line);
             lineCount++;
         };
         Exporter exporter = new Exporter(client::recallAsync, countingOutput, progress::countMemory);
+        Consumer<String> addNamespace = beforeNamespace.andThen(exporter::addNamespace);
         if (namespaces == null) {
-            client.forEachNamespace(Objects.requireNonNullElse(prefix, ""), exporter::addNamespace);
+            client.forEachNamespace(Objects.requireNonNullElse(prefix, ""), addNamespace);
         } else {
-            namespaces.forEach(exporter::addNamespace);
+            namespaces.forEach(addNamespace);
         }
         exporter.finishExport();
     }

@@ -1,31 +1,38 @@
 package io.relaymem.cli.data;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.relaymem.api.Limits;
 import io.relaymem.api.parse.RequestErrors;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether an export may replace {@code file}: only if that is an earlier export of the same cluster and namespaces.
  *
- * @param clusterIds the ids of the clusters that the new export reads, by name
+ * @param fetchClusterId returns the current id of the owner of a slot
  * @param isSelected whether the new export selects a namespace
  * @param hasMemories whether a namespace has memories in the cluster
  */
 record ExportReplacement(
-        Path file, Map<String, String> clusterIds, Predicate<String> isSelected, Predicate<String> hasMemories) {
-    private static final ObjectMapper JSON = new ObjectMapper()
+        Path file, IntFunction<String> fetchClusterId, Predicate<String> isSelected, Predicate<String> hasMemories) {
+    private static final ObjectMapper JSON = new ObjectMapper(JsonFactory.builder()
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxNumberLength(Limits.MAX_REQUEST_BYTES)
+                            .build())
+                    .build())
             .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
     private static final String NOT_AN_EXPORT = "it is not an export";
@@ -60,12 +67,17 @@ record ExportReplacement(
         if (!sharesNamespace) {
             throw createRefusal("the cluster has none of its namespaces");
         }
-        if (ExportClusterIds.namesAnotherCluster(file, clusterIds)) {
-            throw createRefusal("it was exported from another cluster");
-        }
+        requireSameClusters();
         if (!ExportClusterIds.hasIdsOfContent(file)) {
             throw createRefusal(
                     "no extended attribute shows that its content is from this cluster, as after a copy, an edit or an upgrade");
+        }
+    }
+
+    /** A cluster may have been restored since {@link #requireEarlierExport}. */
+    void requireSameClusters() throws IOException {
+        if (hasContent() && ExportClusterIds.namesAnotherCluster(file, fetchClusterId)) {
+            throw createRefusal("it was exported from another cluster");
         }
     }
 

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.common.io.Closer;
@@ -50,14 +49,14 @@ final class ImportCheckpoint implements Closeable {
     private static final String CHECKPOINT_SUFFIX = ".checkpoint";
     private static final String HASHES_SUFFIX = ".hashes";
 
-    private record Content(Map<String, String> clusterIds, ImportWindow window, boolean hasEnded) {}
+    private record Content(Map<Integer, String> idsBySlot, ImportWindow window, boolean hasEnded) {}
 
     private record Candidate(Path path, Content content) {}
 
     private final Path directory;
     private final String namePrefix;
     private final Path path;
-    private final Map<String, String> clusterIds;
+    private final ClusterIds clusterIds;
     private final Consumer<String> notices;
     private @Nullable DataOutputStream lineHashes;
 
@@ -70,8 +69,7 @@ final class ImportCheckpoint implements Closeable {
 
     /** Finds the checkpoint of an interrupted import of the same content, with the same {@code options} and clusters. */
     static ImportCheckpoint openForFile(
-            Path importedFile, String options, Map<String, String> clusterIds, Consumer<String> notices)
-            throws IOException {
+            Path importedFile, String options, ClusterIds clusterIds, Consumer<String> notices) throws IOException {
         Path parent = importedFile.toAbsolutePath().resolveSibling("");
         String key = MoreFiles.asByteSource(importedFile).hash(Hashing.sha256()) + options;
         ImportCheckpoint checkpoint = new ImportCheckpoint(
@@ -89,7 +87,7 @@ final class ImportCheckpoint implements Closeable {
             PipeInput pipe,
             Function<InputStream, MemoryLineReader> createReader,
             String options,
-            Map<String, String> clusterIds,
+            ClusterIds clusterIds,
             Consumer<String> notices)
             throws IOException {
         String key = "pipe" + Hashing.sha256().hashBytes(pipe.peekFirstLine()) + options;
@@ -107,7 +105,7 @@ final class ImportCheckpoint implements Closeable {
         return checkpoint;
     }
 
-    private ImportCheckpoint(Path directory, String key, Map<String, String> clusterIds, Consumer<String> notices) {
+    private ImportCheckpoint(Path directory, String key, ClusterIds clusterIds, Consumer<String> notices) {
         this.directory = directory;
         this.clusterIds = clusterIds;
         this.notices = notices;
@@ -135,14 +133,15 @@ final class ImportCheckpoint implements Closeable {
 
     /** Returns false if the directory cannot be written. The import then continues without a checkpoint. */
     boolean saveWindow(ImportWindow window) {
-        return saveContent(new Content(clusterIds, window, false));
+        return saveContent(new Content(clusterIds.getUsedIds(), window, false));
     }
 
     /** Records that all lines of the input are stored. */
     void finishImport() throws IOException {
         boolean isRetained = lineHashes != null
                 && lastLineNumber > 0
-                && saveContent(new Content(clusterIds, ImportWindow.createEmptyWindow(lastLineNumber), true));
+                && saveContent(
+                        new Content(clusterIds.getUsedIds(), ImportWindow.createEmptyWindow(lastLineNumber), true));
         if (isRetained) {
             deleteOldPipeCheckpoints();
         } else {
@@ -189,15 +188,13 @@ final class ImportCheckpoint implements Closeable {
         }
     }
 
-    /** Either run may lack the id of a cluster that was down at its start. */
     private List<Candidate> listCandidates() throws IOException {
         List<Candidate> candidates = new ArrayList<>();
         for (Path candidate : listFiles(namePrefix + "*" + CHECKPOINT_SUFFIX)) {
             try {
                 readContent(candidate).ifPresent(content -> {
-                    MapDifference<String, String> difference = Maps.difference(content.clusterIds(), clusterIds);
-                    if (difference.entriesDiffering().isEmpty()
-                            && !difference.entriesInCommon().isEmpty()) {
+                    if (content.idsBySlot().entrySet().stream()
+                            .allMatch(entry -> entry.getValue().equals(clusterIds.getId(entry.getKey())))) {
                         candidates.add(new Candidate(candidate, content));
                     }
                 });

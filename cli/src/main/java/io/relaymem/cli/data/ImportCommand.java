@@ -1,5 +1,7 @@
 package io.relaymem.cli.data;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.relaymem.api.parse.MemoryLine;
@@ -69,10 +71,11 @@ public final class ImportCommand extends DataCommand {
         if (!isPipe) {
             progress.setTotalCount(validateFile(dimension));
         }
+        ClusterIds clusterIds = new ClusterIds(client::findFirstSlot, client::fetchClusterId);
         Importer.Summary summary;
         try (InputStream source = isStandardInput ? System.in : Files.newInputStream(file);
                 InputStream input = isPipe ? new PipeInput(source) : source;
-                ImportCheckpoint checkpoint = openCheckpoint(client, input, dimension)) {
+                ImportCheckpoint checkpoint = openCheckpoint(clusterIds, input, dimension)) {
             importer.useCheckpoint(
                     checkpoint,
                     namespace ->
@@ -80,6 +83,7 @@ public final class ImportCommand extends DataCommand {
             MemoryLineReader reader = new MemoryLineReader(input, dimension, targetNamespace);
             for (MemoryLine line = reader.readMemory(); line != null; line = reader.readMemory()) {
                 progress.countMemory();
+                clusterIds.useNamespace(new String(line.namespace(), UTF_8));
                 checkpoint.recordLine(reader);
                 importer.addLine(line, reader.getLineNumber());
                 if (progress.isFlushDue() || (isPipe && !reader.hasBufferedInput())) {
@@ -96,7 +100,7 @@ public final class ImportCommand extends DataCommand {
                                 .formatted(summary.imported(), summary.existing(), summary.expired()));
     }
 
-    private ImportCheckpoint openCheckpoint(RelaymemClient client, InputStream input, int dimension)
+    private ImportCheckpoint openCheckpoint(ClusterIds clusterIds, InputStream input, int dimension)
             throws IOException {
         String options = overwrite + Objects.toString(targetNamespace, "");
         Consumer<String> notices = command.commandLine().getErr()::println;
@@ -106,9 +110,9 @@ public final class ImportCommand extends DataCommand {
                         pipe,
                         start -> new MemoryLineReader(start, dimension, targetNamespace),
                         options,
-                        client.fetchClusterIds(),
+                        clusterIds,
                         notices)
-                : ImportCheckpoint.openForFile(file, options, client.fetchClusterIds(), notices);
+                : ImportCheckpoint.openForFile(file, options, clusterIds, notices);
     }
 
     /** Returns the number of memories. A file with a bad line is refused before anything is written. */

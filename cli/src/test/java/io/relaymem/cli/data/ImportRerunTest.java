@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -31,6 +33,9 @@ class ImportRerunTest {
     private final Set<String> storedNamespaces = new HashSet<>();
     private UnknownOutcomePolicy policy = UnknownOutcomePolicy.FAIL;
     private Map<String, ErrorCode> errorsByNamespace = Map.of();
+
+    /** The first character of a namespace is the first slot of its cluster. */
+    private IntFunction<String> fetchId = _ -> "original";
 
     @TempDir
     private Path directory;
@@ -123,6 +128,23 @@ class ImportRerunTest {
         assertThat(storedNamespaces).containsExactly("b");
     }
 
+    @Test
+    void rerunComparesAClusterThatIsStarting() throws IOException {
+        failImport(Map.of("c", ErrorCode.MEMORY_FULL), "a", "b", "c");
+        storedNamespaces.remove("b");
+        AtomicBoolean hasStarted = new AtomicBoolean();
+        fetchId = slot -> {
+            if (slot == 'b' && !hasStarted.getAndSet(true)) {
+                throw new RequestException(ErrorCode.NO_QUORUM, "starting");
+            }
+            return slot == 'b' ? "recreated" : "original";
+        };
+
+        importLines("a", "b", "c");
+
+        assertThat(storedNamespaces).containsExactlyInAnyOrder("a", "b", "c");
+    }
+
     private List<Path> listCheckpoints() throws IOException {
         try (Stream<Path> files = Files.list(directory)) {
             return files.filter(file -> file.toString().endsWith(".checkpoint")).toList();
@@ -151,17 +173,14 @@ class ImportRerunTest {
                 .collect(Collectors.joining());
         Importer importer = new Importer((namespace, requestId, _) -> applyWrite(namespace, requestId), false, 0);
         importer.setUnknownOutcomePolicy(policy, (namespace, _) -> storedNamespaces.contains(namespace));
+        ClusterIds clusterIds = new ClusterIds(namespace -> namespace.charAt(0), slot -> fetchId.apply(slot));
         try (PipeInput pipe = new PipeInput(new ByteArrayInputStream(content.getBytes(UTF_8)));
                 ImportCheckpoint checkpoint = ImportCheckpoint.openForPipe(
-                        directory,
-                        pipe,
-                        start -> new MemoryLineReader(start, 1, null),
-                        "",
-                        Map.of("c1", "id"),
-                        _ -> {})) {
+                        directory, pipe, start -> new MemoryLineReader(start, 1, null), "", clusterIds, _ -> {})) {
             importer.useCheckpoint(checkpoint, _ -> 0);
             MemoryLineReader reader = new MemoryLineReader(pipe, 1, null);
             for (MemoryLine line = reader.readMemory(); line != null; line = reader.readMemory()) {
+                clusterIds.useNamespace(new String(line.namespace(), UTF_8));
                 checkpoint.recordLine(reader);
                 importer.addLine(line, reader.getLineNumber());
             }

@@ -16,7 +16,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,7 +76,8 @@ class TransferTest {
 
         for (int run = 0; run < 2; run++) {
             Importer importer = new Importer(writer, false, 0);
-            importer.useCheckpoint(ImportCheckpoint.openForFile(file, "", Map.of("c1", "id"), _ -> {}), _ -> 0);
+            importer.useCheckpoint(
+                    ImportCheckpoint.openForFile(file, "", new ClusterIds(_ -> 0, _ -> "id"), _ -> {}), _ -> 0);
             addLines(importer, 1);
             importer.finishImport();
         }
