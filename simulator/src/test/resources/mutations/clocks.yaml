@@ -90,7 +90,7 @@
 
 - name: report_delay_ignored
   rule: A report's delay does not make a write's time lag
-  test: scenario.ClockTest#writeTimeDoesNotLagBehindDelayedReports
+  test: scenario.ClockTest#writeTimeDoesNotLagBehindDelayedReports(long)
   edits:
     - in: consensus.time.ClockSample
       from: "minMs + maxDelayMs +"
@@ -117,7 +117,7 @@
   test: scenario.ClockTest#leadersMonotonicClockRateDoesNotChangeATtl(int,long)
   edits:
     - in: consensus.time.ClusterClock
-      from: "samples.estimateClusterTime(deriveTimeFromWallClocks(own, samples)) .clampTime(own.clusterTimeMs())"
+      from: "median.clampTime(own.clusterTimeMs())"
       to: "own.clusterTimeMs()"
 
 - name: anchor_without_quorum
@@ -290,7 +290,7 @@
 
 - name: offset_from_disagreeing_anchor
   rule: A node's wall offset is measured against the median time, not against its own anchor
-  test: scenario.MinorityClocksTest#threeCorrectWallClocksSetTheOffsetAlthoughTheirAnchorsDisagree
+  test: scenario.MinorityClocksTest#threeCorrectWallClocksSetTheOffsetAlthoughTheirAnchorsDisagree(long)
   edits:
     - in: consensus.time.SampleSet
       from: "Math.max(0, clusterTime.minMs() - clusterTimeMs)"
@@ -301,7 +301,7 @@
   test: scenario.MinorityClocksTest#suspendedNodeOfABareMajorityDoesNotMoveTheTimeBack(int,int)
   edits:
     - in: consensus.time.ClusterClock
-      from: "support.findContestingTimeMs(samples)"
+      from: "support.findContestingTimeMs(samples, median)"
       to: "ClockReading.NO_TIME"
 
 - name: recall_by_the_earlier_contested_time
@@ -311,3 +311,35 @@
     - in: consensus.time.ClusterClock
       from: "contesting == null ? anchor : contesting"
       to: "anchor"
+
+- name: median_below_an_uncontested_time
+  rule: A node with provably wrong clocks does not move back the time of one whose clocks agree
+  test: scenario.MinorityClocksTest#suspendedNodeThatMissedEntriesDoesNotMoveTheTimeBack(int,long)
+  edits:
+    - in: consensus.time.TimeSupport
+      from: ".computeMinimum(median)"
+      to: ""
+
+- name: reports_from_before_a_suspension
+  rule: Only reports that arrive after a later time has appeared refute it
+  test: scenario.MinorityClocksTest#reportsFromBeforeASuspensionDoNotHideAnExpiry(int)
+  edits:
+    - in: consensus.time.TimeSupport
+      from: "sample.receivedUptimeMs() >= minRefutingUptimeMs ? 1 : 0"
+      to: "1"
+
+- name: unconfirmed_time_beside_an_expiry
+  rule: A write to a slot with an expiry time waits for the confirmation of the leader's time
+  test: scenario.SuspendedLeaderTest#writeWithoutATtlFindsAnExpiredMemoryAbsent(boolean)
+  edits:
+    - in: consensus.write.WriteRouter
+      from: "if (dependsOnTime(submission))"
+      to: "if (lastTtlWrite != null && !lastTtlWrite.isAnswered)"
+
+- name: wall_clocks_outvote_a_majority_of_anchors
+  rule: The wall clocks confirm a later time only against a minority of earlier anchors
+  test: scenario.MinorityClocksTest#returningNodesEndNoTtlThatASuspendedMajorityStarted
+  edits:
+    - in: consensus.time.TimeSupport
+      from: "behindCount < samples.config().getMajority()"
+      to: "true"

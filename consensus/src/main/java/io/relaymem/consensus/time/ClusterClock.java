@@ -115,19 +115,24 @@ public final class ClusterClock {
         wasWriteAuthority = isWriteAuthority;
         ClockReading own = readClocks(context.getNodeId());
         SampleSet samples = peerClocks.collectRecentSamples(own);
-        long contestingMs = samples.hasMajority() ? support.findContestingTimeMs(samples) : ClockReading.NO_TIME;
-        contestingAnchor = contestingMs == ClockReading.NO_TIME ? null : new Anchor(own.uptimeMs(), contestingMs);
         if (!samples.hasMajority()) {
             adoptionDeadlineMs = NO_DEADLINE;
+            contestingAnchor = null;
             return;
         }
+        TimeInterval median = samples.estimateClusterTime(deriveTimeFromWallClocks(own, samples));
+        long contestingMs = support.findContestingTimeMs(samples, median);
+        if (contestingMs != ClockReading.NO_TIME && support.isConfirmedByWallClocks(contestingMs, samples)) {
+            median = new TimeInterval(contestingMs, contestingMs + STEP_THRESHOLD_MS);
+            contestingMs = ClockReading.NO_TIME;
+        }
+        contestingAnchor = contestingMs == ClockReading.NO_TIME ? null : new Anchor(own.uptimeMs(), contestingMs);
         if (isTimeContested()) {
             // Moving an anchor would hide the disagreement from the nodes that return later.
             return;
         }
         long medianMs = own.hasClusterTime()
-                ? samples.estimateClusterTime(deriveTimeFromWallClocks(own, samples))
-                        .clampTime(own.clusterTimeMs())
+                ? median.clampTime(own.clusterTimeMs())
                 : findInitialTime(own, samples, isWriteAuthority);
         long timeMs = limitToSupportedTime(medianMs, own, samples);
         if (timeMs == ClockReading.NO_TIME) {

@@ -32,13 +32,19 @@ record SampleSet(ReplicaConfig config, List<ClockSample> samples, long uptimeMs)
     SampleSet selectConfirmingSamples(long wallTimeMs) {
         List<ClockSample> confirming = new ArrayList<>(samples.size());
         for (ClockSample sample : samples) {
-            TimeInterval wallClock = sample.extrapolateClock(sample.reading().wallClockMs(), uptimeMs);
-            if (sample.reading().hasClusterTime()
-                    || !ClusterClock.isStep(wallClock.clampTime(wallTimeMs), wallTimeMs)) {
+            if (sample.reading().hasClusterTime() || isAtWallTime(sample, wallTimeMs)) {
                 confirming.add(sample);
             }
         }
         return new SampleSet(config, confirming, uptimeMs);
+    }
+
+    /** Returns whether the wall clocks of a majority of all nodes show {@code wallTimeMs}. */
+    boolean hasMajorityAtWallTime(long wallTimeMs) {
+        return samples.stream()
+                        .filter(sample -> isAtWallTime(sample, wallTimeMs))
+                        .count()
+                >= config.getMajority();
     }
 
     /** Returns the highest value of {@code property} that the samples of a majority of the nodes reach. */
@@ -98,5 +104,10 @@ record SampleSet(ReplicaConfig config, List<ClockSample> samples, long uptimeMs)
         return ClusterClock.isStep(wallClock.clampTime(wallClockMs), wallClockMs)
                 ? 0
                 : Math.max(0, clusterTime.minMs() - clusterTimeMs);
+    }
+
+    private boolean isAtWallTime(ClockSample sample, long wallTimeMs) {
+        TimeInterval wallClock = sample.extrapolateClock(sample.reading().wallClockMs(), uptimeMs);
+        return !ClusterClock.isStep(wallClock.clampTime(wallTimeMs), wallTimeMs);
     }
 }

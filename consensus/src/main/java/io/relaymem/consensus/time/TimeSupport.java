@@ -18,9 +18,18 @@ final class TimeSupport {
     /** By how much an anchor must lead the supported time to contest it. A TTL can end this much early. */
     private static final long MIN_CONTESTING_LEAD_MS = 500;
 
+    /** For how long a resumed node may still read reports that were sent during its suspension. */
+    private static final long BACKLOG_DRAIN_MS = 500;
+
     private final ReplicaState state;
     private final StateMachine stateMachine;
     private final long maxErrorMs;
+
+    /**
+     * The uptime from which received samples refute a later time. A later time first appears when this machine resumes from a
+     * suspension, after which its older samples seem recent.
+     */
+    private long minRefutingUptimeMs = Long.MAX_VALUE;
 
     /** {@code maxErrorMs} is by how much a correct time can precede the last applied timestamp. */
     TimeSupport(ReplicaState state, long maxErrorMs) {
@@ -45,24 +54,40 @@ final class TimeSupport {
     }
 
     /**
-     * Returns the latest time on which both clocks of a node agree, if it is ahead of the supported time and the silent nodes could
-     * confirm it, or else {@link ClockReading#NO_TIME}. The samples then cannot tell a suspended machine from fast ones.
+     * Returns the latest time on which both clocks of a node agree, if it is ahead of the supported time or of {@code median} and
+     * the silent nodes could confirm it, or else {@link ClockReading#NO_TIME}. The samples then cannot tell a suspended machine
+     * from fast ones.
      */
-    long findContestingTimeMs(SampleSet samples) {
-        long limitMs = estimateSupportedTime(samples).maxMs() + MIN_CONTESTING_LEAD_MS;
+    long findContestingTimeMs(SampleSet samples, TimeInterval median) {
+        long limitMs = estimateSupportedTime(samples).computeMinimum(median).maxMs() + MIN_CONTESTING_LEAD_MS;
         long contestingMs = ClockReading.NO_TIME;
         int behindCount = 0;
         for (ClockSample sample : samples.samples()) {
             long supportMs = extrapolateSupport(sample, samples).minMs();
-            if (supportMs <= limitMs) {
-                behindCount++;
+            if (supportMs <= limitMs || cannotConfirmLaterTime(limitMs, sample, samples)) {
+                behindCount += sample.receivedUptimeMs() >= minRefutingUptimeMs ? 1 : 0;
             } else if (sample.reading().hasClusterTime() && getSupportMs(sample.reading()) != UNLIMITED_MS) {
                 contestingMs = Math.max(contestingMs, supportMs);
             }
         }
+        minRefutingUptimeMs = contestingMs == ClockReading.NO_TIME
+                ? Long.MAX_VALUE
+                : Math.min(minRefutingUptimeMs, samples.uptimeMs() + BACKLOG_DRAIN_MS);
         boolean canReachMajority =
                 samples.config().nodeCount() - behindCount >= samples.config().getMajority();
         return canReachMajority ? contestingMs : ClockReading.NO_TIME;
+    }
+
+    /**
+     * Returns whether a majority's wall clocks show {@code timeMs}, and only a minority has an earlier anchor. A majority with
+     * earlier anchors may have started TTLs by them.
+     */
+    boolean isConfirmedByWallClocks(long timeMs, SampleSet samples) {
+        long behindCount = samples.samples().stream()
+                .filter(sample -> cannotConfirmLaterTime(timeMs - MIN_CONTESTING_LEAD_MS, sample, samples))
+                .count();
+        return behindCount < samples.config().getMajority()
+                && samples.hasMajorityAtWallTime(timeMs + stateMachine.getWallOffsetMs());
     }
 
     /** Returns whether {@code timeMs} is provably wrong, because the history has a much later timestamp. */
@@ -82,6 +107,14 @@ final class TimeSupport {
         boolean isReverted =
                 stepMs > 0 ? elapsedMs < -stepMs / 2 : elapsedIfRevertedMs >= stepMs / STEP_TO_TOLERANCE_RATIO;
         return lastMs + (isReverted ? elapsedIfRevertedMs : elapsedMs);
+    }
+
+    private boolean cannotConfirmLaterTime(long limitMs, ClockSample sample, SampleSet samples) {
+        return sample.reading().hasClusterTime()
+                ? sample.extrapolateClock(sample.reading().clusterTimeMs(), samples.uptimeMs())
+                                .minMs()
+                        <= limitMs
+                : getSupportMs(sample.reading()) == UNLIMITED_MS;
     }
 
     private TimeInterval extrapolateSupport(ClockSample sample, SampleSet samples) {

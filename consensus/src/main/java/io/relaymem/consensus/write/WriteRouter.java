@@ -8,6 +8,7 @@ import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.replication.Leader;
+import io.relaymem.consensus.request.NamespaceHashes;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.consensus.request.WriteSubmission;
@@ -65,6 +66,9 @@ public final class WriteRouter {
     private BatchPacer pacer = new BatchPacer();
     private UpdateBacklog updates = new UpdateBacklog();
     private long reconciledEpoch;
+
+    /** Until this write is answered, the applied state may lack its expiry time. */
+    private @Nullable PendingWrite lastTtlWrite;
 
     public WriteRouter(
             ReplicaState state, PeerTable peers, TimeConfirmation timeConfirmation, Function<Layer, Leader> leaders) {
@@ -222,6 +226,9 @@ public final class WriteRouter {
                 submission, context.getNowNanos() + context.getTimeouts().holdNanos(), requiredEpoch, barrier);
         if (held.size() + forwarder.getPendingCount() < MAX_WAITING_COUNT) {
             if (context.ports().stateMachine().hasTtl(submission.getCommand())) {
+                lastTtlWrite = write;
+            }
+            if (dependsOnTime(submission)) {
                 write.timeRound = timeConfirmation.requireRound();
             }
             write.rewrittenBytes = context.ports().stateMachine().estimateRewrittenBytes(submission.getCommand());
@@ -229,6 +236,19 @@ public final class WriteRouter {
         } else {
             write.refuse(Refusal.OVERLOADED);
         }
+    }
+
+    /** Returns whether {@code submission} may start a TTL or meet an expired memory. */
+    private boolean dependsOnTime(WriteSubmission submission) {
+        if (lastTtlWrite != null && lastTtlWrite.isAnswered) {
+            lastTtlWrite = null;
+        }
+        return !WriteBarrier.isBarrier(submission)
+                && (lastTtlWrite != null
+                        || context.ports()
+                                        .stateMachine()
+                                        .getNextExpiryMs(NamespaceHashes.getSlot(submission.getNamespaceHash()))
+                                != Long.MAX_VALUE);
     }
 
     private void answerBarriers() {
@@ -271,7 +291,7 @@ public final class WriteRouter {
                         toHistoryEpoch(view),
                         state.getLayer(layer).getLeaderIncarnation());
             } else if (appended.isEmpty()) {
-                write.submission.complete(redirect);
+                write.answer(redirect);
             } else {
                 // A redirected write could overtake an earlier one whose outcome is still open.
                 held.add(write);

@@ -194,8 +194,9 @@ class ClockTest extends ClockScenario {
         assertNewWritesAreCorrect();
     }
 
-    @Test
-    void writeTimeDoesNotLagBehindDelayedReports() {
+    @ParameterizedTest
+    @ValueSource(longs = {150, 400})
+    void writeTimeDoesNotLagBehindDelayedReports(long minDelayMs) {
         script.enterRaftPhase(A);
         script.runFor(SECOND);
         Interceptor reports =
@@ -203,7 +204,7 @@ class ClockTest extends ClockScenario {
         script.runFor(300 * MILLISECOND);
         reports.stopIntercepting();
         holdMessages(MessageFilter.ofType(Message.PeerReport.class).to(A));
-        script.runFor(400 * MILLISECOND);
+        script.runFor(minDelayMs * MILLISECOND);
         deliverHeldMessages(reports, A);
 
         long requestTimeMs = getTrueTimeMs();

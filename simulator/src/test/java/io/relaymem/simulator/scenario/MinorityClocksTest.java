@@ -33,8 +33,9 @@ class MinorityClocksTest extends ClockScenario {
         assertThat(script.getCluster().getHistory()).noneMatch(entry -> entry.type() == EntryType.WALL_OFFSET);
     }
 
-    @Test
-    void threeCorrectWallClocksSetTheOffsetAlthoughTheirAnchorsDisagree() {
+    @ParameterizedTest
+    @ValueSource(longs = {450, 20_000})
+    void threeCorrectWallClocksSetTheOffsetAlthoughTheirAnchorsDisagree(long freezeMs) {
         script.enterRaftPhase(A);
         script.runFor(SECOND);
         getNode(E).crashProcess(CrashKind.PROCESS);
@@ -43,7 +44,7 @@ class MinorityClocksTest extends ClockScenario {
         script.getNetwork().blockLink(D, B);
         getNode(A).freezeProcess();
         getNode(B).freezeProcess();
-        script.runFor(20 * SECOND);
+        script.runFor(freezeMs * MILLISECOND);
         getNode(A).resumeProcess();
         getNode(B).resumeProcess();
         script.runFor(3 * SECOND);
@@ -148,6 +149,78 @@ class MinorityClocksTest extends ClockScenario {
         stepClocks(0, suspendedId);
         waitForLeader();
         assertNewWritesAreCorrect();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0", "5, 0", "3, -86400000"})
+    void suspendedNodeThatMissedEntriesDoesNotMoveTheTimeBack(int nodeCount, long wallClockErrorMs) {
+        if (nodeCount == 3) {
+            useThreeNodes();
+        }
+        int[] suspendedIds = nodeCount == 3 ? new int[] {B} : new int[] {B, C};
+        script.enterRaftPhase(A);
+        script.runFor(SECOND);
+        for (int nodeId : suspendedIds) {
+            getNode(nodeId).freezeProcess();
+        }
+        script.runFor(5 * SECOND);
+        rememberMemory("short", 10_000);
+        script.runFor(SECOND);
+        crashNodes(CrashKind.PROCESS, nodeCount == 3 ? new int[] {C} : new int[] {D, E});
+        script.runFor(24 * SECOND);
+        setWallClockOffsets(wallClockErrorMs - 30_000, suspendedIds);
+        for (int nodeId : suspendedIds) {
+            getNode(nodeId).resumeProcess();
+        }
+        script.allowElections();
+        script.runFor(5 * SECOND);
+        assertThat(findLeader()).isEmpty();
+        assertThat(script.waitForAnswer(script.submitRecall(A)).isServed()).isFalse();
+
+        stepClocks(0, suspendedIds);
+        waitForLeader();
+        assertNewWritesAreCorrect();
+    }
+
+    @Test
+    void returningNodesEndNoTtlThatASuspendedMajorityStarted() {
+        script.enterRaftPhase(A);
+        script.runFor(SECOND);
+        crashNodes(CrashKind.PROCESS, D, E);
+        for (int nodeId : new int[] {A, B, C}) {
+            getNode(nodeId).freezeProcess();
+        }
+        script.runFor(45 * SECOND);
+        setWallClockOffsets(-45_000, A, B, C);
+        for (int nodeId : new int[] {A, B, C}) {
+            getNode(nodeId).resumeProcess();
+        }
+        waitForLeader();
+        rememberMemory("short", 30_000);
+        stepClocks(0, C);
+
+        script.getCluster().startNodes();
+        script.runFor(3 * SECOND);
+
+        assertThat(findExpiryMs("short")).isPresent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {A, B})
+    void reportsFromBeforeASuspensionDoNotHideAnExpiry(int suspendedId) {
+        script.enterRaftPhase(A);
+        script.runFor(SECOND);
+        rememberMemory("short", 3_000);
+        script.runFor(300 * MILLISECOND);
+        crashNodes(CrashKind.PROCESS, D, E);
+        getNode(suspendedId).freezeProcess();
+        script.runFor(8 * SECOND);
+        setWallClockOffsets(-8_000, suspendedId);
+        getNode(suspendedId).resumeProcess();
+        script.runFor(300 * MILLISECOND);
+
+        assertThat(script.waitForAnswer(script.submitRecall(suspendedId)).isServed())
+                .isFalse();
     }
 
     @Test

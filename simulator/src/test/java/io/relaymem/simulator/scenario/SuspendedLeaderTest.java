@@ -5,6 +5,7 @@ import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.Operation;
+import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.WriteAttempt;
@@ -49,6 +50,30 @@ class SuspendedLeaderTest extends ClockScenario {
         assertThat(script.waitForAnswer(write).isAcknowledged()).isTrue();
         script.runFor(9 * SECOND);
         assertThat(findExpiryMs("short")).isPresent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void writeWithoutATtlFindsAnExpiredMemoryAbsent(boolean isTtlApplied) {
+        script.enterRaftPhase(A);
+        script.runFor(SECOND);
+        Interceptor appends = holdMessages(selectAppends(Layer.RAFT));
+        if (isTtlApplied) {
+            appends.stopIntercepting();
+        }
+        WriteAttempt first = submitRemember(A, "m", 3_000);
+        script.runFor(50 * MILLISECOND);
+        assertThat(first.isAcknowledged()).isEqualTo(isTtlApplied);
+        Interceptor reports = suspendLeaderNow();
+
+        long requestTimeMs = getTrueTimeMs();
+        WriteAttempt write = submitRemember(A, "m", Operation.NO_TTL);
+        exchangeMessages();
+        appends.releasePackets();
+        reports.stopIntercepting();
+
+        assertThat(script.waitForAnswer(write).getCommittedEntries().getFirst().timestampMs())
+                .isGreaterThanOrEqualTo(requestTimeMs - 500);
     }
 
     @Test
@@ -97,6 +122,10 @@ class SuspendedLeaderTest extends ClockScenario {
     /** Returns the interceptor of the reports from which the leader would learn the time. */
     private Interceptor suspendLeader() {
         script.runFor(SECOND);
+        return suspendLeaderNow();
+    }
+
+    private Interceptor suspendLeaderNow() {
         Interceptor reports =
                 holdMessages(MessageFilter.ofType(Message.PeerReport.class).to(A));
         getNode(A).freezeProcess();

@@ -1,0 +1,23 @@
+# A resumed node returned and updated an expired memory
+
+**Found by** a model that tested the core, with random clock faults.
+
+**How it showed.** Two of five nodes were cut off just as a third was suspended for 6 s with both clocks. After it resumed, that node
+returned a memory 5 s after its expiry. As the leader, it also acknowledged an update of it.
+
+**Causes.** The node ages its samples by its own uptime, so those of the silent nodes seemed recent, and outvoted the two new reports.
+A leader can also read a client's write before any report, and only writes with `ttl_ms` waited for a confirmation of its time.
+
+**Fix.** Only samples that arrive 0.5 s after a later time has appeared refute it. Writes to a hash slot that may have a memory
+with an expiry time wait for the confirmation too.
+
+| Option | Result |
+|---|---|
+| Discard all samples when a peer's uptime has advanced more than the local one | Rejected on paper: one fast uptime would discard them continuously, and reports that were queued during the suspension would still count. |
+| Confirm the time for every write | Not built: without an expiry time in the slot, an early timestamp changes no result except the reported times. |
+
+**Tests.** `MinorityClocksTest.reportsFromBeforeASuspensionDoNotHideAnExpiry` and
+`SuspendedLeaderTest.writeWithoutATtlFindsAnExpiredMemoryAbsent`, each with a mutation.
+
+**Cost.** One more round trip for those writes, and for all writes while one with a TTL is unanswered. If both clocks of a node jump
+ahead, or a minority's anchors disagree with one whose clocks agree, writes wait for about 0.75 s. Neither was timed.
