@@ -131,6 +131,7 @@ final class EntryDispatcher {
 
     /** Lets the submitted tasks run, delivers the results of the finished ones, and advances the applied index. */
     void pollTasks() {
+        state.getSignals().requireNoDamage();
         if (progress.getPublishedIndex() != submittedIndex) {
             progress.publishIndex(submittedIndex);
         }

@@ -13,6 +13,7 @@ import io.relaymem.engine.query.ListScan;
 import io.relaymem.engine.query.NamespaceListing;
 import io.relaymem.engine.query.Scan;
 import io.relaymem.engine.query.SearchScan;
+import io.relaymem.engine.store.DamagedStateException;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.MemoryStore;
@@ -148,6 +149,7 @@ final class RecallExecutor {
             }
             isComplete = namespace == NULL || scan.runStep(namespace, index);
             if (isComplete && !scan.hasDeferredRecords() && isSmall(scan.getResults())) {
+                verifyResults(state, scan);
                 emitResults(scan, index, sink);
                 return true;
             }
@@ -160,6 +162,7 @@ final class RecallExecutor {
             if (!isComplete) {
                 completeScan(scan, pin, sink);
             }
+            verifyResults(state, scan);
             emitResults(scan, pin.getIndex(), sink);
             return true;
         } finally {
@@ -214,6 +217,18 @@ final class RecallExecutor {
         for (int rank = 0; rank < records.size(); rank++) {
             view.setRecord(records.getLong(rank), scan.getScore(rank));
             sink.onMemory(view);
+        }
+    }
+
+    private static void verifyResults(EngineState state, Scan scan) {
+        LongArrayList records = scan.getResults();
+        try {
+            for (int rank = 0; rank < records.size(); rank++) {
+                var _ = MemoryRecord.verifyImage(records.getLong(rank));
+            }
+        } catch (DamagedStateException error) {
+            state.getSignals().reportDamage(error);
+            throw new RequestException(ErrorCode.RECOVERING, "this node is stopping, because " + error.getMessage());
         }
     }
 

@@ -20,7 +20,11 @@ final class SnapshotCopy {
 
     /** {@code previous} is null for an engine that has no snapshot. */
     SnapshotCopy(MemoryEngine engine, SnapshotCopy previous) {
-        snapshot = engine.beginSnapshot();
+        this(engine.beginSnapshot(), previous);
+    }
+
+    SnapshotCopy(EngineSnapshot snapshot, SnapshotCopy previous) {
+        this.snapshot = snapshot;
         for (SnapshotPart part : snapshot.getParts()) {
             assertThat(part.retained()).isEqualTo(previous != null && previous.parts.containsKey(part.id()));
             parts.put(part.id(), part.retained() ? previous.parts.get(part.id()) : null);

@@ -4,6 +4,7 @@ import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
 import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.offheap.ByteLog;
+import io.relaymem.engine.store.DamagedStateException;
 import io.relaymem.engine.store.Expiry;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.Namespace;
@@ -15,13 +16,18 @@ import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes a delta: the deletions since {@code baseIndex}, then the newer records. A base is the delta from nothing. */
+/**
+ * Encodes a delta: the deletions since {@code baseIndex}, then the newer records. A base is the delta from nothing. It throws
+ * {@link DamagedStateException} for a damaged record or name, and for a base that does not match the running digest.
+ */
 final class MemoryPartEncoder implements PartEncoder {
     private static final byte[] NO_PREFIX = {};
 
     private final Queue<StoreCapture> captures;
     private final long baseIndex;
     private final Iterator<ByteLog.Range> deletions;
+    private final long expectedDigest;
+    private long encodedDigest;
     private @Nullable RecordIterator records;
     private boolean isPartStarted;
     private boolean isNamespaceStarted;
@@ -30,6 +36,7 @@ final class MemoryPartEncoder implements PartEncoder {
         this.captures = new ArrayDeque<>(captures);
         this.baseIndex = baseIndex;
         this.deletions = deletions.iterator();
+        this.expectedDigest = captures.stream().mapToLong(StoreCapture::getDigest).sum();
     }
 
     @Override
@@ -46,6 +53,9 @@ final class MemoryPartEncoder implements PartEncoder {
         Pin pin = captures.element().getCurrentPin();
         if (pin == null) {
             captures.remove();
+            if (captures.isEmpty() && !isDelta()) {
+                DamagedStateException.requireDigest("memories", encodedDigest, expectedDigest);
+            }
             return !captures.isEmpty();
         }
         encodeNextRecord(pin, output);
@@ -78,6 +88,8 @@ final class MemoryPartEncoder implements PartEncoder {
                     NO_PREFIX,
                     MemoryRecord.getImageAddress(record),
                     MemoryRecord.getImageLength(record));
+            // The check follows the copy, so that it covers damage up to then.
+            encodedDigest += Namespace.computeRecordDigest(pin.getNamespace(), record);
         }
     }
 
@@ -88,6 +100,7 @@ final class MemoryPartEncoder implements PartEncoder {
     private void startNamespace(Pin pin, FrameQueue output) {
         if (!isNamespaceStarted) {
             output.addFrame(FrameType.NAMESPACE, Namespace.copyName(pin.getNamespace()));
+            Namespace.verifyName(pin.getNamespace());
             isNamespaceStarted = true;
         }
     }

@@ -60,6 +60,7 @@ public final class SnapshotPlanner {
                         ? previous.unstoredBytes()
                         : state.sumStores(MemoryStore::getInsertedBytes)
                                 - state.sumStores(MemoryStore::getLogicalBytes));
+        encoders.add(appendRequestIdChecks(encoders.removeLast()));
         openStream = new SnapshotStream(manifest, encoders, state.getSignals()::setGarbageInAllPartitions);
         return openStream;
     }
@@ -143,6 +144,20 @@ public final class SnapshotPlanner {
         }
         partIds.add(newPartId);
         return partIds;
+    }
+
+    /** The checks cover the retained parts' entries too, because the eviction of a damaged one changes the running digest. */
+    private PartEncoder appendRequestIdChecks(PartEncoder lastEncoder) {
+        List<Runnable> checks = state.getRequestIds().getLogs().stream()
+                .map(IndexedLog::createDigestCheck)
+                .toList();
+        return output -> {
+            boolean hasMoreFrames = lastEncoder.encodeNext(output);
+            if (!hasMoreFrames) {
+                checks.forEach(Runnable::run);
+            }
+            return hasMoreFrames;
+        };
     }
 
     private List<RequestIdPart> planRequestIdParts(long firstPartId, List<PartEncoder> encoders) {

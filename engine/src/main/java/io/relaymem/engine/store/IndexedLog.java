@@ -11,6 +11,7 @@ import io.relaymem.engine.offheap.ByteLog;
 import io.relaymem.engine.offheap.HashIndex;
 import io.relaymem.engine.offheap.Prefetcher;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** A FIFO of fixed-size entries that start with their key, and its hash index. The bytes are the snapshot format. */
 public final class IndexedLog {
@@ -58,6 +59,24 @@ public final class IndexedLog {
             }
         }
         entries.unpinRanges();
+    }
+
+    /**
+     * Pins the current entries. Until they are unpinned, any thread may run the result, which throws {@link
+     * DamagedStateException} unless they match the current digest.
+     */
+    public Runnable createDigestCheck() {
+        List<ByteLog.Range> ranges = entries.pinRanges(0);
+        long expectedDigest = digest;
+        return () -> {
+            long actualDigest = 0;
+            for (ByteLog.Range range : ranges) {
+                for (int offset = 0; offset < range.length(); offset += entryBytes) {
+                    actualDigest += hashBytes(StableHash.HASHER, range.address() + offset, entryBytes);
+                }
+            }
+            DamagedStateException.requireDigest("request ids", actualDigest, expectedDigest);
+        };
     }
 
     long getEntryCount() {

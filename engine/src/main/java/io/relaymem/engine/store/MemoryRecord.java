@@ -9,6 +9,7 @@ import static io.relaymem.engine.offheap.NativeMemory.getLong;
 import static io.relaymem.engine.offheap.NativeMemory.getUnsigned48;
 import static io.relaymem.engine.offheap.NativeMemory.getUnsignedByte;
 import static io.relaymem.engine.offheap.NativeMemory.getUnsignedShort;
+import static io.relaymem.engine.offheap.NativeMemory.hashBytes;
 import static io.relaymem.engine.offheap.NativeMemory.putByte;
 import static io.relaymem.engine.offheap.NativeMemory.putInt;
 import static io.relaymem.engine.offheap.NativeMemory.putLong;
@@ -17,6 +18,7 @@ import static io.relaymem.engine.offheap.NativeMemory.putUnsigned48;
 import static io.relaymem.engine.offheap.NativeMemory.readBytes;
 
 import io.relaymem.engine.format.MemoryBody;
+import io.relaymem.engine.format.StableHash;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.Prefetcher;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -28,11 +30,12 @@ import org.agrona.concurrent.UnsafeBuffer;
  * store, never changes; a write replaces the whole record.
  *
  * <pre>
- * namespace (6) | reference count (2) | vector slot (4) | image | position in the expiry heap (4, if it expires)
+ * namespace (6) | reference count (2) | vector slot (4) | checksum (4) | image | position in the expiry heap (4, if it expires)
  * image: flags (1) | version (6) | created (6) | updated (6) | body | expiry time (8, if it expires) | history
  * </pre>
  *
  * <p>The six high bits of the flags extend the version to 54 bits. Only a rewritten memory has a {@link VersionHistory}.
+ * The checksum is the low half of the image's hash when the record entered its namespace. No file holds it.
  */
 public final class MemoryRecord {
     /** The expiry time of a memory that does not expire. */
@@ -41,12 +44,13 @@ public final class MemoryRecord {
     private static final int NAMESPACE = 0;
     private static final int REFERENCE_COUNT = 6;
     private static final int VECTOR_SLOT = 8;
-    private static final int IMAGE = 12;
-    private static final int FLAGS = 12;
-    private static final int VERSION = 13;
-    private static final int CREATED_AT = 19;
-    private static final int UPDATED_AT = 25;
-    private static final int BODY = 31;
+    private static final int CHECKSUM = 12;
+    private static final int IMAGE = 16;
+    private static final int FLAGS = 16;
+    private static final int VERSION = 17;
+    private static final int CREATED_AT = 23;
+    private static final int UPDATED_AT = 29;
+    private static final int BODY = 35;
 
     private static final int HAS_EXPIRY = 1;
     private static final int HAS_HISTORY = 2;
@@ -197,6 +201,23 @@ public final class MemoryRecord {
         return (int) (getImageEnd(record) - getImageAddress(record));
     }
 
+    /** Returns the hash of the image, or throws {@link DamagedStateException} if it does not match the checksum. */
+    public static long verifyImage(long record) {
+        long imageHash = hashImage(record);
+        if ((int) imageHash != getInt(record + CHECKSUM)) {
+            throw new DamagedStateException(
+                    "the memory with version " + getVersion(record) + " does not match its checksum");
+        }
+        return imageHash;
+    }
+
+    /** Sets the checksum of a new record, and returns the hash of its image. */
+    static long initializeChecksum(long record) {
+        long imageHash = hashImage(record);
+        putInt(record + CHECKSUM, (int) imageHash);
+        return imageHash;
+    }
+
     public static int compareIds(long left, long right) {
         return compareBytes(left + ID, getIdLength(left), right + ID, getIdLength(right));
     }
@@ -316,6 +337,10 @@ public final class MemoryRecord {
                         ? historyStart == end
                         : VersionHistory.isWellFormed(bytes, historyStart, end))
                 && MemoryBody.isWellFormed(new UnsafeBuffer(bytes, bodyStart, bodyLength), dimension);
+    }
+
+    private static long hashImage(long record) {
+        return hashBytes(StableHash.HASHER, getImageAddress(record), getImageLength(record));
     }
 
     private static long getImageEnd(long record) {

@@ -86,15 +86,27 @@ public final class Namespace {
         return getLong(namespace + LOGICAL_BYTES);
     }
 
-    static long computeRecordDigest(long namespace, long record) {
-        long imageHash =
-                hashBytes(StableHash.HASHER, MemoryRecord.getImageAddress(record), MemoryRecord.getImageLength(record));
+    /** Throws {@link DamagedStateException} if the name does not match the hash that the records' digests include. */
+    public static void verifyName(long namespace) {
+        if (hashBytes(StableHash.HASHER, getNameAddress(namespace), getNameLength(namespace))
+                != getLong(namespace + NAME_HASH)) {
+            throw new DamagedStateException("the name of a namespace does not match its hash");
+        }
+    }
+
+    /** Throws {@link DamagedStateException} if {@code record} does not match its checksum. */
+    public static long computeRecordDigest(long namespace, long record) {
+        return combineWithName(namespace, MemoryRecord.verifyImage(record));
+    }
+
+    private static long combineWithName(long namespace, long imageHash) {
         return StableHash.HASHER.hashLongLongToLong(getLong(namespace + NAME_HASH), imageHash);
     }
 
-    /** Adds a record to the totals if {@code sign} is 1, and subtracts it if {@code sign} is -1. */
+    /** Adds a new record to the totals if {@code sign} is 1, and verifies and subtracts a record if {@code sign} is -1. */
     static void updateTotals(long namespace, long record, long sign) {
-        putLong(namespace + DIGEST, getDigest(namespace) + sign * computeRecordDigest(namespace, record));
+        long imageHash = sign > 0 ? MemoryRecord.initializeChecksum(record) : MemoryRecord.verifyImage(record);
+        putLong(namespace + DIGEST, getDigest(namespace) + sign * combineWithName(namespace, imageHash));
         putLong(namespace + LOGICAL_BYTES, getLogicalBytes(namespace) + sign * MemoryRecord.getLogicalBytes(record));
         putLong(namespace + TAG_COUNT, getTagCount(namespace) + sign * MemoryRecord.getTagCount(record));
         putInt(namespace + MEMORY_COUNT, getMemoryCount(namespace) + (int) sign);

@@ -2,6 +2,7 @@ package io.relaymem.engine.store;
 
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the partitions publish for the thread that submits entries. That thread reads it in every iteration, so it is
@@ -10,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 public final class PartitionSignals {
     private final AtomicInteger garbageMask = new AtomicInteger();
     private final AtomicLongArray nextExpiryTimesMs = new AtomicLongArray(EngineState.PARTITION_COUNT);
+    private volatile @Nullable DamagedStateException damage;
 
     PartitionSignals() {
         for (int partition = 0; partition < EngineState.PARTITION_COUNT; partition++) {
@@ -25,6 +27,19 @@ public final class PartitionSignals {
     /** Returns the earliest expiry time of a memory that has not expired, or {@link MemoryRecord#NO_EXPIRY}. */
     public long getNextExpiryMs(int partition) {
         return nextExpiryTimesMs.get(partition);
+    }
+
+    /** Passes what a reader found to the thread that submits entries, whose failure halts the node. */
+    public void reportDamage(DamagedStateException error) {
+        damage = error;
+    }
+
+    /** Throws the argument of {@link #reportDamage}, if that was called. */
+    public void requireNoDamage() {
+        DamagedStateException error = damage;
+        if (error != null) {
+            throw error;
+        }
     }
 
     public void setGarbageInAllPartitions() {

@@ -13,6 +13,7 @@ public final class StoreCapture {
     private final MemoryStore store;
     private final int captureId;
     private final long index;
+    private final long digest;
     private final SlotTimes slotTimes;
     private final Queue<Pin> pendingPins = new ConcurrentLinkedQueue<>();
     private int shardIndex;
@@ -22,7 +23,13 @@ public final class StoreCapture {
         this.store = store;
         this.captureId = captureId;
         this.index = index;
+        this.digest = store.getDigest();
         this.slotTimes = store.getExpirer().getSlotTimes();
+    }
+
+    /** Returns the store's running digest at the index, which covers the memories that had not expired. */
+    public long getDigest() {
+        return digest;
     }
 
     /** Returns the current namespace's pin, or null after the last namespace. One thread at a time may iterate. */

@@ -1,0 +1,184 @@
+package io.relaymem.engine;
+
+import static io.relaymem.engine.Requests.createForget;
+import static io.relaymem.engine.Requests.createGet;
+import static io.relaymem.engine.Requests.createList;
+import static io.relaymem.engine.Requests.createRemember;
+import static io.relaymem.engine.Requests.createSearch;
+import static io.relaymem.engine.Requests.toBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.relaymem.api.ErrorCode;
+import io.relaymem.api.RecallRequest;
+import io.relaymem.api.RequestException;
+import io.relaymem.engine.offheap.NativeMemory;
+import io.relaymem.engine.store.EngineState;
+import io.relaymem.engine.store.IndexedLog;
+import io.relaymem.engine.store.MemoryRecord;
+import io.relaymem.engine.store.MemoryStore;
+import io.relaymem.engine.store.Namespace;
+import java.lang.reflect.Field;
+import java.util.List;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** One bit of the state flips in RAM. {@link ModelTest} shows that no undamaged state fails these checks. */
+final class DamagedStateTest {
+    private static final byte[] NAMESPACE = toBytes("n");
+    private static final float[] VECTOR = {1, 0};
+
+    @AutoClose
+    private final EngineDriver driver = new EngineDriver(EngineDriver.createOptions(2));
+
+    private EngineState state;
+    private MemoryStore memories;
+    private SnapshotCopy base;
+
+    @BeforeEach
+    void writeBaseAndNewerMemory() throws ReflectiveOperationException {
+        state = ((Partitions) findField(MemoryEngine.class, "partitions").get(driver.engine)).getState();
+        memories = state.findStore(NAMESPACE);
+        driver.applyOperations("n", createRemember("old", "10 mg", VECTOR, "dose"));
+        base = new SnapshotCopy(driver.engine, null).readAll();
+        driver.applyOperations("n", createRemember("new", "20 mg", null));
+    }
+
+    @Test
+    void fullSnapshotRefusesDamagedMemory() {
+        damageText("old");
+
+        assertDamageIsFound(this::writeFullSnapshot);
+    }
+
+    @Test
+    void deltaRefusesDamagedMemory() {
+        damageText("new");
+
+        assertDamageIsFound(this::writeDelta);
+    }
+
+    @Test
+    void deltaRetainsIntactCopyOfDamagedMemory() {
+        damageText("old");
+
+        writeDelta().restoreInto(driver.engine, 1_000);
+
+        assertThat(driver.recall(createGet("n", "old")).getIds()).containsExactly("old");
+    }
+
+    @Test
+    void snapshotRefusesDamagedNamespaceName() {
+        flipBit(Namespace.getNameAddress(memories.findNamespace(NAMESPACE)));
+
+        assertDamageIsFound(this::writeDelta);
+    }
+
+    @Test
+    void snapshotRefusesDamagedRequestId() {
+        IndexedLog log = state.getRequestIds().getLogs().stream()
+                .filter(candidate -> candidate.getEntries().getByteCount() > 0)
+                .findFirst()
+                .orElseThrow();
+        flipBit(log.getEntries().getHeadAddress());
+
+        assertDamageIsFound(this::writeDelta);
+    }
+
+    @Test
+    void fullSnapshotRefusesDamagedRunningDigest() throws ReflectiveOperationException {
+        findField(MemoryStore.class, "digest").setLong(memories, 1);
+
+        assertDamageIsFound(this::writeFullSnapshot);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only a base reads all records", withExceptions = AssertionError.class)
+    void deltaRefusesDamagedRunningDigest() throws ReflectiveOperationException {
+        findField(MemoryStore.class, "digest").setLong(memories, 1);
+
+        assertDamageIsFound(this::writeDelta);
+    }
+
+    /** The removal would subtract another hash than the insertion added, so no later delta would match its digest. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writeRefusesToRemoveDamagedMemory(boolean isReplaced) {
+        damageText("old");
+
+        assertDamageIsFound(() ->
+                driver.applyOperations("n", isReplaced ? createRemember("old", "30 mg", null) : createForget("old")));
+    }
+
+    @ParameterizedTest
+    @MethodSource("createRecalls")
+    void recallRefusesDamagedMemoryAndStopsTheEngine(RecallRequest request) {
+        damageText("old");
+
+        assertThatThrownBy(() -> driver.recall(request)).hasFieldOrPropertyWithValue("code", ErrorCode.RECOVERING);
+        assertDamageIsFound(driver.engine::pollEntries);
+    }
+
+    @Test
+    void pinnedRecallRefusesDamagedMemory() {
+        for (int i = 0; i < 8; i++) {
+            driver.applyOperations("n", createRemember("large" + i, "x".repeat(10_000), null));
+        }
+
+        recallRefusesDamagedMemoryAndStopsTheEngine(createList("n", 100, null));
+    }
+
+    @Test
+    @ExpectedToFail(value = "A recall verifies only the records that it returns", withExceptions = AssertionError.class)
+    void getOfMemoryWithDamagedIdIsRefused() {
+        flipBit(MemoryRecord.getIdAddress(findRecord("old")));
+
+        assertThatThrownBy(() -> driver.recall(createGet("n", "old"))).isInstanceOf(RequestException.class);
+    }
+
+    static Stream<RecallRequest> createRecalls() {
+        return Stream.of(createGet("n", "old"), createList("n", 10, null, "dose"), createSearch("n", VECTOR, 1));
+    }
+
+    private SnapshotCopy writeDelta() {
+        SnapshotCopy delta = new SnapshotCopy(driver.engine, base);
+        List<Long> baseIds = List.copyOf(base.parts.keySet());
+        if (!delta.parts.containsKey(baseIds.getLast())) {
+            throw new IllegalArgumentException("the snapshot does not retain the base");
+        }
+        return delta.readAll();
+    }
+
+    private void writeFullSnapshot() {
+        new SnapshotCopy(driver.engine.beginFullSnapshot(), base).readAll();
+    }
+
+    private void damageText(String id) {
+        flipBit(MemoryRecord.getTextAddress(findRecord(id)));
+    }
+
+    private long findRecord(String id) {
+        return memories.findRecord(memories.findNamespace(NAMESPACE), toBytes(id));
+    }
+
+    private static void flipBit(long address) {
+        NativeMemory.putByte(address, NativeMemory.getUnsignedByte(address) ^ 8);
+    }
+
+    private static Field findField(Class<?> type, String name) throws NoSuchFieldException {
+        Field field = type.getDeclaredField(name);
+        field.setAccessible(true);
+        return field;
+    }
+
+    private static void assertDamageIsFound(ThrowingCallable action) {
+        assertThatThrownBy(action).isInstanceOf(IllegalStateException.class).hasMessageContaining("damaged in RAM");
+    }
+}
