@@ -26,6 +26,11 @@ public final class EngineRestore {
         getLoader().write(source);
     }
 
+    /** Verifies the state after the last part, without serving it. */
+    public synchronized void verifyState() {
+        getLoader().verifyState();
+    }
+
     /** Verifies the state and makes the engine serve it. */
     public synchronized void finish() {
         getLoader().finish();

@@ -19,6 +19,7 @@ import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.Namespace;
 import java.lang.reflect.Field;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -105,6 +106,21 @@ final class DamagedStateTest {
         findField(MemoryStore.class, "digest").setLong(memories, 1);
 
         assertDamageIsFound(this::writeDelta);
+    }
+
+    @Test
+    void stagedRestoreFindsDigestMismatchBeforeItReplacesTheState() throws ReflectiveOperationException {
+        findField(MemoryStore.class, "digest").setLong(memories, 1);
+        SnapshotCopy mismatching = writeDelta();
+        EngineRestore restore = driver.engine.beginStagedRestore(2);
+        mismatching.parts.forEach((id, bytes) -> {
+            restore.beginPart(id);
+            restore.write(ByteBuffer.wrap(bytes));
+        });
+
+        assertThatThrownBy(restore::verifyState).isInstanceOf(IllegalArgumentException.class);
+        restore.cancel();
+        assertThat(driver.listAll("n", 10)).hasSize(2);
     }
 
     /** The removal would subtract another hash than the insertion added, so no later delta would match its digest. */

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a state from the parts of a snapshot. It throws {@link IllegalArgumentException} if they are malformed. */
@@ -30,6 +31,7 @@ public final class SnapshotLoader {
     private final TaskSequence requestIdIndexing = new TaskSequence();
     private final int threadCount;
     private @Nullable Summary summary;
+    private @Nullable Summary verifiedSummary;
     private long summaryPartId;
     private long partId;
     private long requestIdBytes;
@@ -57,8 +59,11 @@ public final class SnapshotLoader {
         }
     }
 
-    /** Verifies the state against the snapshot's digest, and lets the next snapshot retain the parts. */
-    public void finish() {
+    /** Follows the last part, and verifies the state against the snapshot's digest. */
+    public void verifyState() {
+        if (verifiedSummary != null) {
+            return;
+        }
         requireCompleteFrames();
         memoryLoader.finishLoading();
         requestIdIndexing.waitForTasks(0);
@@ -67,21 +72,28 @@ public final class SnapshotLoader {
             throw new IllegalArgumentException(
                     "the restored state has digest " + state.computeDigest() + ", but the summary is " + summary);
         }
+        verifiedSummary = summary;
+    }
+
+    /** Verifies the state, and lets the next snapshot retain the parts. */
+    public void finish() {
+        verifyState();
+        long index = Objects.requireNonNull(verifiedSummary).index();
         for (MemoryStore memories : state.getStores()) {
             ByteLog deletions = memories.getDeletions();
             deletions.discardBefore(deletions.getTailOffset());
-            memories.getDroppedVersions().setBaseIndex(summary.index());
+            memories.getDroppedVersions().setBaseIndex(index);
             memories.publishChanges();
             memories.signalGarbage();
         }
         planner.setRestoredManifest(new Manifest(
-                summary.index(),
+                index,
                 summaryPartId,
                 memoryPartIds,
                 List.copyOf(requestIdParts.values()),
                 planner.getDeletionOffsets(),
                 0));
-        state.setAppliedIndex(summary.index());
+        state.setAppliedIndex(index);
     }
 
     /** Waits until no other thread uses the state, and frees it. */

@@ -82,6 +82,11 @@ record EngineSnapshotContent(Supplier<MemoryEngine> engine, StateMachineHook hoo
         }
 
         @Override
+        public void verifyState() {
+            restore.verifyState();
+        }
+
+        @Override
         public void finish() {
             restore.finish();
             completion.run();

@@ -20,6 +20,12 @@ record MirroredRestore(SnapshotContent.Restore primary, EngineRestore mirror) im
     }
 
     @Override
+    public void verifyState() {
+        primary.verifyState();
+        mirror.verifyState();
+    }
+
+    @Override
     public void finish() {
         primary.finish();
         mirror.finish();

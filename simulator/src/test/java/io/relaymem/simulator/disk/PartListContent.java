@@ -25,6 +25,7 @@ final class PartListContent implements SnapshotContent {
 
     int unstagedRestoreCount;
     boolean refusesStagedBytes;
+    boolean hasDigestMismatch;
     private Set<Long> storedIds = Set.of();
 
     /** Drops some parts and adds others, of sizes around the multiples of the block size. */
@@ -83,6 +84,13 @@ final class PartListContent implements SnapshotContent {
             }
             restoredParts.merge(
                     partId, StandardCharsets.ISO_8859_1.decode(source).toString(), String::concat);
+        }
+
+        @Override
+        public void verifyState() {
+            if (hasDigestMismatch) {
+                throw new IllegalArgumentException("the restored state does not match its digest");
+            }
         }
 
         @Override

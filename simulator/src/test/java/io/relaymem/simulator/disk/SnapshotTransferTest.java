@@ -46,6 +46,19 @@ class SnapshotTransferTest {
     }
 
     @Test
+    void intactStreamThatDoesNotMatchItsDigestIsNotInstalled() throws IOException {
+        List<String> expectedFiles = targetNode.directory.listDataFiles();
+        target.content.hasDigestMismatch = true;
+
+        assertThat(downloadStream(target, stream, 300)).isFalse();
+
+        assertThat(targetNode.directory.listDataFiles()).isEqualTo(expectedFiles);
+        assertThat(target.content.openStagedRestores).isEmpty();
+        target.content.hasDigestMismatch = false;
+        assertThat(downloadStream(target, stream, 300)).isTrue();
+    }
+
+    @Test
     void damagedStreamIsRefusedAndChangesNothing() throws IOException {
         List<String> expectedFiles = targetNode.directory.listDataFiles();
         for (int offset = 0; offset < stream.length; offset++) {

@@ -42,6 +42,9 @@ public interface SnapshotContent {
 
         void write(ByteBuffer source);
 
+        /** Follows the last part, and throws what {@link #finish} would, without replacing the current state. */
+        void verifyState();
+
         void finish();
 
         /** Frees what an unfinished restore has built. */

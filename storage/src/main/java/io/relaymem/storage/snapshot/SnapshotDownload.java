@@ -43,6 +43,7 @@ final class SnapshotDownload {
 
     SnapshotManifest createManifest() throws CorruptionException {
         parser.requireComplete();
+        load.verifyState();
         return new SnapshotManifest(descriptor.metadata(), parts);
     }
 

@@ -1,5 +1,6 @@
 package io.relaymem.storage.snapshot;
 
+import io.relaymem.storage.file.CorruptionException;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,17 @@ final class StagedLoad {
 
     void writeBytes(ByteBuffer bytes) {
         runStep(target -> target.write(bytes));
+    }
+
+    /** Follows the download's checksums. Throws if this load has taken all bytes and cannot finish. */
+    void verifyState() throws CorruptionException {
+        try {
+            if (restore != null) {
+                restore.verifyState();
+            }
+        } catch (IllegalArgumentException error) {
+            throw new CorruptionException("the downloaded snapshot", error);
+        }
     }
 
     /** Returns whether the state machine now holds the snapshot, whose download must be committed. */
