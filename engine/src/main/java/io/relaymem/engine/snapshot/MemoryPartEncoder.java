@@ -36,7 +36,8 @@ final class MemoryPartEncoder implements PartEncoder {
         this.captures = new ArrayDeque<>(captures);
         this.baseIndex = baseIndex;
         this.deletions = deletions.iterator();
-        this.expectedDigest = captures.stream().mapToLong(StoreCapture::getDigest).sum();
+        this.expectedDigest =
+                captures.stream().mapToLong(StoreCapture::getDigest).sum();
     }
 
     @Override
