@@ -42,4 +42,4 @@ test injects such a fault: the node has no local evidence of it.
 | Check more often | The window shrinks but stays. Each check drains all 16 partitions, and blocks later entries meanwhile. |
 | Compare digests before each linearizable recall | It would pass the test, whose recall has no `min_index`. But a digest exists only on an idle engine and must be compared at one index, so each recall becomes a log entry that stops all applying. `min_index` recalls stay as they are. |
 | Let a majority compute each reply | Every recall costs three executions at one index, and the node that relays the reply can still change it. Only the client could vote, which Redis clients do not. |
-| A checksum in each record, verified by each recall | It finds a bit that flips in a stored record, which digests miss. It does not find a wrong apply, or damage to an index that hides a record. ECC memory covers such flips in all structures. |
+| A checksum in each record, verified by each recall ([built](damaged-record-in-ram.md)) | It finds a bit that flips in a stored record, which digests miss. It does not find a wrong apply, or damage to an index that hides a record. ECC memory covers such flips in all structures. |
