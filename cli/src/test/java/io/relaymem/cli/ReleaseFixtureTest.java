@@ -115,6 +115,10 @@ class ReleaseFixtureTest {
         Path witnessDirectory = Path.of(config.required("witness_dir").asText());
         FileUtils.deleteDirectory(witnessDirectory.toFile());
         FileUtils.moveDirectory(archive.getDirectory().resolve("witness").toFile(), witnessDirectory.toFile());
+        // A clock anchor holds the uptime of the boot that wrote the fixture, which is unrelated to this machine's.
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            Files.deleteIfExists(witnessDirectory.resolve("node-" + nodeId + ".clock"));
+        }
     }
 
     private String runOnCluster(String command, String subcommand) {
