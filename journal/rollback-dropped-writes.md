@@ -12,6 +12,12 @@ batch's hash, so no crash leaves a new command in a WAL that c1a6d1b accepts. It
 of hashes showed no changed data file or witness. Snapshots and backups hold no commands and keep their formats: c1a6d1b restored a backup
 from before the upgrade and one from after it, each with its memories.
 
-**Test.** `WalFormatVersionTest`, which also crashes the first start on a version 1 WAL at every file operation.
+This build had the same mistake towards its successors, and now halts at a committed command of a later version. No client can cause that:
+`Command.encode` is the only writer of the version byte, and it is constant, 2 in f513f7e and 3 in c1a6d1b. Only a bit that flipped in
+that byte between nodes of those releases could. Other malformed commands are still skipped. Settings, expiry entries and snapshots already
+refused an unknown version.
+
+**Test.** `WalFormatVersionTest`, which also crashes the first start on a version 1 WAL at every file operation, and
+`NodeCoreRestartTest.commandOfALaterVersionHaltsTheNodeAtEveryStart`.
 
 **Cost.** After one start of this build, a return to c1a6d1b needs a restore, even if no client wrote.

@@ -35,10 +35,14 @@ public final class MetadataCodec {
     /** Throws {@link StorageException} unless the {@code version} found in {@code subject} is from 1 to {@code maxVersion}. */
     public static void requireSupportedVersion(int version, int maxVersion, Object subject) {
         if (version < 1 || version > maxVersion) {
-            throw new StorageException(
-                    "%s has format version %d, but this release reads up to version %d; run the release that wrote it"
-                            .formatted(subject, version, maxVersion));
+            throw createVersionException(version, maxVersion, subject);
         }
+    }
+
+    public static StorageException createVersionException(int version, int maxVersion, Object subject) {
+        return new StorageException(
+                "%s has format version %d, but this release reads up to version %d; run the release that wrote it"
+                        .formatted(subject, version, maxVersion));
     }
 
     public ByteBuffer encode(ByteBuffer payload) {

@@ -33,7 +33,8 @@ public record Command(
     /** The version that release c1a6d1b wrote. A memory that its batch deletes and creates again keeps its version history. */
     public static final byte VERSION_3 = 3;
 
-    private static final byte FORMAT_VERSION = 4;
+    /** The version that this build writes, and the highest that it applies. */
+    public static final byte FORMAT_VERSION = 4;
 
     /** The request-id table stores a batch's count in 10 bits. */
     private static final int MAX_MUTATION_COUNT = 1_023;

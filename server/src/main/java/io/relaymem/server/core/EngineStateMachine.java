@@ -8,6 +8,7 @@ import io.relaymem.engine.ApplyResult;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.store.EngineState;
+import io.relaymem.storage.MetadataCodec;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -47,6 +48,11 @@ public final class EngineStateMachine implements StateMachine {
             int offset,
             int length,
             @Nullable Consumer<WriteOutcome.Applied> callback) {
+        // The engine would skip such a command as malformed, although a later release may have acknowledged it.
+        if (length > 0 && buffer.get(offset) > Command.FORMAT_VERSION) {
+            throw MetadataCodec.createVersionException(
+                    buffer.get(offset), Command.FORMAT_VERSION, "the command at index " + index);
+        }
         Consumer<ApplyResult> engineCallback = callback == null ? null : result -> callback.accept(toOutcome(result));
         engine.submitWrite(epoch, index, timestampMs, buffer, offset, length, engineCallback);
     }

@@ -144,6 +144,22 @@ class NodeCoreRestartTest implements Clock {
         }
     }
 
+    @Test
+    void commandOfALaterVersionHaltsTheNodeAtEveryStart() {
+        try (NodeCore core = openCore(4)) {
+            runUntil(core, () -> core.getReplica().getView().acceptsWrites());
+            byte[] command = encodeRemember(MEMORY_COUNT, /* hasVector= */ false);
+            command[0]++;
+
+            assertThatThrownBy(() -> commitCommand(core, MEMORY_COUNT, command))
+                    .hasMessageContaining("has format version " + command[0]);
+        }
+        try (NodeCore core = openCore(4)) {
+            assertThatThrownBy(() -> commitWrites(core, 1, /* hasVector= */ false))
+                    .hasMessageContaining("has format version");
+        }
+    }
+
     @Override
     public long getMonotonicNanos() {
         return nowNanos;
@@ -176,11 +192,24 @@ class NodeCoreRestartTest implements Clock {
     private void commitWrites(NodeCore core, int writeCount, boolean hasVector) {
         runUntil(core, () -> core.getReplica().getView().acceptsWrites());
         for (int id = 0; id < writeCount; id++) {
-            List<WriteOutcome> outcomes = new ArrayList<>();
-            core.getReplica()
-                    .submitWrite(new RememberSubmission(id, hasVector, nowNanos + 2000 * STEP_NANOS, outcomes::add));
-            runUntil(core, () -> !outcomes.isEmpty());
+            commitCommand(core, id, encodeRemember(id, hasVector));
         }
+    }
+
+    private void commitCommand(NodeCore core, int id, byte[] command) {
+        List<WriteOutcome> outcomes = new ArrayList<>();
+        core.getReplica()
+                .submitWrite(new RememberSubmission(
+                        id, ByteBuffer.wrap(command), nowNanos + 2000 * STEP_NANOS, outcomes::add));
+        runUntil(core, () -> !outcomes.isEmpty());
+    }
+
+    private static byte[] encodeRemember(int id, boolean hasVector) {
+        byte[] name = ("name-" + id).getBytes(StandardCharsets.UTF_8);
+        float[] vector = hasVector ? new float[] {1, 2, 3, 4} : null;
+        Operation remember =
+                new Operation.Remember(name, name, List.of(), vector, null, Operation.NO_TTL, Operation.ANY_VERSION);
+        return WriteCodec.encode(new WriteRequest(name, name, List.of(remember)));
     }
 
     private void assertRestartRecoversAllMemories() {
@@ -230,7 +259,7 @@ class NodeCoreRestartTest implements Clock {
         }
     }
 
-    private record RememberSubmission(int id, boolean hasVector, long deadlineNanos, Consumer<WriteOutcome> callback)
+    private record RememberSubmission(int id, ByteBuffer command, long deadlineNanos, Consumer<WriteOutcome> callback)
             implements WriteSubmission {
         @Override
         public long getNamespaceHash() {
@@ -239,11 +268,7 @@ class NodeCoreRestartTest implements Clock {
 
         @Override
         public byte[] getCommand() {
-            byte[] name = ("name-" + id).getBytes(StandardCharsets.UTF_8);
-            float[] vector = hasVector ? new float[] {1, 2, 3, 4} : null;
-            Operation remember = new Operation.Remember(
-                    name, name, List.of(), vector, null, Operation.NO_TTL, Operation.ANY_VERSION);
-            return WriteCodec.encode(new WriteRequest(name, name, List.of(remember)));
+            return command.array();
         }
 
         @Override
