@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The file that names the cluster whose backup a node restored, so that the running clients of that cluster accept the node. */
 public record RestoreSourceFile(Path dataDirectory, String clusterId) {
+    private static final String FILE_NAME = "restored-from.txt";
+
     public void writeSourceId(UUID sourceId) {
         PrivateFiles.writeText(getPath(), clusterId + " " + sourceId + "\n");
     }
@@ -22,7 +24,12 @@ public record RestoreSourceFile(Path dataDirectory, String clusterId) {
         }
     }
 
+    /** Returns false only if {@code dataDirectory} is known to have no such file. */
+    public static boolean mayExist(Path dataDirectory) {
+        return !Files.notExists(dataDirectory.resolve(FILE_NAME));
+    }
+
     private Path getPath() {
-        return dataDirectory.resolve("restored-from.txt");
+        return dataDirectory.resolve(FILE_NAME);
     }
 }

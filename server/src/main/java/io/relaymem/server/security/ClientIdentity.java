@@ -109,7 +109,7 @@ public final class ClientIdentity {
         if (mayBeRevoked) {
             throw new RequestException(
                     ErrorCode.RECOVERING,
-                    "this node has lost its list of revoked tokens, or cannot verify it; start a majority of the nodes, or add a new token to its tokens_file");
+                    "this node has lost its list of revoked tokens, or cannot verify it; start a majority of the nodes (after a restore, all), or add a new token to its tokens_file");
         }
         return permissions;
     }

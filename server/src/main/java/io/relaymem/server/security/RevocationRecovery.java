@@ -7,20 +7,25 @@ import java.util.BitSet;
 /**
  * Decides whether a node knows every revocation that it has confirmed. Unless its list is intact and its disk is current, it
  * must hear from enough peers to form a majority with them: only a minority loses its disks at once, so one of those peers
- * has them all.
+ * has them all. A restore replaces all disks, and a single node may have kept the list, so a restored node first needs all peers
+ * or a current disk.
  *
  * <p>Only the replica's thread reports events. Any thread may call the other methods.
  */
 public final class RevocationRecovery {
     private final BitSet reportingPeerIds = new BitSet();
+    private final int peerCount;
     private final int requiredPeerCount;
     private final Integrity integrity;
+    private boolean needsAllPeers;
     private volatile DiskStatus diskStatus;
     private volatile boolean complete;
     private volatile boolean knownLoss;
 
     /** {@code hasDataFiles} stands for the disk's status until the data is loaded. */
-    RevocationRecovery(int nodeCount, Integrity integrity, boolean hasDataFiles) {
+    RevocationRecovery(int nodeCount, Integrity integrity, boolean hasDataFiles, boolean isRestored) {
+        this.peerCount = nodeCount - 1;
+        this.needsAllPeers = isRestored && integrity == Integrity.UNVERIFIED;
         this.requiredPeerCount = nodeCount / 2;
         this.integrity = integrity;
         this.diskStatus = hasDataFiles ? DiskStatus.UNVERIFIED : DiskStatus.STALE;
@@ -55,8 +60,10 @@ public final class RevocationRecovery {
     }
 
     private void updateCompletion() {
+        needsAllPeers &= diskStatus != DiskStatus.CURRENT && reportingPeerIds.cardinality() < peerCount;
         boolean hasMajority = reportingPeerIds.cardinality() >= requiredPeerCount;
         knownLoss = !hasMajority && (integrity == Integrity.DAMAGED || diskStatus == DiskStatus.STALE);
-        complete = hasMajority || (integrity == Integrity.INTACT && diskStatus == DiskStatus.CURRENT);
+        complete =
+                (hasMajority && !needsAllPeers) || (integrity == Integrity.INTACT && diskStatus == DiskStatus.CURRENT);
     }
 }

@@ -2,6 +2,7 @@ package io.relaymem.server.security;
 
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.PrivateFiles;
+import io.relaymem.server.config.RestoreSourceFile;
 import io.relaymem.server.security.RevocationFile.Integrity;
 import io.relaymem.storage.DataDirectory;
 import io.relaymem.storage.file.LocalDisk;
@@ -67,7 +68,8 @@ public final class TokenStore implements AutoCloseable {
         isStoredListIntact = integrity == Integrity.INTACT;
         // An I/O error counts as an empty disk, which accepts the fewest tokens.
         boolean hasDataFiles = Files.exists(revocationFile.dataDirectory().resolve(DataDirectory.WAL_MANIFEST));
-        recovery = new RevocationRecovery(nodeCount, integrity, hasDataFiles);
+        boolean isRestored = RestoreSourceFile.mayExist(revocationFile.dataDirectory());
+        recovery = new RevocationRecovery(nodeCount, integrity, hasDataFiles, isRestored);
         loadIfChanged();
         initialTokenHashes = permissionsByHash.keySet();
         // Polling, unlike a watch on the directory, also sees a replaced symbolic link.

@@ -180,7 +180,51 @@ class LostRevocationsTest {
         assertRestoredNodeRefusesRevokedToken(Revocations.NONE);
     }
 
+    @Test
+    void restoredNodeServesOnlyStatusUntilAllPeersHaveReported() {
+        restoreBackup(Revocations.NONE);
+        for (int startCount = 0; startCount < 2; startCount++) {
+            try (TokenStore store = openStore()) {
+                store.getRecovery().onDiskStatus(DiskStatus.UNVERIFIED);
+                Stream.of(2, 3, 4).forEach(store.getRecovery()::onPeerReport);
+                store.addRevocations(Revocations.NONE).join();
+                assertThat(presentToken(store, "valid")).isNull();
+                assertThat(requestData(store, "revoked")).hasMessageContaining(LOSS_MESSAGE);
+            }
+        }
+        try (TokenStore store = openStore()) {
+            Stream.of(2, 3, 4, 5).forEach(store.getRecovery()::onPeerReport);
+            store.addRevocations(REVOCATIONS).join();
+            assertThat(requestData(store, "valid")).isNull();
+        }
+        try (TokenStore store = openStore()) {
+            Stream.of(2, 3).forEach(store.getRecovery()::onPeerReport);
+            assertThat(requestData(store, "valid")).isNull();
+            assertOnlyValidTokenIsAccepted(store);
+        }
+    }
+
+    @Test
+    void restoredNodeThatHasBeenCurrentNeedsOnlyAMajority() {
+        restoreBackup(Revocations.NONE);
+        try (TokenStore store = openStore()) {
+            store.getRecovery().onDiskStatus(DiskStatus.CURRENT);
+            assertThat(requestData(store, "valid")).hasMessageContaining(LOSS_MESSAGE);
+            Stream.of(2, 3).forEach(store.getRecovery()::onPeerReport);
+            assertThat(requestData(store, "valid")).isNull();
+            store.getRecovery().onDiskStatus(DiskStatus.UNVERIFIED);
+            assertThat(requestData(store, "valid")).isNull();
+        }
+    }
+
     private void assertRestoredNodeRefusesRevokedToken(Revocations backupRevocations) {
+        restoreBackup(backupRevocations);
+        try (TokenStore store = openStore()) {
+            assertOnlyValidTokenIsAccepted(store);
+        }
+    }
+
+    private void restoreBackup(Revocations backupRevocations) {
         StorageProcess source = new StorageFixture(1).restartProcess();
         SnapshotDescriptor snapshot = source.createSnapshot(100);
         BackupFile backup = new BackupFile(directory.resolve("backup"));
@@ -196,10 +240,6 @@ class LostRevocationsTest {
                         callback -> source.storage.getSnapshots().readChunk(snapshot.id(), offset, 300, callback)));
 
         NodeRestorer.restoreBackup(createConfig(), backup);
-
-        try (TokenStore store = openStore()) {
-            assertOnlyValidTokenIsAccepted(store);
-        }
     }
 
     private void storeCompleteList() {
