@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -199,8 +200,7 @@ class NodeCoreRestartTest implements Clock {
     private void commitCommand(NodeCore core, int id, byte[] command) {
         List<WriteOutcome> outcomes = new ArrayList<>();
         core.getReplica()
-                .submitWrite(new RememberSubmission(
-                        id, ByteBuffer.wrap(command), nowNanos + 2000 * STEP_NANOS, outcomes::add));
+                .submitWrite(new RememberSubmission(id, () -> command, nowNanos + 2000 * STEP_NANOS, outcomes::add));
         runUntil(core, () -> !outcomes.isEmpty());
     }
 
@@ -259,7 +259,8 @@ class NodeCoreRestartTest implements Clock {
         }
     }
 
-    private record RememberSubmission(int id, ByteBuffer command, long deadlineNanos, Consumer<WriteOutcome> callback)
+    private record RememberSubmission(
+            int id, Supplier<byte[]> command, long deadlineNanos, Consumer<WriteOutcome> callback)
             implements WriteSubmission {
         @Override
         public long getNamespaceHash() {
@@ -268,7 +269,7 @@ class NodeCoreRestartTest implements Clock {
 
         @Override
         public byte[] getCommand() {
-            return command.array();
+            return command.get();
         }
 
         @Override
