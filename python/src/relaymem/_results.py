@@ -3,6 +3,7 @@
 import json
 import struct
 from dataclasses import dataclass
+from decimal import Decimal
 from typing import Any
 
 _FLOAT32_BYTES = 4
@@ -47,6 +48,14 @@ def decode_recall(reply: Any) -> Recall:
     return Recall(index, cursor and cursor.decode(), [_decode_memory(row) for row in rows])
 
 
+def _decode_metadata(text: str) -> Any:
+    try:
+        return json.loads(text)
+    except ValueError:
+        # `int` refuses a string of over 4,300 digits, which the 16 KiB of metadata can hold.
+        return json.loads(text, parse_int=lambda digits: int(Decimal(digits)))
+
+
 def _decode_memory(row: Any) -> Memory:
     memory_id, version, text, tags, metadata, score, *optional_fields = row
     memory = Memory(
@@ -54,7 +63,7 @@ def _decode_memory(row: Any) -> Memory:
         version,
         text.decode(),
         [tag.decode() for tag in tags],
-        metadata and json.loads(metadata.decode()),
+        metadata and _decode_metadata(metadata.decode()),
         score and float(score),
     )
     if optional_fields:

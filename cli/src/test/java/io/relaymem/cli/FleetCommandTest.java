@@ -21,6 +21,7 @@ import io.relaymem.server.config.NodeConfigFile;
 import io.relaymem.server.config.SlotRange;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -73,6 +74,20 @@ class FleetCommandTest {
 
         assertThat(options.acceptsClusterId(otherId)).isTrue();
         assertThat(options.acceptsClusterId("unrelated")).isFalse();
+    }
+
+    @Test
+    @Order(1)
+    void linkToOneMemberAcceptsTheOtherClustersOfItsFleet(@TempDir Path linkDirectory) throws IOException {
+        Path link = Files.createSymbolicLink(
+                linkDirectory.resolve("link"), directory.resolve("c1").toAbsolutePath());
+        String otherId = NodeConfigFile.readConfig(directory.resolve("c2/node1/config.json"))
+                .clusterId()
+                .toString();
+
+        assertThat(CommandLine.populateCommand(new ConnectionOptions(), "--dir=" + link)
+                        .acceptsClusterId(otherId))
+                .isTrue();
     }
 
     @Test

@@ -285,6 +285,11 @@ public final class RelaymemClient implements AutoCloseable {
             }
         }
 
+        @Override
+        public void onOutOfMemory(OutOfMemoryError error) {
+            future.completeExceptionally(error);
+        }
+
         private Object copyResult(RecallReply reply) {
             return switch (request) {
                 case RecallRequest.Count _ -> new Count(reply.getIndex(), reply.getMatchCount());

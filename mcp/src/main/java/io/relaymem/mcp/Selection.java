@@ -1,5 +1,6 @@
 package io.relaymem.mcp;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.api.Limits;
@@ -18,8 +19,13 @@ record Selection(List<String> tags, ObjectNode filter) {
         return new Selection(Stream.concat(tags.stream(), Stream.of(tag)).toList(), filter);
     }
 
-    /** Requires a valid filter. It has no effect if the filter excludes the maximum number of tags already. */
+    /** It has no effect if the filter excludes the maximum number of tags already, or is one that the cluster refuses. */
     Selection excludeTag(String tag) {
+        JsonNode condition = filter.path("tags");
+        if ((filter.hasNonNull("tags") && !condition.isObject())
+                || (condition.hasNonNull("none") && !condition.path("none").isArray())) {
+            return this;
+        }
         ObjectNode copy = filter.deepCopy();
         ArrayNode excludedTags = copy.withArray("/tags/none");
         if (excludedTags.size() < Limits.MAX_TAG_COUNT) {

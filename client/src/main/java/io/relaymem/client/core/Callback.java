@@ -12,4 +12,9 @@ public interface Callback {
 
     /** For a write, {@code code} is {@code OUTCOME_UNKNOWN} if any attempt may have committed or may still commit. */
     void onFailed(ErrorCode code, String message);
+
+    /** The reply to a recall does not fit in the heap. */
+    default void onOutOfMemory(OutOfMemoryError error) {
+        onFailed(ErrorCode.TOO_LARGE, "the reply does not fit in the client's heap: " + error);
+    }
 }

@@ -179,6 +179,15 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     }
 
     @Override
+    public void onOutOfMemory(long sequence, OutOfMemoryError error) {
+        if (window.getCommand(sequence) instanceof Attempt attempt
+                && !attempt.call().write
+                && core.finishCall(attempt.call())) {
+            attempt.call().callback.onOutOfMemory(error);
+        }
+    }
+
+    @Override
     public void onReady() {
         ready = true;
         node.onConnectionReady(this);

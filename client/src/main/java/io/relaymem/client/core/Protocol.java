@@ -37,6 +37,9 @@ public interface Protocol {
         /** Input has arrived, of which {@code partialBytes} belong to a reply that is not complete. */
         default void onInput(int partialBytes) {}
 
+        /** The reply {@code sequence} cannot be buffered. The connection closes next. */
+        default void onOutOfMemory(long sequence, OutOfMemoryError error) {}
+
         /** The node has answered the handshake. */
         void onReady();
 

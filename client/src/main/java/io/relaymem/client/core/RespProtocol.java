@@ -123,9 +123,32 @@ public final class RespProtocol implements Protocol {
                 throw new DecoderException("a reply exceeds " + MAX_REPLY_BYTES + " bytes");
             }
             if (length > partialReply.length) {
-                partialReply = Arrays.copyOf(partialReply, 2 * length);
+                try {
+                    partialReply = Arrays.copyOf(partialReply, 2 * length);
+                } catch (OutOfMemoryError e) {
+                    reportOutOfMemory(e);
+                    throw e;
+                }
             }
             return partialReply;
+        }
+
+        /** Without this, the request of the partial reply would be repeated until its timeout. */
+        private void reportOutOfMemory(OutOfMemoryError error) {
+            if (pendingHandshakeCount > 0) {
+                return;
+            }
+            try {
+                long sequence = nextOrderedSequence;
+                if (unordered) {
+                    RespReader reader = new RespReader(partialReply, partialLength);
+                    reader.readArrayLength();
+                    sequence = reader.readInteger();
+                }
+                listener.onOutOfMemory(sequence, error);
+            } catch (IncompleteInputException _) {
+                // The reply has hardly begun, so its size is not the cause.
+            }
         }
 
         /** Returns the number of bytes in complete replies. */

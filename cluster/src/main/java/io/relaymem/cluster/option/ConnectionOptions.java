@@ -7,6 +7,7 @@ import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.LocalFleet;
 import io.relaymem.cluster.security.CredentialOptions;
 import io.relaymem.server.config.FleetMap;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -82,10 +83,22 @@ public final class ConnectionOptions {
 
     /** Returns the directory of the local fleet that contains {@code path}, whose clusters a client also uses, or else {@code path}. */
     private Path findOuterDirectory(Path path) {
-        Path parent = path.toAbsolutePath().normalize().resolveSibling("");
         boolean isMember = !LocalFleet.isFleetDirectory(path)
                 && openClusters(path).getFirst().getOptions().fleet() != null;
-        return isMember && LocalFleet.isFleetDirectory(parent) ? parent : path;
+        // Either the option or the fleet's entry can be a symbolic link.
+        return Stream.of(path.toAbsolutePath().normalize(), resolveLinks(path))
+                .map(member -> member.resolveSibling(""))
+                .filter(parent -> isMember && LocalFleet.isFleetDirectory(parent))
+                .findFirst()
+                .orElse(path);
+    }
+
+    private static Path resolveLinks(Path path) {
+        try {
+            return path.toRealPath();
+        } catch (IOException _) {
+            return path.toAbsolutePath();
+        }
     }
 
     private List<LocalCluster> openClusters(Path path) {
