@@ -31,3 +31,19 @@ only the damaged files could show that order.
 **Test.** `CompactionTest.quarantineAfterAnOverrideIsDeletedWithinOneIntervalOfTheRejoin`.
 
 **Cost.** By default, an operator has about 18 hours to move the files, instead of 24 to 48. The documented minimum of half an interval holds.
+
+## A clock correction deleted the quarantine
+
+Found by a model that tested the fix above on three processes. A node restarted with its wall clock two days behind. Within 6 s of the
+correction, it deleted the only copy of 20 acknowledged writes, and logged nothing.
+
+**Cause.** The retention was the difference of two readings of the node's wall clock, and an earlier reading lowered its start.
+
+**Fix.** `compaction.manifest` stores the age of the files, and the wall clock and uptime of the last check. Each check adds the smaller of the two
+differences, so one wrong clock can only delay the deletion, which is now logged. The cluster time was rejected on paper: it needs a quorum, and
+follows the wall clocks after a reboot of all nodes.
+
+**Test.** `CompactionTest.wallClockErrorDoesNotChangeTheRetentionOfTheQuarantine`.
+
+**Cost.** The time between two checks (90 minutes by default, plus any downtime) may not count if it includes a reboot or a backward step. A machine that
+always reboots sooner than that keeps the files until `compact`. The manifest grows by 16 bytes, and an upgrade restarts a running retention.

@@ -15,8 +15,21 @@ final class FileCompactionStore implements CompactionStore {
     private static final Logger LOG = LoggerFactory.getLogger(FileCompactionStore.class);
     private static final String MANIFEST = "compaction.manifest";
 
-    /** The start of the last compaction, and the time of the first check that found deletable files in quarantine. */
-    private record Times(long compactionMs, long quarantineMs) {}
+    /** The start of the last compaction, and the age of the deletable files in quarantine. */
+    private record Times(long compactionMs, QuarantineAge quarantineAge) {}
+
+    /** The age of the quarantined files at the last check, and the readings of the clocks at that check. */
+    private record QuarantineAge(long wallClockMs, long uptimeMs, long ageMs) {
+        static final QuarantineAge NONE = new QuarantineAge(NO_TIME, 0, 0);
+
+        /** A step invalidates the wall clock's difference, and a reboot or a moved disk the uptime's, so the smaller counts. */
+        QuarantineAge advanceTo(QuarantineCheck check) {
+            long elapsedMs = wallClockMs == NO_TIME
+                    ? 0
+                    : Math.min(check.wallClockMs() - wallClockMs, check.uptimeMs() - uptimeMs);
+            return new QuarantineAge(check.wallClockMs(), check.uptimeMs(), ageMs + Math.max(0, elapsedMs));
+        }
+    }
 
     private final StorageContext context;
     private final DataDirectory directory;
@@ -27,7 +40,7 @@ final class FileCompactionStore implements CompactionStore {
 
     // Confined to the housekeeping executor.
     private long compactionMs;
-    private long quarantineMs;
+    private QuarantineAge quarantineAge;
 
     FileCompactionStore(StorageContext context, WalEraser wal, FileSnapshotStore snapshots, Quarantine quarantine)
             throws IOException {
@@ -39,7 +52,7 @@ final class FileCompactionStore implements CompactionStore {
         Times times = readTimes(directory);
         this.storedTimeMs = times.compactionMs();
         this.compactionMs = times.compactionMs();
-        this.quarantineMs = times.quarantineMs();
+        this.quarantineAge = times.quarantineAge();
     }
 
     @Override
@@ -64,22 +77,23 @@ final class FileCompactionStore implements CompactionStore {
     }
 
     @Override
-    public void finishCompaction(long startMs, long quarantineRetentionMs, Consumer<Boolean> callback) {
-        context.submitHousekeepingTask(
-                () -> submitResult(callback, storeTimes(startMs, startMs, quarantineRetentionMs)));
+    public void finishCompaction(long startMs, QuarantineCheck check, Consumer<Boolean> callback) {
+        context.submitHousekeepingTask(() -> submitResult(callback, storeTimes(startMs, check)));
     }
 
     @Override
-    public void checkQuarantine(long nowMs, long quarantineRetentionMs, Consumer<Boolean> callback) {
-        context.submitHousekeepingTask(
-                () -> submitResult(callback, storeTimes(compactionMs, nowMs, quarantineRetentionMs)));
+    public void checkQuarantine(QuarantineCheck check, Consumer<Boolean> callback) {
+        context.submitHousekeepingTask(() -> submitResult(callback, storeTimes(compactionMs, check)));
     }
 
-    private boolean storeTimes(long startMs, long nowMs, long quarantineRetentionMs) {
+    private boolean storeTimes(long startMs, QuarantineCheck check) {
         try {
-            expireQuarantine(nowMs, quarantineRetentionMs);
-            ByteBuffer payload =
-                    Buffers.allocate(2 * Long.BYTES).putLong(startMs).putLong(quarantineMs);
+            expireQuarantine(check);
+            ByteBuffer payload = Buffers.allocate(4 * Long.BYTES)
+                    .putLong(startMs)
+                    .putLong(quarantineAge.wallClockMs())
+                    .putLong(quarantineAge.uptimeMs())
+                    .putLong(quarantineAge.ageMs());
             directory.stageManifest(MANIFEST, payload.flip());
             // This also makes the deletions durable.
             directory.commitManifest(MANIFEST);
@@ -91,17 +105,16 @@ final class FileCompactionStore implements CompactionStore {
         }
     }
 
-    private void expireQuarantine(long nowMs, long retentionMs) throws IOException {
-        if (retentionMs == Long.MAX_VALUE || quarantine.getNewestDirectory() == null) {
-            quarantineMs = NO_TIME;
+    private void expireQuarantine(QuarantineCheck check) throws IOException {
+        if (check.retentionMs() == Long.MAX_VALUE || quarantine.getNewestDirectory() == null) {
+            quarantineAge = QuarantineAge.NONE;
             return;
         }
-        if (quarantineMs == NO_TIME || quarantineMs > nowMs) {
-            quarantineMs = nowMs;
-        }
-        if (nowMs - quarantineMs >= retentionMs) {
+        quarantineAge = quarantineAge.advanceTo(check);
+        if (quarantineAge.ageMs() >= check.retentionMs()) {
             quarantine.deleteAll();
-            quarantineMs = NO_TIME;
+            LOG.info("Deleted the quarantined files after a retention of {} ms", quarantineAge.ageMs());
+            quarantineAge = QuarantineAge.NONE;
         }
     }
 
@@ -111,13 +124,21 @@ final class FileCompactionStore implements CompactionStore {
 
     private static Times readTimes(DataDirectory directory) throws IOException {
         if (!directory.disk().listFiles(directory.config().dataDirectory()).contains(MANIFEST)) {
-            return new Times(NO_TIME, NO_TIME);
+            return new Times(NO_TIME, QuarantineAge.NONE);
         }
         try {
-            return directory.readManifest(MANIFEST, input -> new Times(input.getLong(), input.getLong()));
+            return directory.readManifest(MANIFEST, input -> new Times(input.getLong(), readQuarantineAge(input)));
         } catch (CorruptionException damage) {
             LOG.warn("A compaction is due now, because {}", damage.getMessage());
-            return new Times(0, NO_TIME);
+            return new Times(0, QuarantineAge.NONE);
         }
+    }
+
+    /** Earlier releases stored only a wall-clock time, which may be wrong, so their retention starts again. */
+    private static QuarantineAge readQuarantineAge(ByteBuffer input) {
+        long wallClockMs = input.getLong();
+        return input.hasRemaining()
+                ? new QuarantineAge(wallClockMs, input.getLong(), input.getLong())
+                : QuarantineAge.NONE;
     }
 }

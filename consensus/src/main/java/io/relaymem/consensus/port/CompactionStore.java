@@ -10,6 +10,9 @@ public interface CompactionStore {
     /** The result of {@link #getStoredTimeMs} on a disk that has no stored time. */
     long NO_TIME = Long.MIN_VALUE;
 
+    /** The current readings of the node's clocks, and the age at which quarantined files are deleted. */
+    record QuarantineCheck(long wallClockMs, long uptimeMs, long retentionMs) {}
+
     /** Returns the wall-clock time that was stored when the process started. */
     long getStoredTimeMs();
 
@@ -24,12 +27,12 @@ public interface CompactionStore {
     /** Deletes all WAL segments before the clean ones, and the parts of all snapshots before the latest. */
     void deleteObsoleteFiles(Consumer<Boolean> callback);
 
-    /**
-     * Stores {@code startMs} as the time of the last compaction. Deletes the quarantined files if a call at least {@code
-     * quarantineRetentionMs} earlier, which may be this one, found them.
-     */
-    void finishCompaction(long startMs, long quarantineRetentionMs, Consumer<Boolean> callback);
+    /** Stores {@code startMs} as the time of the last compaction, and does what {@link #checkQuarantine} does. */
+    void finishCompaction(long startMs, QuarantineCheck check, Consumer<Boolean> callback);
 
-    /** Treats the quarantined files as {@link #finishCompaction} does at {@code nowMs}, but stores no compaction time. */
-    void checkQuarantine(long nowMs, long quarantineRetentionMs, Consumer<Boolean> callback);
+    /**
+     * Adds the time that both clocks have advanced since the last check to the age of the quarantined files, and deletes
+     * them if it has reached {@code check.retentionMs()}. A retention of {@link Long#MAX_VALUE} resets the age.
+     */
+    void checkQuarantine(QuarantineCheck check, Consumer<Boolean> callback);
 }

@@ -1,6 +1,7 @@
 package io.relaymem.consensus.snapshot;
 
 import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.port.Clock;
 import io.relaymem.consensus.port.CompactionStore;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.state.ReplicaContext;
@@ -110,8 +111,13 @@ final class FileCompaction {
         // The lower bound leaves time for compactions if the interval is very short.
         quarantineCheckNanos =
                 nowNanos + Math.max(periodNanos, context.getTimeouts().getContactNanos());
-        store.checkQuarantine(
-                context.ports().clock().getWallClockMs(), getQuarantineRetentionMs(), _ -> step = Step.IDLE);
+        store.checkQuarantine(createQuarantineCheck(), _ -> step = Step.IDLE);
+    }
+
+    private CompactionStore.QuarantineCheck createQuarantineCheck() {
+        Clock clock = context.ports().clock();
+        return new CompactionStore.QuarantineCheck(
+                clock.getWallClockMs(), clock.getUptimeMs(), getQuarantineRetentionMs());
     }
 
     private boolean hasAppliedOldSegments() {
@@ -168,7 +174,7 @@ final class FileCompaction {
     private void skipCompaction(long nowMs) {
         step = Step.DELETING_FILES;
         startMs = nowMs;
-        store.finishCompaction(startMs, getQuarantineRetentionMs(), _ -> step = Step.IDLE);
+        store.finishCompaction(startMs, createQuarantineCheck(), _ -> step = Step.IDLE);
     }
 
     private void onSegmentsSwitched(Position end, boolean switched) {
@@ -190,7 +196,7 @@ final class FileCompaction {
 
             store.finishCompaction(
                     startMs,
-                    getQuarantineRetentionMs(),
+                    createQuarantineCheck(),
                     finished -> endCompaction(finished ? null : "the quarantine or the manifest could not be updated"));
         } else {
             endCompaction("the obsolete files could not be deleted");

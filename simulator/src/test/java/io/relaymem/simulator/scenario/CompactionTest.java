@@ -233,6 +233,23 @@ class CompactionTest extends Scenario {
         assertThat(findSecret(C)).noneMatch(file -> file.toString().contains("quarantine"));
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {-2 * INTERVAL_MS, 2 * INTERVAL_MS})
+    void wallClockErrorDoesNotChangeTheRetentionOfTheQuarantine(long offsetMs) {
+        quarantineSecretAndOverride();
+        script.runFor(2 * SECOND);
+
+        getNode(C).getClock().setWallClockOffsetMs(offsetMs);
+        getNode(C).restartProcess(CrashKind.PROCESS);
+        script.runFor(2 * SECOND);
+        getNode(C).getClock().setWallClockOffsetMs(0);
+        script.runFor(INTERVAL_MS / 2 * EventQueue.MILLISECOND - 4 * SECOND);
+
+        assertThat(findSecret(C)).anyMatch(file -> file.toString().contains("quarantine"));
+        script.runFor(INTERVAL_MS / 2 * EventQueue.MILLISECOND);
+        assertThat(findSecret(C)).noneMatch(file -> file.toString().contains("quarantine"));
+    }
+
     @Test
     void requestDeletesTheQuarantineOfACurrentNode() {
         quarantineSecretAndOverride();
