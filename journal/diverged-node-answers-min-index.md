@@ -25,3 +25,20 @@ the disk equals one that must be truncated in an ordinary election. The second n
 
 **Cost.** After a fork, an intact node that has met the diverged one also refuses `min_index` in a minority partition, until either of them starts again.
 A node that restarts inside a minority partition refuses it until the partition heals.
+
+## An empty disk confirmed the diverged node
+
+Found by a model that tested the second fix on three processes: beside one peer with an empty disk, the restarted node returned the lost history.
+
+**Cause.** Every message that did not contradict counted as a comparison. An empty disk contradicts nothing, and a peer that has applied more compares only
+what it receives, so a one-way partition had the same effect. Also, a node that had met the other history answered again once those peers restarted with empty disks.
+
+**Fix.** Only a report of a `current` peer that receives this node's reports counts, and a conflict discards all earlier confirmations.
+
+**Tests.** `ForkTest.peersWithEmptyDisksDoNotConfirmARestartedDivergedNode`, `peersWithEmptyDisksDoNotConfirmAContradictedNode` and
+`peersThatReceiveNothingDoNotConfirmARestartedDivergedNode`, each with a mutation.
+
+**Cost.** A restarted node whose peers are not `current` refuses `min_index` until they are, or until it is declared current.
+
+**Remaining (reasoned, not run).** A peer's report can precede its comparison while either node is still replaying its log. The conflict follows with the first
+report after the replay, unless the link fails before that.

@@ -182,6 +182,30 @@
       from: "!isHistoryAccepted &&"
       to: "false &&"
 
+- name: empty_disk_confirms_history
+  rule: Only a current peer confirms a history
+  test: scenario.ForkTest#peersWithEmptyDisksDoNotConfirmARestartedDivergedNode
+  edits:
+    - in: consensus.recovery.ForkDetector
+      from: "&& report.legacyStatus() == DiskStatus.CURRENT"
+      to: ""
+
+- name: one_way_link_confirms_history
+  rule: Only a peer that receives a node's messages confirms its history
+  test: scenario.ForkTest#peersThatReceiveNothingDoNotConfirmARestartedDivergedNode
+  edits:
+    - in: consensus.recovery.ForkDetector
+      from: "&& report.hearsReceiver()"
+      to: ""
+
+- name: conflict_keeps_confirmations
+  rule: A conflict discards the earlier confirmations of a history
+  test: scenario.ForkTest#peersWithEmptyDisksDoNotConfirmAContradictedNode
+  edits:
+    - in: consensus.recovery.ForkDetector
+      from: "comparedNodes = 1 << context.getNodeId();"
+      to: ""
+
 - name: divergence_not_durable
   rule: A diverged node does not start again
   test: scenario.ForkTest#contradictedNodeStops(io.relaymem.consensus.log.Layer,int,int,boolean)

@@ -26,7 +26,7 @@ public final class ForkDetector {
     /** By node id, the incarnation whose history conflicts with this node's, or 0. */
     private final long[] conflictingIncarnations;
 
-    /** A bit for this node, and for each whose message did not contradict the history that this process replayed. */
+    /** A bit for this node, and for each that has confirmed the replayed history since the last conflict. */
     private int comparedNodes;
 
     /** Whether {@link #comparedNodes} is irrelevant, because this disk serves only after a rejoin or a declaration. */
@@ -55,10 +55,17 @@ public final class ForkDetector {
             return false;
         }
         conflictingIncarnations[envelope.sender()] = 0;
-        if (!state.hasApplyBacklog()) {
+        if (!state.hasApplyBacklog() && confirmsHistory(envelope.message())) {
             comparedNodes |= 1 << envelope.sender();
         }
         return true;
+    }
+
+    /** A disk that is not current may have lost the other history, and a peer compares only the messages it receives. */
+    private static boolean confirmsHistory(Message message) {
+        return message instanceof Message.PeerReport report
+                && report.legacyStatus() == DiskStatus.CURRENT
+                && report.hearsReceiver();
     }
 
     /** Replaces the comparison with a majority by the operator's declaration. */
@@ -83,6 +90,9 @@ public final class ForkDetector {
      */
     public void onConflict(Envelope envelope, String reason) {
         conflictingIncarnations[envelope.sender()] = envelope.incarnation();
+        // The sender's next process ends the conflict, even if it has lost its disk.
+        comparedNodes = 1 << context.getNodeId();
+        isHistoryAccepted = false;
         notifySender(envelope);
         context.reportEvent(
                 ReplicaListener.Event.HISTORY_CONFLICT,

@@ -151,6 +151,41 @@ class ForkTest extends Scenario {
     }
 
     @Test
+    void peersWithEmptyDisksDoNotConfirmARestartedDivergedNode() {
+        script.enterRaftPhase(D);
+        forkWithWrites(RAFT, 10);
+        getNode(C).restartProcess(CrashKind.PROCESS);
+
+        assertMinIndexIsRefusedBesideEmptyDisks();
+    }
+
+    @Test
+    void peersWithEmptyDisksDoNotConfirmAContradictedNode() {
+        script.enterRaftPhase(D);
+        forkWithWrites(RAFT, 10);
+        script.runOnly(A, B, C).runFor(2 * SECOND);
+
+        assertMinIndexIsRefusedBesideEmptyDisks();
+    }
+
+    @Test
+    void peersThatReceiveNothingDoNotConfirmARestartedDivergedNode() {
+        script.enterRaftPhase(D);
+        forkWithWrites(RAFT, 10);
+        commitWrites(E, 20);
+        getNode(C).restartProcess(CrashKind.PROCESS);
+        holdMessages(MessageFilter.ALL.from(C));
+        holdMessages(selectAppends(RAFT).to(C));
+        script.runAll().runFor(2 * SECOND);
+
+        boolean isServed = isServedWithMinIndex(C);
+
+        script.getNetwork().removeInterceptors();
+        assertOnlyCStops();
+        assertThat(isServed).isFalse();
+    }
+
+    @Test
     void restartedNodeServesMinIndexInIsolationOnceItHasReachedAQuorum() {
         script.enterRaftPhase(D);
         getNode(C).restartProcess(CrashKind.PROCESS);
@@ -250,6 +285,23 @@ class ForkTest extends Scenario {
     private boolean isServedWithMinIndex(int nodeId) {
         return script.waitForAnswer(script.getCluster().submitRecall(nodeId, Requests.createList(Script.NAMESPACE, 0)))
                 .isServed();
+    }
+
+    private void assertMinIndexIsRefusedBesideEmptyDisks() {
+        restartWithEmptyDisk(A);
+        restartWithEmptyDisk(B);
+        script.runOnly(A, B, C).runFor(2 * SECOND);
+        script.requireStep("C is current", getNode(C).getLowestStatus() == DiskStatus.CURRENT);
+
+        boolean isServed = isServedWithMinIndex(C);
+
+        script.runOnly(A, B, D, E);
+        getNode(A).callReplica(Replica::declareCurrent);
+        script.electLeader(E, RAFT);
+        waitUntilCurrent(B, RAFT);
+        script.replicateLogs();
+        assertOnlyCStops();
+        assertThat(isServed).isFalse();
     }
 
     private void forkBeforeElections(int electionCount) {
