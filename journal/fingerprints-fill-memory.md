@@ -23,4 +23,8 @@ are applied one at a time, as in any full cluster.
 **After a long pause,** the first writes were still refused, because each evicted only a few ids. A write that does not fit now first evicts the expired ids of its own
 partition, up to 4 MiB of them. The time that this takes was not measured. `ResourceLimitTest.finiteRetentionFreesSpaceForTheNextWrite` was an expected failure.
 
+**Other partitions.** A model that tested this fix still got `MEMORY_FULL` 20 of 20 times, because the expired ids were in another namespace's partition. The write now continues with
+the other partitions, in a fixed order (`finiteRetentionFreesSpaceInOtherPartitions`). It runs alone on every node, but another thread can free a partition's discarded
+pages meanwhile, so both hold that partition's monitor. The cost of the monitor, and of 16 visits for each refused write, was not measured.
+
 **A lead without a find.** `FingerprintTest.snapshotsBetweenForcedEvictionsChangeNoResultOrDigest` compares an engine that loads snapshots with one that does not. It passed at once.

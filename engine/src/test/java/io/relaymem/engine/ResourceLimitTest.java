@@ -39,6 +39,30 @@ final class ResourceLimitTest {
     }
 
     @Test
+    void finiteRetentionFreesSpaceInOtherPartitions() {
+        try (RequestIdDriver ids = new RequestIdDriver(EngineOptions.of(2, 16_000))) {
+            byte[] change = Settings.decode(Buffers.wrap(ids.log.engine.encodeSettings()))
+                    .encodeChange(16_000L, RequestIdDriver.DAY_MS);
+            ids.log.engine.applySettings(ids.log.getNextIndex(), ByteBuffer.wrap(change), 0, change.length);
+            IntStream.range(0, 2_000).forEach(number -> ids.applyForget("r" + number));
+            assertThat(EngineState.computePartition(toBytes("other")))
+                    .isNotEqualTo(EngineState.computePartition(toBytes("n")));
+            Operation remember = createRemember("m", "x".repeat(10_000), null);
+            assertThat(ids.log
+                            .applyWrite(Requests.createWrite("other", "early", remember))
+                            .status())
+                    .isEqualTo(WriteStatus.MEMORY_FULL.getCode());
+
+            ids.log.nowMs += 3 * RequestIdDriver.DAY_MS;
+
+            assertThat(ids.log
+                            .applyWrite(Requests.createWrite("other", "late", remember))
+                            .status())
+                    .isEqualTo(WriteStatus.OK.getCode());
+        }
+    }
+
+    @Test
     @ExpectedToFail(value = "max-memory omits the overhead of namespaces", withExceptions = AssertionError.class)
     void smallNamespacesGrowNativeMemoryByThePlannedFactor() {
         long initialBytes = driver.engine.getStatistics().offHeapBytes();

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The request ids of some hash slots. Results leave oldest first. A UUIDv7 then moves to the {@link EvictedUuids}, and
  * any other id to the {@link Fingerprints}. Nothing here depends on another partition.
+ *
+ * <p>A serial task of another partition can evict ids while this partition's writer frees garbage. Both hold the monitor.
  */
 final class RequestIdPartition {
     /** A finite retention frees 512 bytes for each write, so that a full cluster soon accepts writes again. */
@@ -47,17 +49,17 @@ final class RequestIdPartition {
         return List.of(results, evictedUuids.getDeferredIds(), fingerprints.getLog());
     }
 
-    void unpinLogs() {
+    synchronized void unpinLogs() {
         getLogs().forEach(log -> log.getEntries().unpinRanges());
     }
 
-    boolean hasGarbage() {
+    synchronized boolean hasGarbage() {
         return results.getEntries().hasGarbage()
                 || evictedUuids.getDeferredIds().getEntries().hasGarbage()
                 || fingerprints.getLog().getEntries().hasGarbage();
     }
 
-    void freeDiscardedPages(int byteCount) {
+    synchronized void freeDiscardedPages(int byteCount) {
         if (!hasGarbage()) {
             return;
         }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Every request id that has had a result, in {@link RequestIdPartition}s by hash slot. Each is changed by the
- * writer of its partition. All writers read the version 2 ids, so only a write that runs alone changes those.
+ * writer of its partition, or by a write that runs alone. All writers read the version 2 ids, so only a write that runs alone changes those.
  */
 public final class RequestIdTable implements SummarySection {
 
@@ -150,8 +150,8 @@ public final class RequestIdTable implements SummarySection {
     }
 
     /**
-     * Evicts a batch of ids from the partition of {@code command}, which max-memory would refuse. Returns false if another
-     * call cannot free space for it.
+     * Evicts a batch of ids for {@code command}, which max-memory would refuse and which runs alone. It tries the command's
+     * partition first. Returns false if another call cannot free space for it.
      */
     public boolean evictExpiredIds(Command command, EvictionPolicy policy) {
         if (command.version() <= Command.VERSION_3
@@ -159,12 +159,24 @@ public final class RequestIdTable implements SummarySection {
                 || policy.settings().fingerprintRetentionMs() == Settings.UNLIMITED_RETENTION) {
             return false;
         }
-        RequestIdPartition partition = getSlotPartition(command);
-        long resultCount = partition.getResults().getEntryCount();
-        long fingerprintCount = partition.getFingerprintCount();
-        evictFromPartition(partition, EVICTIONS_PER_BATCH, policy.getPartitionCapacity(), policy);
-        return partition.getResults().getEntryCount() < resultCount
-                || partition.getFingerprintCount() < fingerprintCount;
+        int firstPartition = EngineState.getPartition(command.getSlot());
+        for (int i = 0; i < EngineState.PARTITION_COUNT; i++) {
+            if (evictBatch(partitions[1 + (firstPartition + i) % EngineState.PARTITION_COUNT], policy)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether a result or a fingerprint has left {@code partition}, whose writer may be another thread. */
+    private static boolean evictBatch(RequestIdPartition partition, EvictionPolicy policy) {
+        synchronized (partition) {
+            long resultCount = partition.getResults().getEntryCount();
+            long fingerprintCount = partition.getFingerprintCount();
+            evictFromPartition(partition, EVICTIONS_PER_BATCH, policy.getPartitionCapacity(), policy);
+            return partition.getResults().getEntryCount() < resultCount
+                    || partition.getFingerprintCount() < fingerprintCount;
+        }
     }
 
     /** Evicts up to {@code maxCount} results without a write to {@code partition}. */
