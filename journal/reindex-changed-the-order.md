@@ -20,6 +20,11 @@ An update that keeps its version would remove the cause, but snapshot deltas, pi
 They are now memories in `NAMESPACE~relaymem-reindex`, which every token prefix that permits the namespace permits too. The lock is a lease of 20 s that fences each write of the order.
 It cannot fence a write to the namespace itself, so a run gives a new version to every memory that the stored order still has to write. A late write of the previous holder then fails.
 
+**Restores and imports.** The stored order was tied to the cluster's id, and a model that tested this found that wrong in both directions. After a restore, the
+next run deleted a valid order. After an import into the same cluster, it used outdated indexes, and moved the oldest memories to the front. The header now has the
+version of the last chunk, which a restore keeps and an import changes (`planIsIgnoredAfterAnImportHasChangedItsVersions`). An import of the namespace
+alone, while a killed run's order is stored, still counts as writes of another client.
+
 **A faster writer** still ends the run with status 1. Each of its writes must be followed by another rewrite, so no run can finish beside it.
 
 **Tests.** `ReindexTest.nextRunRestoresTheOrderAfterAnAbortedRewrite`, `overlappingRunWaitsForTheWritesOfTheFirst` and

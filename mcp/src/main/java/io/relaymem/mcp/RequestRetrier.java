@@ -3,6 +3,7 @@ package io.relaymem.mcp;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.RequestIds;
+import io.relaymem.api.WriteResult;
 import io.relaymem.client.Change;
 import io.relaymem.client.RelaymemClient;
 import java.time.Duration;
@@ -15,9 +16,9 @@ record RequestRetrier(RelaymemClient client, Consumer<String> progress) {
 
     private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(5);
 
-    void writeWithRetries(String namespace, Change... changes) {
+    WriteResult writeWithRetries(String namespace, Change... changes) {
         String requestId = RequestIds.generateId();
-        runWithRetries(() -> client.write(namespace, requestId, changes));
+        return runWithRetries(() -> client.write(namespace, requestId, changes));
     }
 
     <T> T runWithRetries(Supplier<T> request) {

@@ -3,6 +3,7 @@ package io.relaymem.mcp;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RequestException;
+import io.relaymem.api.WriteResult;
 import io.relaymem.client.Change;
 import java.time.Duration;
 import java.util.UUID;
@@ -65,17 +66,18 @@ final class RewriteLock {
     }
 
     /** Atomically renews the lease and applies {@code changes} to the state namespace, or throws {@link ExpiredException}. */
-    void writeFenced(Change... changes) {
+    WriteResult writeFenced(Change... changes) {
         long startNanos = System.nanoTime();
         Stream<Change> renewals =
                 Stream.of(ownerId, LOCK_ID).map(id -> Change.update(id).withTtl(TTL));
         try {
-            requests.writeWithRetries(
+            WriteResult result = requests.writeWithRetries(
                     stateNamespace, Stream.concat(renewals, Stream.of(changes)).toArray(Change[]::new));
+            renewalNanos = startNanos;
+            return result;
         } catch (RequestException e) {
             throw e.getCode() == ErrorCode.NOT_FOUND ? new ExpiredException(e) : e;
         }
-        renewalNanos = startNanos;
     }
 
     /** Makes one attempt. If that fails, the lease ends with its TTL. */

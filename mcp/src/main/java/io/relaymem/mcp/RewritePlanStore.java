@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import io.relaymem.api.Limits;
 import io.relaymem.client.Change;
+import io.relaymem.client.Memory;
 import io.relaymem.client.Query;
 import io.relaymem.client.Recall;
 import io.relaymem.cluster.support.JsonFiles;
@@ -26,24 +27,22 @@ import java.util.zip.GZIPOutputStream;
 /**
  * Keeps the plan of a namespace's unfinished rewrite for the next run, on any machine, in a state namespace. A plan is
  * split into chunks with a common id prefix. A header that names this prefix is written last, so a save is atomic.
+ * The header also has the last chunk's version. A restore keeps it. An import changes it, and invalidates the plan's indexes.
  */
 final class RewritePlanStore {
     private static final String NAMESPACE_SUFFIX = "~relaymem-reindex";
     private static final String PLAN_TAG = "plan";
+    private static final String HEADER_ID = "header";
     private static final int PAGE_SIZE = 16;
 
     private final RequestRetrier requests;
     private final String stateNamespace;
     private final RewriteLock lock;
 
-    /** It has the cluster's id, because the indexes of a plan mean nothing after an import into another cluster. */
-    private final String headerId;
-
     RewritePlanStore(RequestRetrier requests, String namespace) {
         this.requests = requests;
         stateNamespace = deriveStateNamespace(namespace);
         lock = new RewriteLock(requests, stateNamespace);
-        headerId = "header/" + requests.client().fetchClusterId(namespace);
     }
 
     /** Returns a name that starts with {@code namespace}, as far as that fits, so that the same token prefix permits it. */
@@ -63,42 +62,48 @@ final class RewritePlanStore {
     }
 
     boolean isEmpty() {
-        return readTextsById().isEmpty();
+        return readMemoriesById().isEmpty();
     }
 
     RewritePlan readPlan() {
-        Map<String, String> textsById = readTextsById();
+        Map<String, Memory> memoriesById = readMemoriesById();
         lock.writeFenced(); // Another run may have replaced the plan between two pages.
-        String prefix = textsById.get(headerId);
-        return prefix == null
+        Memory header = memoriesById.get(HEADER_ID);
+        if (header == null) {
+            return RewritePlan.NONE;
+        }
+        String prefix = header.text().substring(0, header.text().lastIndexOf('/') + 1);
+        List<Memory> chunks = memoriesById.values().stream()
+                .filter(chunk -> chunk.id().startsWith(prefix))
+                .toList();
+        return chunks.isEmpty()
+                        || !header.text().equals(prefix + chunks.getLast().version())
                 ? RewritePlan.NONE
-                : decodePlan(textsById.entrySet().stream()
-                        .filter(chunk -> chunk.getKey().startsWith(prefix))
-                        .map(Map.Entry::getValue)
-                        .collect(Collectors.joining()));
+                : decodePlan(chunks.stream().map(Memory::text).collect(Collectors.joining()));
     }
 
     void savePlan(RewritePlan plan) {
-        List<String> obsoleteIds = new ArrayList<>(readTextsById().keySet());
-        obsoleteIds.remove(headerId);
+        List<String> obsoleteIds = new ArrayList<>(readMemoriesById().keySet());
+        obsoleteIds.remove(HEADER_ID);
         String prefix = "chunk/" + UUID.randomUUID() + "/";
         List<String> chunks = Splitter.fixedLength(Limits.MAX_TEXT_BYTES).splitToList(encodePlan(plan));
+        long lastChunkVersion = 0;
         for (int i = 0; i < chunks.size(); i++) {
-            lock.writeFenced(
-                    Change.remember(prefix + "%08x".formatted(i), chunks.get(i)).withTags(PLAN_TAG));
+            Change chunk = Change.remember(prefix + "%08x".formatted(i), chunks.get(i));
+            lastChunkVersion = lock.writeFenced(chunk.withTags(PLAN_TAG)).index();
         }
-        lock.writeFenced(Change.remember(headerId, prefix).withTags(PLAN_TAG));
+        lock.writeFenced(Change.remember(HEADER_ID, prefix + lastChunkVersion).withTags(PLAN_TAG));
         obsoleteIds.forEach(id -> lock.writeFenced(Change.forget(id)));
     }
 
     void deletePlan() {
-        lock.writeFenced(Change.forget(headerId));
-        readTextsById().keySet().forEach(id -> lock.writeFenced(Change.forget(id)));
+        lock.writeFenced(Change.forget(HEADER_ID));
+        readMemoriesById().keySet().forEach(id -> lock.writeFenced(Change.forget(id)));
     }
 
-    /** Returns all headers and chunks, sorted by id. */
-    private Map<String, String> readTextsById() {
-        Map<String, String> textsById = new TreeMap<>();
+    /** Returns the header and all chunks, sorted by id. */
+    private Map<String, Memory> readMemoriesById() {
+        Map<String, Memory> memoriesById = new TreeMap<>();
         String cursor = null;
         do {
             Query query = Query.list()
@@ -107,10 +112,10 @@ final class RewritePlanStore {
                     .withDuplicatesAllowed()
                     .withCursor(cursor);
             Recall page = requests.runWithRetries(() -> requests.client().recall(stateNamespace, query));
-            page.memories().forEach(stored -> textsById.put(stored.id(), stored.text()));
+            page.memories().forEach(stored -> memoriesById.put(stored.id(), stored));
             cursor = page.cursor();
         } while (cursor != null);
-        return textsById;
+        return memoriesById;
     }
 
     private static String encodePlan(RewritePlan plan) {

@@ -314,6 +314,25 @@ class ReindexTest extends SharedNamespaceFixture {
     }
 
     @Test
+    void planIsIgnoredAfterAnImportHasChangedItsVersions() {
+        RewritePlan plan = new RewritePlan(1, List.of(new RewritePlan.Position("m1", 1, 1)));
+        String stateNamespace = RewritePlanStore.deriveStateNamespace("imported");
+        try (RelaymemClient client = connectClient()) {
+            RewritePlanStore store = new RewritePlanStore(new RequestRetrier(client, _ -> {}), "imported");
+            store.getLock().acquireLock();
+            store.savePlan(plan);
+            assertThat(store.readPlan()).isEqualTo(plan);
+
+            client.recall(stateNamespace, Query.list())
+                    .memories()
+                    .reversed()
+                    .forEach(stored -> client.write(stateNamespace, Change.update(stored.id())));
+
+            assertThat(store.readPlan()).isEqualTo(RewritePlan.NONE);
+        }
+    }
+
+    @Test
     void scanContinuesWhereAPageWithoutDuplicatesFails() {
         List<String> ids = IntStream.range(0, 1_000).mapToObj(i -> "m" + i).toList();
         Change[] changes = ids.stream().map(id -> Change.remember(id, "aaa")).toArray(Change[]::new);
