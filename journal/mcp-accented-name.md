@@ -9,4 +9,4 @@ A model that tested this fix found its cost: `Bán laptop` and `Bàn laptop` got
 name. No rule of form separates `Bán laptop Dell` from `Théo likes tea`, so such a text keeps a vector, and the model now reads a digit for each mark of its syllables.
 `VectorValidityTest.capitalizedSyllablesThatDifferInToneDoNotMatch` was an expected failure, and `textWithTheToneOfTheQueryComesFirst` is new.
 
-For `Bán laptop Dell`, the other tone now scores 0.97. The cost: `Sean is vegan` scores 0.91 for `Seán is vegan`. Stored vectors do not change.
+For `Bán laptop Dell`, the other tone now scores 0.97. The cost: `Sean is vegan` scores 0.91 for `Seán is vegan`. Stored vectors [need a reindex](mcp-upgraded-vectors.md).

@@ -6,6 +6,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.relaymem.api.Limits;
 import io.relaymem.client.Memory;
+import io.relaymem.mcp.embedding.Embedder;
 import io.relaymem.mcp.embedding.Vectors;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,7 @@ final class EmbeddingTags {
     static final String PREFIX = "embedding:";
 
     private static final String FINGERPRINT_PREFIX = PREFIX + "#";
+    private static final String REVISION_SUFFIX = "r2";
     private static final int HASH_DIGIT_COUNT = 16;
 
     /** Allows for the rounding differences between two embeddings of one text. */
@@ -35,10 +37,12 @@ final class EmbeddingTags {
         FOREIGN
     }
 
+    private final Embedder embedder;
     private final String modelTag;
 
-    EmbeddingTags(String modelName) {
-        modelTag = PREFIX + modelName;
+    EmbeddingTags(Embedder embedder) {
+        this.embedder = embedder;
+        modelTag = PREFIX + embedder.getName();
     }
 
     static List<String> removeReservedTags(List<String> tags) {
@@ -96,7 +100,9 @@ final class EmbeddingTags {
         return FINGERPRINT_PREFIX + hasher.hash().toString().substring(0, HASH_DIGIT_COUNT) + ".";
     }
 
-    private static String hashText(String text) {
-        return Hashing.sha256().hashString(text, UTF_8).toString().substring(0, HASH_DIGIT_COUNT);
+    /** The suffix outdates only those vectors of earlier releases that this model would not return. */
+    private String hashText(String text) {
+        String hash = Hashing.sha256().hashString(text, UTF_8).toString().substring(0, HASH_DIGIT_COUNT);
+        return embedder.hasRevisedEmbedding(text) ? hash + REVISION_SUFFIX : hash;
     }
 }

@@ -18,7 +18,7 @@ record SemanticMemory(RelaymemClient client, String namespace, Embedder embedder
     private static final int PAGE_SIZE = 200;
 
     SemanticMemory(RelaymemClient client, String namespace, Embedder embedder) {
-        this(client, namespace, embedder, new EmbeddingTags(embedder.getName()));
+        this(client, namespace, embedder, new EmbeddingTags(embedder));
     }
 
     /** Returns whether a conditional write failed because the memory has changed or is gone. */

@@ -91,6 +91,23 @@ class ReindexTest extends SharedNamespaceFixture {
     }
 
     @Test
+    void embedsATextWhoseEmbeddingHasChangedSinceAnEarlierRelease() {
+        applyChanges(Change.remember("m1", "Lea can drive"));
+        runReindexInProcess(_ -> {});
+        applyChanges(Change.update("m1").withText("Léa can drive"));
+        writePlainTextHash("m1");
+
+        runReindexInProcess(_ -> {});
+
+        Memory reindexed = getMemory("m1");
+        assertThat(EmbeddingTags.hasVector(
+                        reindexed, Embedder.loadLocalModel(64).embedText("Léa can drive")))
+                .isTrue();
+        runReindexInProcess(_ -> {});
+        assertThat(getMemory("m1").version()).isEqualTo(reindexed.version());
+    }
+
+    @Test
     void obeysRetryAfterInSecondsAndAsADate() throws Exception {
         applyChanges(Change.remember("m1", "aaa"));
         List<Long> requestNanos = new CopyOnWriteArrayList<>();

@@ -1,5 +1,8 @@
 package io.relaymem.mcp;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import io.relaymem.client.Change;
 import io.relaymem.client.Memory;
 import io.relaymem.client.Query;
@@ -64,6 +67,17 @@ abstract class SharedNamespaceFixture {
         return application
                 .recall(NAMESPACE, Query.list().withLimit(1_000).withAllFields())
                 .memories();
+    }
+
+    /** Gives the memory the text hash that release c1a6d1b stored for every text. */
+    void writePlainTextHash(String id) {
+        Memory stored = getMemory(id);
+        String hash =
+                Hashing.sha256().hashString(stored.text(), UTF_8).toString().substring(0, 16);
+        applyChanges(Change.update(id)
+                .withTags(stored.tags().stream()
+                        .map(tag -> tag.contains("#") ? tag.replaceFirst("\\..*", "." + hash) : tag)
+                        .toArray(String[]::new)));
     }
 
     /** Leaves the memory as release 0.1.0 stored it. */

@@ -97,6 +97,28 @@ class VectorValidityTest extends SharedNamespaceFixture {
         assertThat(agent.recallTexts("{'query':'Sean'}")).startsWith("Seán is vegan");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "Léa can drive, Lea can drive, false",
+        "Le\u0301a can drive, Lea can drive, false",
+        "tea ≠ coffee, tea = coffee, false",
+        "Cá kho, Ca kho, false",
+        "Léa can drive a large truck, Lea can drive a large truck, true",
+        "The café isn’t open, The cafe isn’t open, true",
+        "likes tea, likes tea, true"
+    })
+    void vectorOfAnEarlierReleaseGetsAScoreOnlyIfItsEmbeddingIsUnchanged(
+            String text, String earlierModelInput, boolean hasScore) throws IOException {
+        agent.callTool("remember", "{'id':'m1','text':'" + earlierModelInput + "'}");
+        applyChanges(Change.update("m1").withText(text));
+        writePlainTextHash("m1");
+
+        JsonNode result = agent.callTool("recall", "{'query':'music'}");
+
+        assertThat(result.findValues("score")).hasSize(hasScore ? 1 : 0);
+        assertThat(result.path("warning").asText().contains("--reindex")).isNotEqualTo(hasScore);
+    }
+
     @Test
     void englishTextWithAnAccentedNameGetsAVector() throws IOException {
         rememberTexts(agent, "Seán is vegan", "Visit São Paulo");

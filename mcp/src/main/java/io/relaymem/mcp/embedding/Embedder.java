@@ -55,6 +55,11 @@ public final class Embedder {
         return name;
     }
 
+    /** Returns whether the vector that release c1a6d1b gave {@code text} under the same name may differ from {@link #embedText}. */
+    public boolean hasRevisedEmbedding(String text) {
+        return model.hasRevisedPreparation(text);
+    }
+
     /** Returns a vector that represents all of {@code text}, or throws {@link EmbeddingException}. */
     public float[] embedText(String text) {
         if (isBlank(text)) {

@@ -47,6 +47,11 @@ final class LocalModel extends AbstractInProcessEmbeddingModel implements TextMo
     }
 
     @Override
+    public boolean hasRevisedPreparation(String text) {
+        return Vocabulary.hasRevisedPreparation(text);
+    }
+
+    @Override
     public Optional<float[]> embedWholeText(String text) {
         try {
             return vocabulary.countTokens(text) > MAX_TOKEN_COUNT

@@ -9,6 +9,11 @@ interface TextModel {
         return text;
     }
 
+    /** Returns whether release c1a6d1b prepared {@code text} differently, or accepted it although this one does not. */
+    default boolean hasRevisedPreparation(String text) {
+        return false;
+    }
+
     /** Returns the vector of a prepared {@code text}, or nothing if the model would read only a prefix of it. */
     Optional<float[]> embedWholeText(String text);
 }

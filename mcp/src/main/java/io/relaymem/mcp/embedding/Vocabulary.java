@@ -1,6 +1,7 @@
 package io.relaymem.mcp.embedding;
 
 import ai.djl.huggingface.tokenizers.HuggingFaceTokenizer;
+import com.google.common.base.CharMatcher;
 import java.text.Normalizer;
 import java.util.List;
 import java.util.Locale;
@@ -53,10 +54,7 @@ final class Vocabulary {
         String withoutFlags = FLAG.matcher(text).replaceAll(flag -> " " + getCountryName(flag.group()) + " flag ");
         String prepared = SYMBOL.matcher(withoutFlags)
                 .replaceAll(symbol -> Matcher.quoteReplacement(nameIfUnknown(symbol.group())));
-        List<String> words = WORD.matcher(Normalizer.normalize(text, Normalizer.Form.NFC))
-                .results()
-                .map(MatchResult::group)
-                .toList();
+        List<String> words = splitWords(text);
         // Beside words of another form, a capitalized syllable may be a name, such as Seán.
         if (isForeignLanguage(words, words.stream().allMatch(Vocabulary::isVietnameseSyllable))
                 || hasUnknownToken(prepared)
@@ -66,6 +64,24 @@ final class Vocabulary {
             throw new UnsupportedTextException("the local model reads English, and cannot read some of these words");
         }
         return isForeignLanguage(words, /* countsCapitalizedSyllables= */ true) ? encodeTones(prepared) : prepared;
+    }
+
+    /** A recall calls this for every scanned memory, so it does not tokenize {@code text}. */
+    static boolean hasRevisedPreparation(String text) {
+        return !CharMatcher.ascii().matchesAllOf(text)
+                && (SYMBOL.matcher(text).results().map(MatchResult::group).anyMatch(Vocabulary::isDecomposable)
+                        || isForeignLanguage(splitWords(text), /* countsCapitalizedSyllables= */ true));
+    }
+
+    private static List<String> splitWords(String text) {
+        return WORD.matcher(Normalizer.normalize(text, Normalizer.Form.NFC))
+                .results()
+                .map(MatchResult::group)
+                .toList();
+    }
+
+    private static boolean isDecomposable(String text) {
+        return !Normalizer.isNormalized(text, Normalizer.Form.NFD);
     }
 
     /** Appends a digit for each mark of a Vietnamese syllable, so that texts that differ in a tone get different tokens. */
@@ -82,9 +98,7 @@ final class Vocabulary {
 
     /** The tokenizer would drop the stroke of a symbol that decomposes, and so read a negation as its opposite. */
     private String nameIfUnknown(String symbol) {
-        return hasUnknownToken(symbol)
-                        || countTokens(symbol) == 0
-                        || !Normalizer.isNormalized(symbol, Normalizer.Form.NFD)
+        return hasUnknownToken(symbol) || countTokens(symbol) == 0 || isDecomposable(symbol)
                 ? " " + Character.getName(symbol.codePointAt(0)) + " "
                 : symbol;
     }
@@ -97,7 +111,7 @@ final class Vocabulary {
     private static boolean isForeignLanguage(List<String> words, boolean countsCapitalizedSyllables) {
         long foreignCount = words.stream()
                 .filter(word -> FOREIGN_LETTERS.matcher(word).find()
-                        || (!Normalizer.isNormalized(word, Normalizer.Form.NFD)
+                        || (isDecomposable(word)
                                 && isVietnameseSyllable(word)
                                 && (countsCapitalizedSyllables || Character.isLowerCase(word.charAt(0)))))
                 .count();
