@@ -7,6 +7,7 @@ import io.relaymem.storage.file.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,6 +30,17 @@ class ClockAnchorFileTest {
     @Test
     void laterProcessOfTheSameBootReadsTheAnchor() {
         assertThat(openFile(config, 6_000).readAnchor()).isEqualTo(ANCHOR);
+    }
+
+    /** The bytes are {@code node-1.clock} of the fixture {@code c1a6d1b-raft}. */
+    @Test
+    void readsTheAnchorOfAnEarlierRelease() throws IOException {
+        StorageConfig releaseConfig = createConfig("9347cadf-0c98-476d-b0d1-2b09cc4bfaec");
+        String content = "Uk1FTQEAAAABAAAAJDkzNDdjYWRmLTBjOTgtNDc2ZC1iMGQxLTJiMDljYzRiZmFlY6x3EwAAAAAAZcV0+6IBAAA5LoCi";
+        Files.write(ClockAnchorFile.getPath(releaseConfig), Base64.getDecoder().decode(content));
+
+        assertThat(openFile(releaseConfig, 2_000_000).readAnchor())
+                .isEqualTo(new Anchor(1_275_820, 1_799_515_063_653L));
     }
 
     @Test

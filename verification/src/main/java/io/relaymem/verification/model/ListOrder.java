@@ -16,17 +16,14 @@ import org.jspecify.annotations.Nullable;
  * @param after the end of the previous page, or null for the first page
  */
 record ListOrder(NavigableMap<Long, Map<String, StoredMemory>> states, long index, Query.@Nullable PageEnd after) {
-    /** A memory with more writes than this since the first page may move towards the end of the list. */
-    private static final int MAX_WRITES_AT_FIXED_POSITION = 8;
-
     /**
-     * The bounds of the version by which a memory is sorted.
+     * The version by which a memory is sorted.
      *
      * @param mayBeRecreated whether a remember may have followed the memory's expiry, and so have created a new memory
      */
-    private record Position(String id, long minVersion, long maxVersion, boolean mayBeRecreated) {
+    private record Position(String id, long version, boolean mayBeRecreated) {
         boolean mustPrecede(Position other) {
-            return minVersion > other.maxVersion || (minVersion == other.maxVersion && precedesById(id, other.id));
+            return version > other.version || (version == other.version && precedesById(id, other.id));
         }
     }
 
@@ -74,7 +71,6 @@ record ListOrder(NavigableMap<Long, Map<String, StoredMemory>> states, long inde
             return null;
         }
         StoredMemory previous = initial;
-        int writeCount = 0;
         boolean mayBeRecreated = false;
         for (Map<String, StoredMemory> state :
                 states.subMap(startIndex, false, pageIndex, true).values()) {
@@ -82,11 +78,9 @@ record ListOrder(NavigableMap<Long, Map<String, StoredMemory>> states, long inde
             if (current == null) {
                 return null;
             }
-            writeCount += current.version() == previous.version() ? 0 : 1;
             mayBeRecreated |= current.createdIndex() != previous.createdIndex() && previous.canExpire();
             previous = current;
         }
-        long minVersion = writeCount <= MAX_WRITES_AT_FIXED_POSITION ? initial.version() : 0;
-        return new Position(id, minVersion, initial.version(), mayBeRecreated);
+        return new Position(id, initial.version(), mayBeRecreated);
     }
 }

@@ -98,6 +98,19 @@ class RecallPromisesTest extends CheckerTestBase {
     }
 
     @Test
+    void detectsPageThatRepeatsAConstantlyRewrittenMemory() {
+        addThreeMemories();
+        for (long index = 12; index <= 30; index++) {
+            history.addWrite(index, createRemember("c", 3));
+        }
+        Query secondPage = new Query.ByTags(1, 4, new Query.PageEnd("cursor", 11, 11, "a"));
+        history.addRecall(secondPage, 30, B);
+        assertViolationCount(Promise.EXACT_RECALLS, 0);
+        history.addRecall(secondPage, 30, B, createMemory("c", 30, 3));
+        assertViolationCount(Promise.EXACT_RECALLS, 1);
+    }
+
+    @Test
     void detectsForgetAllThatDeletesOtherMemoriesThanItsMatches() {
         addThreeMemories();
         history.addWrite(12, new Mutation(Mutation.Kind.UPDATE, "a", 0, 0, 0, 5, 0, null));
