@@ -19,9 +19,9 @@ show memory that is damaged afterwards. A difference is lost if every node that 
 **Cost.** One entry a minute in a cluster that takes writes. A node that has known a difference after the handoff writes a WAL record of a new
 type, which c1a6d1b cannot read.
 
-## Why a differing node cannot be kept from serving
+## Why no fix covers every fault
 
-This is an argument; nothing was built for it.
+This is an argument; nothing was built for it. It does not show that a wrong apply, the known issue, has no fix.
 
 **Claim.** No implementation has both properties:
 
@@ -34,8 +34,13 @@ verified, and E derives everything else that it stores from the changed entry. T
 also covers E's copy of the checksum, E's memory and disk equal those of X, and so do its later inputs. E therefore answers "10 mg", against 2. If every
 apply waited for a comparison with the peers, the same fault after the last comparison gives the same two runs.
 
-The proof needs a fault that leaves the node self-consistent, such as a wrong computation in the apply step, which is what comparing digests is for. The
-test injects such a fault: the node has no local evidence of it.
+**What it leaves open**, according to a model that [reviewed it](review-of-changed-tests.md#a-third-review):
+
+- The fault must change the entry and its checksum before the WAL stores them, or all copies afterwards. A wrong computation in the apply step does
+  neither: the WAL still has "90 mg", so X and Y differ, and comparing each apply with the peers before serving it would find the difference.
+- Property 1 is this project's promise. The requirements allow a refusal.
+- `differingNodeServesNoRecall` sends a linearizable recall to a connected node, to which the proof does not apply. The second measure below would fix
+  that case. It was rejected on paper for its cost, and not attempted.
 
 | Partial measure | What remains |
 |---|---|

@@ -36,6 +36,37 @@ Another model read later changes, and found three tests that had become less str
 | 0d6112f5: `UpdateBacklogTest` admitted 16,370 updates where it had admitted 16,384 | Undone | Its memory now has exactly 64 KiB. 16,384 updates are appended, and one more waits. Run; passes. |
 | 63a19d22: `ExistingFileTest` checked only the suffix of the recorded cluster ids | Undone | It compares the whole attribute again. |
 
+## A third review
+
+A model that wrote none of the changes read those to tests, checkers, invariants, mutations and documents from 69b472bf to 0ec7db29. It ran only the
+tests that a row says were run. Removed `@ExpectedToFail` annotations with unchanged assertions are not listed.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| eb501f41 promised exact paging, but `ExactRecallCheck` still let a memory move after 8 rewrites | Tightened | `RecallPromisesTest.detectsPageThatRepeatsAConstantlyRewrittenMemory` is new. That class was run, but no chaos. Chaos does not check that a page's `VERSION_MISMATCH` is justified. |
+| `ReleaseFixtureTest` deletes the clock anchors | Necessary; coverage restored | [They belong to another boot](fixture-anchor-of-another-boot.md). No test then read an anchor of c1a6d1b, as an upgrade does. `ClockAnchorFileTest.readsTheAnchorOfAnEarlierRelease` does. Run; passes. |
+| `BadInputTest.floodWithoutReading` repeats its requests | Necessary | The old test [failed a node that rightly refused them](flood-test-without-cpu.md). The workload is larger, but the 20 connections, each limited to 32 MiB of replies, the assertions and the timeout are the same. |
+| `SlowLinkTest.forwardedRetryOfASlowWriteGetsItsResult` retries with the first attempt's bytes | Stricter | Only the simulator adds a trailer to each attempt; `WriteCodec` encodes a retry identically. The reply must now come within 0.5 s, with the first index. |
+| `PagingTest`'s test of 1 to 5 appearances sends `duplicates:` | As strict | The prefix selects the behaviour that it tested. Without it, another test requires exactly one. |
+| `PagingModelTest` accepts `VERSION_MISMATCH`; `CompleteOrderedPages` allows no repeat | Stricter | The error needs a loaded snapshot and over 8 rewrites, which before ended the check of the order by themselves. The list then continues under the old checks. |
+| `StateCorruption` changes a counter instead of the running digest | Necessary | The old fault [now halts the node](damaged-record-in-ram.md) at the test's compaction, which `DamagedStateTest.fullSnapshotRefusesDamagedRunningDigest` checks. The assertions are the same. |
+| `ReindexTest` waits for another stack frame; `TransferTest`, `ExportClusterIdsTest` and `ExistingFileTest` name clusters by slot | As strict | They follow the source. The case of an unanswering cluster, which `ExportClusterIdsTest` let pass, was [a bug](transfer-skipped-a-starting-cluster.md). |
+| The scripted restores of `AddressChangeTest` and `test_addresses.py` state their source | Necessary | Without it they are [the bug](client-used-a-new-cluster.md), which new cases refuse. |
+| `McpServerTest`, `UpdateBacklogTest`, `TokenRevocationTest` | Stricter | The first two have the second review's repairs. The third only adds refusals. |
+| `ClockTest` and `MinorityClocksTest` have a second, shorter delay | Stricter | The original values remain. Their mutations, and three whose quotes follow the source, remove the same rules. |
+
+| Promise | Verdict | Reason |
+|---|---|---|
+| 40ae3bd2: `token revoke` fails beside an empty or `stale` disk | A refusal that safety needs | Success was false there. All other nodes still revoke without a quorum, but success then needs one. The changelog has the step. |
+| 9387e23d: a restarted node refuses `min_index` until it has reached a majority | P6 is narrower; allowed | The requirements allow the refusal, and it removes a wrong answer. But that answer needs faults beyond P1, and every restart in a minority pays. The changelog's step, `declare-current`, lacked its restriction to a `current` disk; that is added. |
+| 8059fe1e: the quarantine stays for at most one interval | Stronger | The minimum of half an interval holds. |
+| eb501f41: a page can fail with `VERSION_MISMATCH` | One promise stronger, one narrower; allowed | A repeat became an error, so a cursor is no longer always accepted. It needs over 8 rewrites, the prefix restores the old behaviour, and the changelog has the step. Only the Java client adds the prefix itself; `export` and `mcp` of c1a6d1b fail there. |
+| 7c4eead9: after a restore without one machine, commands need a new token | A refusal that safety needs | The changelog lacked the step; it is added. |
+| `export`, `import`, `--reindex` and the clients refuse more | Refusals that safety needs | Each replaces a lost file, a revived memory, a changed order or a wrong cluster, and has its step in the changelog. |
+
+[The argument that a differing node cannot be kept from serving](forgotten-digest-difference.md#why-no-fix-covers-every-fault) holds for arbitrary faults, but not
+for a wrong apply or for the case of its test. It now says so.
+
 ## Before c1a6d1b
 
 | Change | Verdict | Reason |
