@@ -25,6 +25,9 @@ next run deleted a valid order. After an import into the same cluster, it used o
 version of the last chunk, which a restore keeps and an import changes (`planIsIgnoredAfterAnImportHasChangedItsVersions`). An import of the namespace
 alone, while a killed run's order is stored, still counts as writes of another client.
 
+**Fleets.** The same model stopped one cluster, and a reindex in another one waited for it, because the second namespace had another hash slot. Its name now
+has a number that gives it the namespace's slot (`RewritePlanStoreTest`).
+
 **A faster writer** still ends the run with status 1. Each of its writes must be followed by another rewrite, so no run can finish beside it.
 
 **Tests.** `ReindexTest.nextRunRestoresTheOrderAfterAnAbortedRewrite`, `overlappingRunWaitsForTheWritesOfTheFirst` and

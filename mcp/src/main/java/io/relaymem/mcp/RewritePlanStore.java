@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
+import io.relaymem.api.HashSlots;
 import io.relaymem.api.Limits;
 import io.relaymem.client.Change;
 import io.relaymem.client.Memory;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -45,15 +47,27 @@ final class RewritePlanStore {
         lock = new RewriteLock(requests, stateNamespace);
     }
 
-    /** Returns a name that starts with {@code namespace}, as far as that fits, so that the same token prefix permits it. */
+    /**
+     * Returns a name that starts with {@code namespace}, as far as that fits, so that the same token prefix permits it. A
+     * number in it gives it the same hash slot, and so the same cluster of a fleet.
+     */
     static String deriveStateNamespace(String namespace) {
-        String name = namespace + NAMESPACE_SUFFIX;
-        String suffix = "~" + Hashing.farmHashFingerprint64().hashString(namespace, UTF_8) + NAMESPACE_SUFFIX;
-        for (int length = namespace.length(); name.getBytes(UTF_8).length > Limits.MAX_NAME_BYTES; ) {
+        String prefix = namespace;
+        String hash = "~" + Hashing.farmHashFingerprint64().hashString(namespace, UTF_8);
+        for (int length = namespace.length(); encodeName(prefix, 0).length > Limits.MAX_NAME_BYTES; ) {
             length = namespace.offsetByCodePoints(length, -1);
-            name = namespace.substring(0, length) + suffix;
+            prefix = namespace.substring(0, length) + hash;
         }
-        return name;
+        int slot = HashSlots.computeSlot(namespace.getBytes(UTF_8));
+        int number = 0;
+        while (HashSlots.computeSlot(encodeName(prefix, number)) != slot) {
+            number++;
+        }
+        return new String(encodeName(prefix, number), UTF_8);
+    }
+
+    private static byte[] encodeName(String prefix, int number) {
+        return (prefix + "~" + HexFormat.of().toHexDigits(number) + NAMESPACE_SUFFIX).getBytes(UTF_8);
     }
 
     /** The methods below {@link #isEmpty} require this lock. */
