@@ -22,7 +22,7 @@ never replaced. Partial messages now count for 3.6 s in a row (`leaderWhoseLinks
 
 The entry outlasts the request's 1.4 s, and each retry was replicated whole, with the same outcome. The leader now keeps the SHA-256 and
 the result of up to 64 abandoned writes above 256 KiB until its epoch ends, and answers an equal command from them. It keeps only
-successes, because the retry of a failed write can succeed. A lookup in the engine's request ids was rejected: apply threads own them.
+results that the request-id table stores, because the retry of another write can succeed. A lookup in the engine's request ids was rejected: apply threads own them.
 Test: `SlowLinkTest.retryOfASlowEntryGetsItsResultWithoutAnotherEntry`.
 
 A follower ignored a reply that came after its deadline, and forwarded the whole command at each retry. It now keeps the late results of its large
@@ -30,8 +30,12 @@ forwards in the same way. Unlike the leader, it forwards a retry while no result
 Tests: `forwardedRetryOfASlowWriteGetsItsResult`, whose retry now has the first attempt's bytes, as a client's does, and
 `retryOfALostForwardIsForwardedAndAnswersTheNextRetry`. Cost: one SHA-256 of each large forward that misses its deadline, and of each later command of that length.
 
-**Not fixed.** Writes behind such an entry can still miss their own deadline. The retry of a write that failed its condition is now
-[a small entry](retry-stored-erased-text-again.md) (`retryOfAFailedSlowWriteGetsItsResult`), but one that got `MEMORY_FULL` crosses the link again. Keeping the failure was rejected on paper: another attempt may have succeeded since, also under a
+A model that tested a follower's link at 10 Mbit/s found that all seven attempts of a batch with a failed condition got `OUTCOME_UNKNOWN`. The follower kept
+only successes, and the leader strips a retry only after it has crossed the link. Both now also keep `NOT_FOUND` and `VERSION_MISMATCH`, which are final.
+Test: `forwardedRetryOfAFailedSlowWriteGetsItsResult`.
+
+**Not fixed.** Writes behind such an entry can still miss their own deadline. The retry of a write that
+got `MEMORY_FULL` crosses the link again. Keeping that failure was rejected on paper: another attempt may have succeeded since, also under a
 leader that this one has not heard of, and the client would be told that an applied write had failed.
 
 ## Slow legacy entries and the Raft election

@@ -30,6 +30,11 @@ public enum WriteStatus {
         return VALUES.get(code);
     }
 
+    /** Returns whether the request id table keeps a result with this status. */
+    public boolean isStored() {
+        return this == OK || this == NOT_FOUND || this == VERSION_MISMATCH;
+    }
+
     public int getCode() {
         return ordinal();
     }

@@ -73,6 +73,9 @@ public interface StateMachine {
     /** Returns whether {@code command} has a lifetime that starts at its entry's timestamp. */
     boolean hasTtl(byte[] command);
 
+    /** Returns whether a result with {@code status} is stored under its request id, so that no retry is executed. */
+    boolean isResultStored(int status);
+
     /** Returns a collision-resistant hash of all bytes of {@code command}. */
     byte[] hashCommand(byte[] command);
 

@@ -38,11 +38,13 @@ final class AbandonedWrites<K> {
         return !writesByKey.isEmpty() && writesByKey.containsKey(key);
     }
 
-    /** Keeps only a success, because the retry of a failed write can have another result. */
+    /** Keeps only a result that the state machine stores, because otherwise a retry can have another one. */
     void recordResult(K key, WriteOutcome.Applied result) {
         writesByKey.computeIfPresent(
                 key,
-                (_, write) -> result.status() == 0 ? new Write(write.commandLength, write.commandHash, result) : null);
+                (_, write) -> stateMachine.isResultStored(result.status())
+                        ? new Write(write.commandLength, write.commandHash, result)
+                        : null);
     }
 
     /** Returns the answer to {@code command} if it repeats any of these writes, preferring one that has a result. */

@@ -6,6 +6,7 @@ import io.relaymem.consensus.port.StateMachine;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.engine.ApplyResult;
 import io.relaymem.engine.MemoryEngine;
+import io.relaymem.engine.WriteStatus;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.storage.MetadataCodec;
@@ -129,6 +130,11 @@ public final class EngineStateMachine implements StateMachine {
     @Override
     public byte[] encodeSettings() {
         return engine.encodeSettings();
+    }
+
+    @Override
+    public boolean isResultStored(int status) {
+        return WriteStatus.fromCode(status).isStored();
     }
 
     @Override

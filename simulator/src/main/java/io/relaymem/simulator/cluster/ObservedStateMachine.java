@@ -132,6 +132,11 @@ record ObservedStateMachine(
     }
 
     @Override
+    public boolean isResultStored(int status) {
+        return engine.isResultStored(status);
+    }
+
+    @Override
     public byte[] hashCommand(byte[] command) {
         return engine.hashCommand(command);
     }

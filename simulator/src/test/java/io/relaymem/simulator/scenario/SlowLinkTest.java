@@ -136,12 +136,7 @@ class SlowLinkTest extends Scenario {
     void retryOfAFailedSlowWriteGetsItsResult() {
         script.enterRaftPhase(A);
         limitLinksFrom(A);
-        WriteRequest request = Requests.createWrite(
-                Script.NAMESPACE,
-                script.getCluster().generateRequestId(),
-                createLargeWrite().operations().getFirst(),
-                new Operation.Forget(Requests.toBytes("absent"), 1));
-        WriteAttempt first = script.getCluster().submitWrite(A, request, true);
+        WriteAttempt first = script.getCluster().submitWrite(A, createFailingLargeWrite(), true);
         script.runFor(5 * SECOND);
         script.requireStep("the entry is committed", first.isCommitted());
 
@@ -149,6 +144,17 @@ class SlowLinkTest extends Scenario {
         script.runFor(5 * SECOND);
 
         assertThat(retry.outcomes).singleElement().isInstanceOf(WriteOutcome.Applied.class);
+    }
+
+    @Test
+    void forwardedRetryOfAFailedSlowWriteGetsItsResult() {
+        script.enterRaftPhase(A);
+        limitLinksFrom(E);
+        WriteAttempt first = script.getCluster().submitWrite(E, createFailingLargeWrite(), true);
+        script.runFor(5 * SECOND);
+        assertThat(first.getOutcome()).isEqualTo(new WriteOutcome.Refused(Refusal.OUTCOME_UNKNOWN));
+
+        assertRetryGetsTheFirstResult(first, E);
     }
 
     @Test
@@ -285,6 +291,14 @@ class SlowLinkTest extends Scenario {
     private void limitLinksFrom(int senderId) {
         IntStream.rangeClosed(A, E)
                 .forEach(nodeId -> script.getNetwork().limitLinkRate(senderId, nodeId, BYTES_PER_SECOND));
+    }
+
+    private WriteRequest createFailingLargeWrite() {
+        return Requests.createWrite(
+                Script.NAMESPACE,
+                script.getCluster().generateRequestId(),
+                createLargeWrite().operations().getFirst(),
+                new Operation.Forget(Requests.toBytes("absent"), 1));
     }
 
     private WriteRequest createLargeWrite() {
