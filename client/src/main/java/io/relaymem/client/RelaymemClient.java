@@ -109,11 +109,6 @@ public final class RelaymemClient implements AutoCloseable {
         return Discovery.fetchStatus(refresher.listAddresses(), options, knownClusters);
     }
 
-    /** Returns the id of the cluster that owns {@code namespace}. */
-    public String fetchClusterId(String namespace) {
-        return fetchClusterId(findFirstSlot(namespace));
-    }
-
     /** Returns the id of the cluster that owns {@code slot}. */
     public String fetchClusterId(int slot) {
         return Discovery.fetchStatus(findOwner(slot).nodes(), options, knownClusters)
