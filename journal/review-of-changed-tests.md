@@ -38,7 +38,7 @@ Another model read later changes, and found three tests that had become less str
 
 ## A third review
 
-A model that wrote none of the changes read those to tests, checkers, invariants, mutations and documents from 69b472bf to 0ec7db29. It ran only the
+A model that wrote none of the changes read those to tests, checkers, invariants, mutations and documents from 69b472bf to 46d2c383. It ran only the
 tests that a row says were run. Removed `@ExpectedToFail` annotations with unchanged assertions are not listed.
 
 | Change | Verdict | Reason |
@@ -58,8 +58,9 @@ tests that a row says were run. Removed `@ExpectedToFail` annotations with uncha
 | Promise | Verdict | Reason |
 |---|---|---|
 | 40ae3bd2: `token revoke` fails beside an empty or `stale` disk | A refusal that safety needs | Success was false there. All other nodes still revoke without a quorum, but success then needs one. The changelog has the step. |
-| 9387e23d: a restarted node refuses `min_index` until it has reached a majority | P6 is narrower; allowed | The requirements allow the refusal, and it removes a wrong answer. But that answer needs faults beyond P1, and every restart in a minority pays. The changelog's step, `declare-current`, lacked its restriction to a `current` disk; that is added. |
+| 9387e23d, e9587715: a restarted node refuses `min_index` until it has reached a majority of `current` nodes | P6 is narrower; allowed | The requirements allow the refusal, and it removes a wrong answer. But that answer needs faults beyond P1, and every restart in a minority pays. The changelog's step, `declare-current`, lacked its restriction to a `current` disk; that is added. |
 | 8059fe1e: the quarantine stays for at most one interval | Stronger | The minimum of half an interval holds. |
+| 55d46fed: only time that both clocks confirm ages the quarantine | Narrower; safety needs it | A wall clock alone deleted the only copy of writes. With downtime or frequent reboots, forgotten text can now outlast even the former two intervals. The changelog lacked the step, `compact`; it is added. |
 | eb501f41: a page can fail with `VERSION_MISMATCH` | One promise stronger, one narrower; allowed | A repeat became an error, so a cursor is no longer always accepted. It needs over 8 rewrites, the prefix restores the old behaviour, and the changelog has the step. Only the Java client adds the prefix itself; `export` and `mcp` of c1a6d1b fail there. |
 | 7c4eead9: after a restore without one machine, commands need a new token | A refusal that safety needs | The changelog lacked the step; it is added. |
 | `export`, `import`, `--reindex` and the clients refuse more | Refusals that safety needs | Each replaces a lost file, a revived memory, a changed order or a wrong cluster, and has its step in the changelog. |
