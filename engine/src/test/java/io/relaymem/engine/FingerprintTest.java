@@ -24,6 +24,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Request ids without a time stay known after their results are evicted, and count towards max-memory. */
 final class FingerprintTest {
@@ -112,6 +113,19 @@ final class FingerprintTest {
         assertThat(driver.applyWrite(driver.createUuid7(driver.log.nowMs), createRemember("n", "x".repeat(100), null)))
                 .isEqualTo(MEMORY_FULL);
         assertThat(driver.applyWrite("freeing", createForget("m"))).isEqualTo(OK);
+    }
+
+    @Test
+    @ExpectedToFail(value = "By default, no fingerprint is ever freed", withExceptions = AssertionError.class)
+    void idsWithoutATimeDoNotFillMaxMemory() {
+        Operation remember = createRemember("m", "tea", null);
+        for (int number = 0; number < 2 * MAX_MEMORY_BYTES / Long.BYTES; number++) {
+            driver.log.nowMs += DAY_MS;
+
+            assertThat(driver.applyWrite("r" + number, remember))
+                    .as("write %d of the only memory", number)
+                    .isEqualTo(OK);
+        }
     }
 
     @Test
