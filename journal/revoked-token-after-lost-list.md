@@ -38,4 +38,4 @@ node's directory that has no data files. `TokenRevocationTest` covers both. The 
 a wiped node has rejoined, which needs a quorum.
 
 A stopped node's mount point that holds the files of an earlier start without the volume still passes. That node reads the tokens file of its local
-directory, which the command updates, so only a node that was given another file is affected. This follows from the code, and was not run.
+directory, which the command updates, so only a node that was given another file is affected. `UnmountedVolumeTest` shows the confirmation as an expected failure.
