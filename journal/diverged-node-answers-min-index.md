@@ -40,5 +40,7 @@ what it receives, so a one-way partition had the same effect. Also, a node that 
 
 **Cost.** A restarted node whose peers are not `current` refuses `min_index` until they are, or until it is declared current.
 
-**Remaining (reasoned, not run).** A peer's report can precede its comparison while either node is still replaying its log. The conflict follows with the first
-report after the replay, unless the link fails before that.
+**Remaining.** A peer's report can precede its comparison while either node is still replaying its log. The conflict follows with the first
+report after the replay, unless the link fails before that. The simulator shows it for the replay of the diverged node, as the expected failure
+`ForkTest.peersThatReceiveReportsOnlyDuringTheReplayDoNotConfirmADivergedNode`. If the reports during the replay are lost too, the node refuses. The replay of a peer was not run,
+and no fix was attempted.

@@ -186,6 +186,31 @@ class ForkTest extends Scenario {
     }
 
     @Test
+    @ExpectedToFail(value = "The peers compared only the common entries", withExceptions = AssertionError.class)
+    void peersThatReceiveReportsOnlyDuringTheReplayDoNotConfirmADivergedNode() {
+        script.enterRaftPhase(D);
+        commitWrites(D, 4 * getState(C).getContext().getLimits().applyBatchCount());
+        script.replicateLogs();
+        long commonIndex = getState(C).getApplied().getClientIndex();
+        forkWithWrites(RAFT, 10);
+        commitWrites(E, 20);
+        MessageFilter afterReplay = packet -> packet.envelope().historyEnd().clientIndex() > commonIndex;
+        holdMessages(afterReplay.from(C));
+        holdMessages(selectAppends(RAFT).to(C));
+        script.runAll();
+        getNode(C).restartProcess(CrashKind.PROCESS);
+        script.runFor(2 * SECOND);
+        script.requireStep(
+                "C has applied the lost entries", getState(C).getApplied().getClientIndex() > commonIndex);
+
+        boolean isServed = isServedWithMinIndex(C);
+
+        script.getNetwork().removeInterceptors();
+        assertOnlyCStops();
+        assertThat(isServed).as("C serves min_index").isFalse();
+    }
+
+    @Test
     void restartedNodeServesMinIndexInIsolationOnceItHasReachedAQuorum() {
         script.enterRaftPhase(D);
         getNode(C).restartProcess(CrashKind.PROCESS);
