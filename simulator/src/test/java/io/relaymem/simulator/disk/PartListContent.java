@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A state machine whose state is a list of byte strings, one per snapshot part. */
 final class PartListContent implements SnapshotContent {
@@ -22,6 +23,9 @@ final class PartListContent implements SnapshotContent {
 
     /** The staged restores that are neither finished nor cancelled. */
     final Set<Restore> openStagedRestores = new HashSet<>();
+
+    /** False for an engine that has applied entries. */
+    boolean supportsStagedRestore = true;
 
     int unstagedRestoreCount;
     boolean refusesStagedBytes;
@@ -61,7 +65,10 @@ final class PartListContent implements SnapshotContent {
     }
 
     @Override
-    public Restore beginStagedRestore(SnapshotDescriptor snapshot) {
+    public @Nullable Restore beginStagedRestore(SnapshotDescriptor snapshot) {
+        if (!supportsStagedRestore) {
+            return null;
+        }
         Restore restore = new PartRestore();
         openStagedRestores.add(restore);
         return restore;

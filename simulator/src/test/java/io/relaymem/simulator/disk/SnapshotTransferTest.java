@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Retained parts, and the transfer of a snapshot between two stores. */
 class SnapshotTransferTest {
@@ -56,6 +57,18 @@ class SnapshotTransferTest {
         assertThat(target.content.openStagedRestores).isEmpty();
         target.content.hasDigestMismatch = false;
         assertThat(downloadStream(target, stream, 300)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only a staged load verifies the digest first", withExceptions = AssertionError.class)
+    void nodeWithStateKeepsItsSnapshotIfADownloadDoesNotMatchItsDigest() throws IOException {
+        List<String> expectedFiles = targetNode.directory.listDataFiles();
+        target.content.supportsStagedRestore = false;
+        target.content.hasDigestMismatch = true;
+
+        downloadStream(target, stream, 300);
+
+        assertThat(targetNode.directory.listDataFiles()).isEqualTo(expectedFiles);
     }
 
     @Test
