@@ -20,3 +20,4 @@ the next export of a source that has shrunk, which must not be refused.
 Repeated lines are parsed twice and need temporary space. Not measured.
 
 **Limit.** A producer that stops twice at the same line delivers the same bytes as a deliberate second import, and counts as one.
+`ImportRerunTest.rerunWhoseProducerStopsAtTheSameLineRevivesNothing` is an expected failure.

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reruns of piped imports on a scripted cluster that evicts every result at once. Each line has its own namespace. */
 class ImportRerunTest {
@@ -103,6 +104,20 @@ class ImportRerunTest {
         Files.delete(listCheckpoints().getFirst());
         importLines("a", "b");
         assertThat(storedNamespaces).containsExactlyInAnyOrder("a", "b");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Its input equals that of a deliberate second import",
+            withExceptions = AssertionError.class)
+    void rerunWhoseProducerStopsAtTheSameLineRevivesNothing() throws IOException {
+        importLines("a", "b");
+        storedNamespaces.remove("a");
+
+        importLines("a", "b");
+        importLines("a", "b", "c");
+
+        assertThat(storedNamespaces).containsExactlyInAnyOrder("b", "c");
     }
 
     @Test
