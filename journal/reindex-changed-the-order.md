@@ -22,7 +22,7 @@ It cannot fence a write to the namespace itself, so a run gives a new version to
 
 **Restores and imports.** The stored order was tied to the cluster's id, and a model that tested this found that wrong in both directions. After a restore, the
 next run deleted a valid order. After an import into the same cluster, it used outdated indexes, and moved the oldest memories to the front. The header now has the
-version of the last chunk, which a restore keeps and an import changes (`planIsIgnoredAfterAnImportHasChangedItsVersions`). An import of the namespace
+version of the last chunk, which a restore keeps (`RestoredRewritePlanTest`) and an import changes (`planIsIgnoredAfterAnImportHasChangedItsVersions`). An import of the namespace
 alone, while a killed run's order is stored, still counts as writes of another client.
 
 **Fleets.** The same model stopped one cluster, and a reindex in another one waited for it, because the second namespace had another hash slot. Its name now
