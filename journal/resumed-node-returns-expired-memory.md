@@ -14,7 +14,19 @@ with an expiry time wait for the confirmation too.
 | Option | Result |
 |---|---|
 | Discard all samples when a peer's uptime has advanced more than the local one | Rejected on paper: one fast uptime would discard them continuously, and reports that were queued during the suspension would still count. |
-| Confirm the time for every write | Not built: without an expiry time in the slot, an early timestamp changes no result except the reported times. |
+| Confirm the time for every write | Not built: many scenarios append on an isolated leader, and every write would take a further round trip. |
+
+**A wrong guess** was that an early timestamp then changes only the reported times. Another model found two more results: a given
+`expires_at_ms` in the past seemed to be in the future, and after 400 s a new UUIDv7 got the final `INVALID_ARGUMENT`. Such writes
+now wait too (`givenExpiryTimeIsComparedWithAConfirmedTime`, `newRequestIdIsNotRefusedAfterALongSuspension`).
+
+**The fix was incomplete for recalls too.** The first script paused the process, so the kernel queued the peers' reports. With their
+packets dropped, as for a real virtual machine, a barrier reply arrived before any report, and 7 to 11 of 30 gets returned the memory.
+A reply now carries its sender's time, and a node that is over 0.5 s behind it does not count it
+(`recallThatPrecedesAllReportsAfterASuspensionMissesNoExpiry`). Raising the node's own time to the reply's was rejected on paper: one
+fast peer of three would then block recalls.
+
+**Open.** Probed recalls use no barrier. A fix that is left to try puts the time into the probes' reports, for the client to compare.
 
 **Tests.** `MinorityClocksTest.reportsFromBeforeASuspensionDoNotHideAnExpiry` and
 `SuspendedLeaderTest.writeWithoutATtlFindsAnExpiredMemoryAbsent`, each with a mutation.

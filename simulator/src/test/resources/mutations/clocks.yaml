@@ -343,3 +343,27 @@
     - in: consensus.time.TimeSupport
       from: "behindCount < samples.config().getMajority()"
       to: "true"
+
+- name: unconfirmed_time_for_a_request_id
+  rule: A write whose request id is far ahead of the leader's time waits for its confirmation
+  test: scenario.SuspendedLeaderTest#newRequestIdIsNotRefusedAfterALongSuspension
+  edits:
+    - in: consensus.write.WriteRouter
+      from: "> wallTimeMs + MAX_UNCONFIRMED_ID_LEAD_MS"
+      to: "== Long.MAX_VALUE"
+
+- name: unconfirmed_time_for_a_given_expiry
+  rule: A write with a given expiry time waits for the confirmation of the leader's time
+  test: scenario.SuspendedLeaderTest#givenExpiryTimeIsComparedWithAConfirmedTime
+  edits:
+    - in: engine.format.Mutation
+      from: "(HAS_TTL | HAS_TIMES)) != 0"
+      to: "HAS_TTL) != 0"
+
+- name: barrier_reply_from_a_later_time
+  rule: A barrier reply counts only if the receiver's time has nearly reached the sender's
+  test: scenario.MinorityClocksTest#recallThatPrecedesAllReportsAfterASuspensionMissesNoExpiry(int)
+  edits:
+    - in: consensus.read.ReadBarrier
+      from: "peers.getClock().isBehind(reply.clusterTimeMs())"
+      to: "false"

@@ -108,6 +108,7 @@ public sealed interface Message {
             DiskStatus status,
             Position durableEnd,
             @Nullable Position leaderCommit,
+            long clusterTimeMs,
             List<Position> lastWrites)
             implements Message {}
 

@@ -123,6 +123,7 @@ public final class MessageCodec {
                         .putEnum(reply.status())
                         .putPosition(reply.durableEnd())
                         .putOptionalPosition(reply.leaderCommit())
+                        .putLong(reply.clusterTimeMs())
                         .putPositions(reply.lastWrites());
             case Message.Append append ->
                 out.putEnum(Tag.APPEND)
@@ -301,6 +302,7 @@ public final class MessageCodec {
                         in.getStatus(),
                         in.getPosition(),
                         in.getBoolean() ? in.getPosition() : null,
+                        in.getLong(),
                         in.getPositions());
             case APPEND ->
                 new Message.Append(

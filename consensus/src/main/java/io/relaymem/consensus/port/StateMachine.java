@@ -70,8 +70,11 @@ public interface StateMachine {
     /** Returns this node's configured settings that affect applying, such as {@code max-memory}. */
     byte[] encodeSettings();
 
-    /** Returns whether {@code command} has a lifetime that starts at its entry's timestamp. */
+    /** Returns whether {@code command} may set an expiry time. */
     boolean hasTtl(byte[] command);
+
+    /** Returns the wall time in the request id of {@code command}, or a negative value if it has none. */
+    long readRequestTimeMs(byte[] command);
 
     /** Returns whether a result with {@code status} is stored under its request id, so that no retry is executed. */
     boolean isResultStored(int status);

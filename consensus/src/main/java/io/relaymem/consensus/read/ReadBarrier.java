@@ -23,7 +23,7 @@ import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Decides when a recall may read the applied state. It needs no leader, no lease and no clock, in any phase. */
+/** Decides when a recall may read the applied state. It needs no leader and no lease, in any phase. */
 public final class ReadBarrier {
     /** A node that has this many entries to apply refuses recalls at once, so that clients ask another. */
     public static final long MAX_LAG = 16_384;
@@ -100,6 +100,11 @@ public final class ReadBarrier {
     }
 
     public void onReply(int nodeId, Message.BarrierReply reply) {
+        // This machine may have been suspended with all its clocks, and would then miss an expiry that no leader has
+        // committed.
+        if (peers.getClock().isBehind(reply.clusterTimeMs())) {
+            return;
+        }
         if (reply.lastWrites().isEmpty()) {
             rounds.onReply(nodeId, reply);
             hasUncheckedReply = true;
@@ -256,6 +261,7 @@ public final class ReadBarrier {
                 state.getDurableLegacyStatus(),
                 state.getDurableEnd(),
                 findLeaderCommit(),
+                peers.getClock().readAnchorTimeMs(),
                 lastWrites);
     }
 

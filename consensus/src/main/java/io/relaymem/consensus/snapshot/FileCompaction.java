@@ -9,7 +9,6 @@ import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.DiskStatus;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -107,7 +106,7 @@ final class FileCompaction {
 
     private void checkQuarantine(long nowNanos) {
         step = Step.DELETING_FILES;
-        long periodNanos = TimeUnit.MILLISECONDS.toNanos(turns.intervalMs()) / QUARANTINE_CHECKS_PER_INTERVAL;
+        long periodNanos = Math.min(turns.intervalMs() / QUARANTINE_CHECKS_PER_INTERVAL, Integer.MAX_VALUE) * 1_000_000;
         // The lower bound leaves time for compactions if the interval is very short.
         quarantineCheckNanos =
                 nowNanos + Math.max(periodNanos, context.getTimeouts().getContactNanos());

@@ -187,6 +187,17 @@ public final class ClusterClock {
                 : current.toClusterTimeMs(clock.getUptimeMs());
     }
 
+    /** Returns the time by this node's anchor, or {@link ClockReading#NO_TIME} if it has none. */
+    public long readAnchorTimeMs() {
+        Anchor current = anchor;
+        return current == null ? ClockReading.NO_TIME : current.toClusterTimeMs(clock.getUptimeMs());
+    }
+
+    /** Returns whether a peer's {@link #readAnchorTimeMs} is well ahead of {@link #estimateTimeMs}. */
+    public boolean isBehind(long peerTimeMs) {
+        return peerTimeMs != ClockReading.NO_TIME && peerTimeMs > estimateTimeMs() + TimeConfirmation.MAX_LAG_MS;
+    }
+
     /** Returns this node's wall clock, unless a majority of all nodes outvotes it. It needs no cluster time. */
     public long estimateWallClockMs() {
         ClockReading own = readClocks(context.getNodeId());

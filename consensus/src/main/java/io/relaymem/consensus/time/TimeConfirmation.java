@@ -14,7 +14,7 @@ public final class TimeConfirmation {
     public static final long NO_ROUND = 0;
 
     /** By how much a timestamp may precede the arrival of its write. */
-    private static final long MAX_LAG_MS = PeerClocks.MAX_BOOT_TIME_GAIN_MS;
+    static final long MAX_LAG_MS = PeerClocks.MAX_BOOT_TIME_GAIN_MS;
 
     private static final long MIN_ROUND_INTERVAL_NANOS = 1_000_000;
 

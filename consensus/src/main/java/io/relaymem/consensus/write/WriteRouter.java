@@ -7,6 +7,7 @@ import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.port.StateMachine;
 import io.relaymem.consensus.replication.Leader;
 import io.relaymem.consensus.request.NamespaceHashes;
 import io.relaymem.consensus.request.Refusal;
@@ -39,6 +40,9 @@ public final class WriteRouter {
 
     /** Bounds the time for which applying one expiry entry holds the engine's locks. */
     private static final int MAX_SLOTS_PER_EXPIRY = 128;
+
+    /** Well below the lead over the timestamp at which the state machine refuses a request id. */
+    private static final long MAX_UNCONFIRMED_ID_LEAD_MS = 60_000;
 
     /** A {@link WriteBarrier} that this node took as the leader, when its log ended at {@code logEnd}. */
     private record AcceptedBarrier(PendingWrite write, Position logEnd) {}
@@ -238,17 +242,20 @@ public final class WriteRouter {
         }
     }
 
-    /** Returns whether {@code submission} may start a TTL or meet an expired memory. */
+    /** Returns whether {@code submission} may start a TTL, meet an expired memory, or be refused for its request id's time. */
     private boolean dependsOnTime(WriteSubmission submission) {
         if (lastTtlWrite != null && lastTtlWrite.isAnswered) {
             lastTtlWrite = null;
         }
-        return !WriteBarrier.isBarrier(submission)
-                && (lastTtlWrite != null
-                        || context.ports()
-                                        .stateMachine()
-                                        .getNextExpiryMs(NamespaceHashes.getSlot(submission.getNamespaceHash()))
-                                != Long.MAX_VALUE);
+        if (WriteBarrier.isBarrier(submission)) {
+            return false;
+        }
+        StateMachine stateMachine = context.ports().stateMachine();
+        long wallTimeMs = peers.getClock().getTimestampMs() + stateMachine.getWallOffsetMs();
+        return lastTtlWrite != null
+                || stateMachine.getNextExpiryMs(NamespaceHashes.getSlot(submission.getNamespaceHash()))
+                        != Long.MAX_VALUE
+                || stateMachine.readRequestTimeMs(submission.getCommand()) > wallTimeMs + MAX_UNCONFIRMED_ID_LEAD_MS;
     }
 
     private void answerBarriers() {

@@ -136,7 +136,7 @@ class MessageCodecTest {
                 new Message.ChunkRequest(1, 2),
                 new Message.ChunkReply(1, 2, new byte[] {5, 6}),
                 new Message.Barrier(1, new long[] {2, 3}),
-                new Message.BarrierReply(1, DiskStatus.CURRENT, raft, raft, List.of(legacy, raft)),
+                new Message.BarrierReply(1, DiskStatus.CURRENT, raft, raft, 9, List.of(legacy, raft)),
                 new Message.ControlRequest(Layer.RAFT, EntryType.REJOIN, 1, 2, new byte[] {3}),
                 new Message.Forward(1, 2, 3, new byte[] {4}),
                 new Message.ForwardReply(1, new WriteOutcome.Applied(2, 3, 4, 5)),

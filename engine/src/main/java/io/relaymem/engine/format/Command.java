@@ -116,7 +116,12 @@ public record Command(
         return hasData ? Arrays.copyOf(command, contentOffset) : command;
     }
 
-    /** Returns whether a mutation of an encoded command has a TTL. */
+    /** Returns the {@link #requestTimeMs} of an encoded command. */
+    public static long readRequestTimeMs(byte[] command) {
+        return command.length < HEADER_BYTES ? NO_REQUEST_TIME : new UnsafeBuffer(command).getLong(REQUEST_TIME);
+    }
+
+    /** Returns whether a mutation of an encoded command has a TTL, or given times, which can include an expiry time. */
     public static boolean hasTtl(byte[] command) {
         return countMutations(command, Mutation::hasTtlAt) > 0;
     }

@@ -74,7 +74,7 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, Mem
     }
 
     static boolean hasTtlAt(UnsafeBuffer input, int offset) {
-        return (input.getByte(offset + FLAGS) & HAS_TTL) != 0;
+        return (input.getByte(offset + FLAGS) & (HAS_TTL | HAS_TIMES)) != 0;
     }
 
     static boolean isUpdateAt(UnsafeBuffer input, int offset) {

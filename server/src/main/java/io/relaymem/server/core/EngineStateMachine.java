@@ -148,6 +148,11 @@ public final class EngineStateMachine implements StateMachine {
     }
 
     @Override
+    public long readRequestTimeMs(byte[] command) {
+        return Command.readRequestTimeMs(command);
+    }
+
+    @Override
     public byte[] stripRepeatedCommand(byte[] command) {
         return engine.stripRepeatedCommand(command);
     }

@@ -147,6 +147,11 @@ record ObservedStateMachine(
     }
 
     @Override
+    public long readRequestTimeMs(byte[] command) {
+        return engine.readRequestTimeMs(command);
+    }
+
+    @Override
     public byte[] stripRepeatedCommand(byte[] command) {
         int commandLength = command.length - WriteAttempt.TRAILER_BYTES;
         byte[] stripped = engine.stripRepeatedCommand(Arrays.copyOf(command, commandLength));

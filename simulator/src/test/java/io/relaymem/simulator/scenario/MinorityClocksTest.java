@@ -4,17 +4,22 @@ import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
 import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.api.RecallRequest;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.simulator.cluster.CrashKind;
+import io.relaymem.simulator.cluster.ProbingClient;
 import io.relaymem.simulator.cluster.WriteAttempt;
+import io.relaymem.simulator.model.Requests;
 import io.relaymem.simulator.network.Interceptor;
 import io.relaymem.simulator.network.MessageFilter;
+import io.relaymem.simulator.script.Script;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Wrong clocks on a minority of all nodes, while other nodes are silent or have lost their anchors. */
 class MinorityClocksTest extends ClockScenario {
@@ -221,6 +226,43 @@ class MinorityClocksTest extends ClockScenario {
 
         assertThat(script.waitForAnswer(script.submitRecall(suspendedId)).isServed())
                 .isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {A, B})
+    void recallThatPrecedesAllReportsAfterASuspensionMissesNoExpiry(int suspendedId) {
+        suspendBeyondAnExpiry(suspendedId);
+
+        assertThat(script.waitForAnswer(script.submitRecall(suspendedId)).isServed())
+                .isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A probe's report carries no time", withExceptions = AssertionError.class)
+    void probedRecallThatPrecedesAllReportsAfterASuspensionMissesNoExpiry() {
+        suspendBeyondAnExpiry(A);
+        RecallRequest request = Requests.createList(Script.NAMESPACE, RecallRequest.LINEARIZABLE);
+        ProbingClient client = new ProbingClient(script.getCluster(), request);
+
+        client.receiveReply(ProbingClient.readReport(getNode(B), request.namespace()));
+        client.receiveReply(client.startExecution(getNode(A), false).pollReply());
+
+        assertThat(client.isConfirmed()).isFalse();
+    }
+
+    /** Leaves {@code suspendedId} just resumed, without any report that it has missed. No other node could commit meanwhile. */
+    private void suspendBeyondAnExpiry(int suspendedId) {
+        useThreeNodes();
+        script.enterRaftPhase(A);
+        script.runFor(SECOND);
+        rememberMemory("short", 3_000);
+        script.runFor(300 * MILLISECOND);
+        crashNodes(CrashKind.PROCESS, C);
+        holdMessages(MessageFilter.ofType(Message.PeerReport.class).to(suspendedId));
+        getNode(suspendedId).freezeProcess();
+        script.runFor(8 * SECOND);
+        setWallClockOffsets(-8_000, suspendedId);
+        getNode(suspendedId).resumeProcess();
     }
 
     @Test

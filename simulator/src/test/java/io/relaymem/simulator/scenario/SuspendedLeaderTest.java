@@ -4,6 +4,7 @@ import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
 import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.api.MemoryTimes;
 import io.relaymem.api.Operation;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
@@ -13,6 +14,7 @@ import io.relaymem.simulator.model.Requests;
 import io.relaymem.simulator.network.Interceptor;
 import io.relaymem.simulator.network.MessageFilter;
 import io.relaymem.simulator.script.Script;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,16 +66,52 @@ class SuspendedLeaderTest extends ClockScenario {
         WriteAttempt first = submitRemember(A, "m", 3_000);
         script.runFor(50 * MILLISECOND);
         assertThat(first.isAcknowledged()).isEqualTo(isTtlApplied);
-        Interceptor reports = suspendLeaderNow();
+        Interceptor reports = suspendLeaderNow(SUSPENSION_MS);
 
-        long requestTimeMs = getTrueTimeMs();
         WriteAttempt write = submitRemember(A, "m", Operation.NO_TTL);
         exchangeMessages();
         appends.releasePackets();
-        reports.stopIntercepting();
 
-        assertThat(script.waitForAnswer(write).getCommittedEntries().getFirst().timestampMs())
-                .isGreaterThanOrEqualTo(requestTimeMs - 500);
+        assertTimestampIsCurrent(write, reports);
+    }
+
+    @Test
+    void givenExpiryTimeIsComparedWithAConfirmedTime() {
+        script.enterRaftPhase(A);
+        Interceptor reports = suspendLeader();
+
+        // The condition fails, because the simulator's model does not store given times.
+        long absentVersion = 1;
+        MemoryTimes times = new MemoryTimes(MemoryTimes.NOT_GIVEN, MemoryTimes.NOT_GIVEN, getTrueTimeMs() - 2_000);
+        Operation remember = new Operation.Remember(
+                Requests.toBytes("m"),
+                Requests.toBytes("text"),
+                List.of(),
+                null,
+                null,
+                Operation.NO_TTL,
+                absentVersion,
+                times);
+        WriteAttempt write = script.getCluster()
+                .submitWrite(
+                        A,
+                        Requests.createWrite(
+                                Script.NAMESPACE, script.getCluster().generateRequestId(), remember),
+                        false);
+
+        assertTimestampIsCurrent(write, reports);
+    }
+
+    @Test
+    void newRequestIdIsNotRefusedAfterALongSuspension() {
+        script.enterRaftPhase(A);
+        script.runFor(SECOND);
+        Interceptor reports = suspendLeaderNow(400_000);
+
+        WriteAttempt write = submitRemember(A, "m", Operation.NO_TTL);
+
+        assertTimestampIsCurrent(write, reports);
+        assertThat(findExpiryMs("m")).isPresent();
     }
 
     @Test
@@ -122,15 +160,24 @@ class SuspendedLeaderTest extends ClockScenario {
     /** Returns the interceptor of the reports from which the leader would learn the time. */
     private Interceptor suspendLeader() {
         script.runFor(SECOND);
-        return suspendLeaderNow();
+        return suspendLeaderNow(SUSPENSION_MS);
     }
 
-    private Interceptor suspendLeaderNow() {
+    private void assertTimestampIsCurrent(WriteAttempt write, Interceptor reports) {
+        long requestTimeMs = getTrueTimeMs();
+        exchangeMessages();
+        reports.stopIntercepting();
+
+        assertThat(script.waitForAnswer(write).getCommittedEntries().getFirst().timestampMs())
+                .isGreaterThanOrEqualTo(requestTimeMs - 500);
+    }
+
+    private Interceptor suspendLeaderNow(long durationMs) {
         Interceptor reports =
                 holdMessages(MessageFilter.ofType(Message.PeerReport.class).to(A));
         getNode(A).freezeProcess();
-        script.runFor(SUSPENSION_MS * MILLISECOND);
-        setWallClockOffsets(-SUSPENSION_MS, A);
+        script.runFor(durationMs * MILLISECOND);
+        setWallClockOffsets(-durationMs, A);
         getNode(A).resumeProcess();
         return reports;
     }
