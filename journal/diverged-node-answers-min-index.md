@@ -44,3 +44,6 @@ what it receives, so a one-way partition had the same effect. Also, a node that 
 report after the replay, unless the link fails before that. The simulator shows it for the replay of the diverged node, as the expected failure
 `ForkTest.peersThatReceiveReportsOnlyDuringTheReplayDoNotConfirmADivergedNode`. If the reports during the replay are lost too, the node refuses. The replay of a peer was not run,
 and no fix was attempted.
+
+The refusal masked the mutation `unconfirmed_state_served`, whose scenario has no quorum. It now names
+`RestoreTest.restoredQuorumServesNoMinIndexBeforeItsFirstCommit`; the former test is unchanged.

@@ -114,7 +114,7 @@
 
 - name: unconfirmed_state_served
   rule: A node serves no min_index recall until a quorum of its origin has committed
-  test: scenario.RestoreTest#nodesOfAnotherOriginNeitherJoinNorServe(boolean)
+  test: scenario.RestoreTest#restoredQuorumServesNoMinIndexBeforeItsFirstCommit
   edits:
     - in: consensus.read.ReadBarrier
       from: "else if (state.getOrigins().isUnconfirmed())"

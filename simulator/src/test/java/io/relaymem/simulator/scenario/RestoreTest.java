@@ -231,6 +231,19 @@ class RestoreTest extends Scenario {
     }
 
     @Test
+    void restoredQuorumServesNoMinIndexBeforeItsFirstCommit() {
+        restoreBackup(createBackupIn(Layer.LEGACY));
+        script.runFor(EventQueue.SECOND);
+        assertThat(getNode(E).getView().quorumProblem()).isNull();
+
+        assertThat(script.waitForAnswer(submitRecall(E, 0)).isServed()).isFalse();
+
+        script.enterLegacyPhase(A);
+        script.replicateLogs();
+        assertThat(script.waitForAnswer(submitRecall(E, 0)).isServed()).isTrue();
+    }
+
+    @Test
     void emptyDiskThatIsDeclaredCurrentJoinsTheRestoredHistory() {
         restoreBackup(createBackupIn(Layer.LEGACY));
         script.enterLegacyPhase(A);
