@@ -19,3 +19,6 @@ states no source, and is admitted once another node has.
 
 **Limits.** A cluster of a fleet that a client has never contacted has no known id, so the client takes what a new client would. If the fleet file
 lacks the replacement of most of a cluster's machines, a new client refuses that cluster until the file is updated: it looks like another cluster at a reused address.
+
+**Changed test.** `BackupCommandTest` required that no restored file holds the source's cluster id. It now requires that exactly the three
+`restored-from.txt` files do.

@@ -87,6 +87,24 @@ The gap of 10.5 s followed a killed lease holder, at a load average of 850. Its 
 while the two that won needed 0.7 and 1.2 s. A node backs off only from its own third election, so four nodes use up many epochs first.
 An earlier backoff would shorten this, and lengthen a normal split vote; it was not built.
 
+## Three runs without a report
+
+After the fixes that followed c1a6d1b, the script ran three times at 280,000 requests/s on 32 cores and 64 GiB. None reached its report, so
+failed writes, gaps and wrong answers are unknown.
+
+| Commit | Result |
+|---|---|
+| 69b472bf | The machine stopped answering within 10 minutes. No output was kept. |
+| 96734447 | 61 clusters had reached Raft with 3.3 GiB available. About two minutes later, the machine stopped answering with its memory full. |
+| 55034071, with 7 GiB of swap and 17 GB of free disk | All 80 clusters reached Raft, in over 3 minutes at a load average of 700 to 840. Memory, and then the disk, ran out before the end; the script needs 20 GB. Epochs reached 18. |
+
+In the last run, anonymous memory grew from 52 to 56.5 GiB during the timed part, and the generator had 7.5 GiB. With 10 nodes on 8 cores, a node had
+156 to 175 MiB, against 155 to 186 on c1a6d1b, so a larger footprint is not shown. Whether the slower migration stems from the fixes or the host is unknown.
+
+On the same machine, `plain-clients` at 280,000 requests/s with `--node-cpus 4` got 113,000 to 138,000 answers/s, with no wrong answer among 13.1 million. The generator
+used 11.6 of its 12 CPUs and the nodes 12.6 of 20. It counted 7.4 million failures, as `OVERLOADED`, `NO_QUORUM` and `OUTCOME_UNKNOWN`. It also gives the last two codes to its own timeouts, so its backlog is the likely cause; that was not traced.
+One run of large HTTP batches on 1,000 connections had no failure.
+
 ## Is a run on separate machines needed?
 
 Yes. One machine answered the questions about routing, orchestration and correctness. It cannot answer

@@ -33,3 +33,5 @@ fast peer of three would then block recalls.
 
 **Cost.** One more round trip for those writes, and for all writes while one with a TTL is unanswered. If both clocks of a node jump
 ahead, or a minority's anchors disagree with one whose clocks agree, writes wait for about 0.75 s. Neither was timed.
+A third model measured the recalls on three nodes: they waited 0.6 to 0.8 s after such a jump. Beside a silent node, an uptime step of 0.6 to
+0.7 s caused a gap of 1.2 s, and a jump of both clocks beyond a memory's TTL refused its recalls throughout. c1a6d1b refused none of these.

@@ -92,7 +92,10 @@ class BackupCommandTest {
         assertThat(findFilesContaining(
                         restoredFixture.getDirectory(),
                         report.required("cluster_id").asText()))
-                .isEmpty();
+                .extracting(
+                        path -> restoredFixture.getDirectory().relativize(path).toString())
+                .containsExactlyInAnyOrder(
+                        "node1/data/restored-from.txt", "node2/data/restored-from.txt", "node3/data/restored-from.txt");
         Commands.assertOneLineError(restoreCluster(file), "--restore needs a new cluster");
     }
 
