@@ -148,6 +148,7 @@ class MinorityClocksTest extends ClockScenario {
         script.runFor(5 * SECOND);
         assertThat(findLeader()).isEmpty();
         assertThat(getNode(A).getView().quorumProblem()).contains("disagree on the time");
+        assertThat(hasProbedResult(suspendedId)).isFalse();
         assertThat(script.waitForAnswer(script.submitRecall(suspendedId)).isServed())
                 .isFalse();
 
@@ -224,6 +225,7 @@ class MinorityClocksTest extends ClockScenario {
         getNode(suspendedId).resumeProcess();
         script.runFor(300 * MILLISECOND);
 
+        assertThat(hasProbedResult(suspendedId)).isFalse();
         assertThat(script.waitForAnswer(script.submitRecall(suspendedId)).isServed())
                 .isFalse();
     }
@@ -248,6 +250,15 @@ class MinorityClocksTest extends ClockScenario {
         client.receiveReply(client.startExecution(getNode(A), false).pollReply());
 
         assertThat(client.isConfirmed()).isFalse();
+    }
+
+    /** A probed recall takes no barrier, so only the node's own time keeps it from returning an expired memory. */
+    private boolean hasProbedResult(int nodeId) {
+        RecallRequest request = Requests.createList(Script.NAMESPACE, RecallRequest.LINEARIZABLE);
+        return new ProbingClient(script.getCluster(), request)
+                        .startExecution(getNode(nodeId), false)
+                        .pollReply()
+                != null;
     }
 
     /** Leaves {@code suspendedId} just resumed, without any report that it has missed. No other node could commit meanwhile. */
