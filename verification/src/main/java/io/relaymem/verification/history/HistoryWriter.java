@@ -66,13 +66,11 @@ public final class HistoryWriter implements AutoCloseable {
         return file;
     }
 
-    /** Returns the start time of an attempt that the caller is about to send. */
-    public long beginAttempt(int node, Protocol protocol, Call call) {
-        long start = HistoryClock.getMicros();
+    /** Records a call that is about to be sent. This can wait for the disk, so the attempt starts after it. */
+    public void beginAttempt(int node, Protocol protocol, Call call) {
         if (killTolerant && call instanceof WriteCall write) {
-            append(new WriteIntent(node, protocol, start, write));
+            append(new WriteIntent(node, protocol, HistoryClock.getMicros(), write));
         }
-        return start;
     }
 
     public void append(HistoryRecord record) {

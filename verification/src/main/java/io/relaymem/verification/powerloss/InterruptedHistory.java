@@ -13,6 +13,9 @@ import io.relaymem.verification.history.WriteCall;
 import io.relaymem.verification.history.WriteIntent;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +25,7 @@ import java.util.stream.Stream;
 
 /** What a history whose recorder was killed says about the writes that must, or may, have survived. */
 final class InterruptedHistory {
-    private final Set<WriteIntent> unansweredIntents = new HashSet<>();
+    private final Map<WriteCall, List<WriteIntent>> unansweredIntents = new HashMap<>();
     private final Set<WriteCall> unknownWrites = new HashSet<>();
     private final Set<WriteCall> decidedWrites = new HashSet<>();
     private final Set<String> namespaces = new HashSet<>();
@@ -38,7 +41,10 @@ final class InterruptedHistory {
 
     private void addRecord(HistoryRecord record) {
         switch (record) {
-            case WriteIntent intent -> unansweredIntents.add(intent);
+            case WriteIntent intent ->
+                unansweredIntents
+                        .computeIfAbsent(intent.call(), _ -> new ArrayList<>())
+                        .add(intent);
             case Attempt attempt -> addAttempt(attempt);
             case ViewSample sample -> lastReplyTimeByNode.merge(sample.node(), sample.start(), Math::max);
 
@@ -51,7 +57,7 @@ final class InterruptedHistory {
         if (!(attempt.call() instanceof WriteCall write)) {
             return;
         }
-        unansweredIntents.remove(new WriteIntent(attempt.node(), attempt.protocol(), attempt.start(), write));
+        removeIntent(attempt, write);
         if (attempt.reply().isUnknown()) {
             unknownWrites.add(write);
         } else if (attempt.reply().isFinal()) {
@@ -60,10 +66,24 @@ final class InterruptedHistory {
         }
     }
 
+    /** Removes the latest intent that can precede {@code attempt}, so no remaining one starts after its own write. */
+    private void removeIntent(Attempt attempt, WriteCall write) {
+        unansweredIntents.computeIfPresent(write, (_, intents) -> {
+            intents.stream()
+                    .filter(intent -> intent.node() == attempt.node()
+                            && intent.protocol() == attempt.protocol()
+                            && intent.start() <= attempt.start())
+                    .max(Comparator.comparingLong(WriteIntent::start))
+                    .ifPresent(intents::remove);
+            return intents.isEmpty() ? null : intents;
+        });
+    }
+
     /** Appends what the killed recorder could not: the writes in flight, and each node's end after its last status. */
     void recordPowerLoss(HistoryWriter writer) {
         long now = HistoryClock.getMicros();
-        for (WriteIntent intent : List.copyOf(unansweredIntents)) {
+        for (WriteIntent intent :
+                unansweredIntents.values().stream().flatMap(List::stream).toList()) {
             Attempt attempt = new Attempt(
                     intent.node(),
                     intent.protocol(),

@@ -66,7 +66,8 @@ public final class HttpChannel implements NodeChannel {
     private Reply executeCall(Call call) {
         JsonCodec.JsonRequest json = JsonCodec.encodeCall(call);
         byte[] body = json.body().toString().getBytes(StandardCharsets.UTF_8);
-        long start = history.beginAttempt(node.id(), Protocol.HTTP, call);
+        history.beginAttempt(node.id(), Protocol.HTTP, call);
+        long start = HistoryClock.getMicros();
         Reply reply;
         try {
             Response response = executeRequest("/v1/" + json.operation(), body);

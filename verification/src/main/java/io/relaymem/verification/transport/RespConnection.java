@@ -20,7 +20,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
-/** One pipelined RESP socket. One thread writes to it; its own reader thread records and completes the attempts. */
+/**
+ * One pipelined RESP socket. One thread writes to it, and its own reader thread takes the time of each reply. A third
+ * records and completes the attempts, so that a slow history file or callback is not measured as a late reply.
+ */
 final class RespConnection implements AutoCloseable {
     /** Starts at the clock, so that ids stay unique in a history that several processes append to in turn. */
     private static final AtomicLong NEXT_ID = new AtomicLong(HistoryClock.getMicros());
@@ -39,6 +42,10 @@ final class RespConnection implements AutoCloseable {
     private final Map<Long, SentCall> sentCalls = new ConcurrentHashMap<>();
     private final ByteArrayOutputStream output = new ByteArrayOutputStream();
     private final ExecutorService readerThread = Executors.newSingleThreadExecutor();
+
+    /** Its queue is bounded by the channel's window, which a call leaves in its callback. */
+    private final ExecutorService completionThread = Executors.newSingleThreadExecutor();
+
     private long nextSequence;
     private volatile boolean open = true;
 
@@ -63,10 +70,9 @@ final class RespConnection implements AutoCloseable {
     }
 
     void sendBatch(List<Submission> batch) {
+        batch.forEach(submission -> history.beginAttempt(nodeId, protocol, submission.call()));
         for (Submission submission : batch) {
-            sentCalls.put(
-                    nextSequence++,
-                    new SentCall(submission, history.beginAttempt(nodeId, protocol, submission.call())));
+            sentCalls.put(nextSequence++, new SentCall(submission, HistoryClock.getMicros()));
         }
         try {
             for (Submission submission : batch) {
@@ -107,21 +113,25 @@ final class RespConnection implements AutoCloseable {
     }
 
     private void handleReply(long sequence, Object value) throws ProtocolException {
+        long end = HistoryClock.getMicros();
         SentCall sent = sentCalls.remove(sequence);
-        if (sent == null) {
+        if (sent != null) {
+            Reply reply = decoder.decodeReply(sent.submission().call(), value);
+            completionThread.execute(() -> completeCall(sequence, sent, end, reply));
+        } else if (open) {
+            // After a close, another thread may have failed the call.
             throw new ProtocolException("reply " + sequence + " matches no pending command");
         }
-        completeCall(sequence, sent, decoder.decodeReply(sent.submission().call(), value));
     }
 
-    private void completeCall(long sequence, SentCall sent, Reply reply) {
+    private void completeCall(long sequence, SentCall sent, long end, Reply reply) {
         history.append(new Attempt(
                 nodeId,
                 protocol,
                 id,
                 sequence,
                 sent.start(),
-                HistoryClock.getMicros(),
+                end,
                 sent.submission().call(),
                 reply));
         sent.submission().callback().accept(reply);
@@ -138,7 +148,7 @@ final class RespConnection implements AutoCloseable {
         for (long sequence : List.copyOf(sentCalls.keySet())) {
             SentCall sent = sentCalls.remove(sequence);
             if (sent != null) {
-                completeCall(sequence, sent, reply);
+                completeCall(sequence, sent, HistoryClock.getMicros(), reply);
             }
         }
     }
@@ -147,5 +157,6 @@ final class RespConnection implements AutoCloseable {
     public void close() {
         failSentCalls(new Reply.Missing("connection closed by the recorder"));
         readerThread.close();
+        completionThread.close();
     }
 }
