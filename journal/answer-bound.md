@@ -90,4 +90,4 @@ A resumed node that has CPU was not late in ten simulated cases, with and withou
   busy loops. CPU pinning was a wrong guess: they are as long without it.
   `-XX:+AlwaysPreTouch` was not tried, because it would add about 85 MB to each node.
 - A client loop without open requests does not notice a late wake-up, and a backlog that takes more than three iterations to parse may wait 0.9 s again.
-- The `power-loss` recorder writes its history synchronously, so a stall of the history's disk can count against a node.
+- The `power-loss` recorder wrote its history on the threads that timed the replies; see [recorder-delay.md](recorder-delay.md).
