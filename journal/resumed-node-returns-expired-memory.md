@@ -26,7 +26,19 @@ A reply now carries its sender's time, and a node that is over 0.5 s behind it d
 (`recallThatPrecedesAllReportsAfterASuspensionMissesNoExpiry`). Raising the node's own time to the reply's was rejected on paper: one
 fast peer of three would then block recalls.
 
-**Open.** Probed recalls use no barrier. A fix that is left to try puts the time into the probes' reports, for the client to compare.
+**Probed recalls use no barrier,** so they still returned the memory. A report's context hash now covers the peers whose last reported time is
+over 0.5 s behind the reporter's. No node counts itself, so equal contexts show that the serving node is not among them
+(`probedRecallThatPrecedesAllReportsAfterASuspensionMissesNoExpiry` and `newReportsOfAResumedNodeDoNotConfirmItsProbedResult`, each with a mutation).
+The report's format is unchanged, so the fix also covers existing clients. A probe now reads the uptime. Nodes that hear different peers,
+as with a broken link or reports that take over 275 ms, do not confirm each other, and those recalls take the barrier. Speed was not measured.
+The rule masked the mutation `probe_context_without_history`, whose test now also compares the contexts without the lagging peers.
+
+| Option for probes, rejected on paper | Reason |
+|---|---|
+| A time field in the report | It needs new commands, and existing clients would keep the bug. |
+| The time, rounded to 0.5 s, in the context | Reports would differ twice a second in a healthy cluster. |
+| A reporter refuses a namespace that has an overdue memory | A reporter that lags does not know the memory. |
+| The barrier for every namespace with a TTL | It adds a round trip in a healthy cluster. |
 
 **Tests.** `MinorityClocksTest.reportsFromBeforeASuspensionDoNotHideAnExpiry` and
 `SuspendedLeaderTest.writeWithoutATtlFindsAnExpiredMemoryAbsent`, each with a mutation.

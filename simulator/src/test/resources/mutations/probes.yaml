@@ -210,3 +210,19 @@
     - in: consensus.state.ReportPublisher
       from: "slots.length == 0"
       to: "false"
+
+- name: probe_context_without_lagging_peers
+  rule: A report confirms no result of a node that may be suspended
+  test: scenario.MinorityClocksTest#probedRecallThatPrecedesAllReportsAfterASuspensionMissesNoExpiry
+  edits:
+    - in: consensus.view.ReportView
+      from: "contextHash + nodeIdMask"
+      to: "contextHash"
+
+- name: probe_reported_time_ignored
+  rule: A peer that reports an earlier time counts as lagging
+  test: scenario.MinorityClocksTest#newReportsOfAResumedNodeDoNotConfirmItsProbedResult
+  edits:
+    - in: consensus.time.ClusterClock
+      from: "Math.max(0, estimateTimeMs() - peerTimeMs)"
+      to: "0"

@@ -398,7 +398,8 @@ public final class Replica {
 
     /** Returns the view from which probes are answered, or null while this node must not report. */
     public @Nullable ReportView getReportView() {
-        return state.getReports().getView();
+        ReportView view = state.getReports().getView();
+        return view == null ? null : view.withLaggingPeers(peers.getClock().findLaggingPeers());
     }
 
     public Generations getGenerations() {

@@ -10,6 +10,7 @@ import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.ClockStatus;
 import io.relaymem.consensus.view.ClusterView;
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,9 @@ public final class ClusterClock {
     /** The later of two times that the silent nodes could confirm, or null if there is only one. */
     private volatile @Nullable Anchor contestingAnchor;
 
+    /** By node id, the uptime after which that node's last reported time is too far behind. The array is copied on write. */
+    private volatile long[] lagDeadlinesMs;
+
     private long reportedBootTimeMs;
     private boolean isEchoDue;
     private boolean hasNewSample;
@@ -78,6 +82,10 @@ public final class ClusterClock {
         this.peerClocks = new PeerClocks(context);
         this.support = new TimeSupport(state, peerClocks.getMaxErrorMs() + 2 * STEP_THRESHOLD_MS);
         this.anchor = clock.getAnchorStore().readAnchor();
+        long[] deadlinesMs = new long[context.getNodeCount() + 1];
+        Arrays.fill(deadlinesMs, Long.MIN_VALUE);
+        deadlinesMs[context.getNodeId()] = NO_DEADLINE;
+        this.lagDeadlinesMs = deadlinesMs;
     }
 
     /** Returns the reading for a report to {@code receiverId}, which may be this node. */
@@ -102,8 +110,33 @@ public final class ClusterClock {
         if (nodeId != context.getNodeId()) {
             isEchoDue |= peerClocks.getBootTimeGainMs(nodeId, reading) > STEP_THRESHOLD_MS;
             peerClocks.addReading(nodeId, incarnation, reading, clock.getUptimeMs());
+            updateLagDeadline(nodeId, reading);
         }
         hasNewSample = true;
+    }
+
+    private void updateLagDeadline(int nodeId, ClockReading reading) {
+        long peerTimeMs = reading.hasClusterTime()
+                ? reading.clusterTimeMs()
+                : reading.wallClockMs() - stateMachine.getWallOffsetMs();
+        long[] deadlinesMs = lagDeadlinesMs.clone();
+        deadlinesMs[nodeId] =
+                clock.getUptimeMs() + TimeConfirmation.MAX_LAG_MS - Math.max(0, estimateTimeMs() - peerTimeMs);
+        lagDeadlinesMs = deadlinesMs;
+    }
+
+    /**
+     * Returns a bit for the id of each peer whose time may be over {@link TimeConfirmation#MAX_LAG_MS} behind this node's. That
+     * includes a silent peer, which may be suspended. Any thread may call this.
+     */
+    public int findLaggingPeers() {
+        long[] deadlinesMs = lagDeadlinesMs;
+        long uptimeMs = clock.getUptimeMs();
+        int nodeIdMask = 0;
+        for (int nodeId = 1; nodeId < deadlinesMs.length; nodeId++) {
+            nodeIdMask |= uptimeMs > deadlinesMs[nodeId] ? 1 << nodeId : 0;
+        }
+        return nodeIdMask;
     }
 
     /** Evaluates new samples. {@code isWriteAuthority} says that this node leads the history and has applied it. */

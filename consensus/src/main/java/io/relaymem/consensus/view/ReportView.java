@@ -20,6 +20,23 @@ public record ReportView(
         LastWriteTable durableWrites,
         LastWriteTable committedWrites) {
 
+    /**
+     * Returns this view with {@code nodeIdMask} in its context. No node counts itself as lagging, so a report confirms no result
+     * of a node in that mask, which could miss an expiry.
+     */
+    public ReportView withLaggingPeers(int nodeIdMask) {
+        return nodeIdMask == 0
+                ? this
+                : new ReportView(
+                        contextHash + nodeIdMask,
+                        leader,
+                        durableEndIndex,
+                        roundTripNanos,
+                        numbering,
+                        durableWrites,
+                        committedWrites);
+    }
+
     public long getReportedIndex(long namespaceHash) {
         return leader ? getCommittedIndex(namespaceHash) : getDurableIndex(namespaceHash);
     }

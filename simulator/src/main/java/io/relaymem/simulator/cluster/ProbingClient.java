@@ -89,12 +89,16 @@ public final class ProbingClient {
             return null;
         }
         try {
-            ReportView view = node.getProbeReports().getView();
-            long index = view.getReportedIndex(BarrierKeys.computeNamespaceHash(namespace));
-            return new Reply(node.getProbeReports().createHeader(view), index, null);
+            return createReport(node, node.getProbeReports().getView(), namespace);
         } catch (RequestException _) {
             return null;
         }
+    }
+
+    /** Returns the report that {@code node} derives from {@code view}. */
+    public static Reply createReport(SimulatedNode node, ReportView view, byte[] namespace) {
+        long index = view.getReportedIndex(BarrierKeys.computeNamespaceHash(namespace));
+        return new Reply(node.getProbeReports().createHeader(view), index, null);
     }
 
     public RecallRequest getRequest() {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * At no moment would the reports of all machines, replaced ones included, confirm a result from before a namespace's
- * last applied change.
+ * last applied change. The contexts omit the lagging peers, because this must hold whatever the clocks show.
  */
 final class ReportsConfirmNoStaleState extends Invariant {
     private static final int MAX_NAMESPACE_COUNT = 4;
@@ -48,19 +48,23 @@ final class ReportsConfirmNoStaleState extends Invariant {
     @Override
     @SuppressWarnings("ReferenceEquality")
     public void onPolled(SimulatedNode node) {
-        ReportView view = node.getReplica().getReportView();
+        ReportView view = findView(node);
         if (checkedViews.put(node, view) != view) {
             recentNamespaces.values().forEach(this::checkNamespace);
         }
+    }
+
+    private static @Nullable ReportView findView(SimulatedNode node) {
+        return node.isRunning() ? node.getState().getReports().getView() : null;
     }
 
     private void checkNamespace(byte[] namespace) {
         long staleIndex = model.getLastChangeIndex(namespace) - 1;
         List<ProbingClient.Reply> reports = new ArrayList<>();
         for (SimulatedNode machine : cluster.getMachines()) {
-            ProbingClient.Reply report = ProbingClient.readReport(machine, namespace);
-            if (report != null) {
-                reports.add(report);
+            ReportView view = findView(machine);
+            if (view != null) {
+                reports.add(ProbingClient.createReport(machine, view, namespace));
             }
         }
         for (ProbingClient.Reply source : reports) {

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Wrong clocks on a minority of all nodes, while other nodes are silent or have lost their anchors. */
 class MinorityClocksTest extends ClockScenario {
@@ -240,7 +239,6 @@ class MinorityClocksTest extends ClockScenario {
     }
 
     @Test
-    @ExpectedToFail(value = "A probe's report carries no time", withExceptions = AssertionError.class)
     void probedRecallThatPrecedesAllReportsAfterASuspensionMissesNoExpiry() {
         suspendBeyondAnExpiry(A);
         RecallRequest request = Requests.createList(Script.NAMESPACE, RecallRequest.LINEARIZABLE);
@@ -250,6 +248,45 @@ class MinorityClocksTest extends ClockScenario {
         client.receiveReply(client.startExecution(getNode(A), false).pollReply());
 
         assertThat(client.isConfirmed()).isFalse();
+    }
+
+    @Test
+    void newReportsOfAResumedNodeDoNotConfirmItsProbedResult() {
+        useThreeNodes();
+        script.enterRaftPhase(A);
+        crashNodes(CrashKind.PROCESS, C);
+        script.runFor(SECOND);
+        rememberMemory("short", 3_000);
+        holdMessages(MessageFilter.ofType(Message.PeerReport.class).to(A));
+        getNode(A).freezeProcess();
+        script.runFor(8 * SECOND);
+        setWallClockOffsets(-8_000, A);
+        getNode(A).resumeProcess();
+        script.runFor(250 * MILLISECOND);
+
+        assertThat(isProbedResultConfirmed(A, B)).isFalse();
+    }
+
+    @Test
+    void probedResultsAreConfirmedBesideASilentNode() {
+        useThreeNodes();
+        script.enterRaftPhase(A);
+        rememberMemory("long", LONG_TTL_MS);
+        crashNodes(CrashKind.PROCESS, C);
+
+        for (int count = 0; count < 100; count++) {
+            script.runFor(17 * MILLISECOND);
+            assertThat(isProbedResultConfirmed(B, A)).as("recall %d", count).isTrue();
+        }
+    }
+
+    private boolean isProbedResultConfirmed(int servingId, int probedId) {
+        RecallRequest request = Requests.createList(Script.NAMESPACE, RecallRequest.LINEARIZABLE);
+        ProbingClient client = new ProbingClient(script.getCluster(), request);
+        client.receiveReply(ProbingClient.readReport(getNode(probedId), request.namespace()));
+        client.receiveReply(client.startExecution(getNode(servingId), false).pollReply());
+        script.requireStep("both nodes reply", client.getReplies().size() == 2);
+        return client.isConfirmed();
     }
 
     /** A probed recall takes no barrier, so only the node's own time keeps it from returning an expired memory. */

@@ -166,6 +166,9 @@ class ProbeTest extends Scenario {
         exchangeMessages();
 
         assertThat(isConfirmed(C, A, B, D, E)).isFalse();
+        // The contexts must also differ without the lagging peers.
+        assertThat(getState(C).getReports().getView().contextHash())
+                .isNotEqualTo(getState(A).getReports().getView().contextHash());
         restartWithEmptyDisk(C);
     }
 
