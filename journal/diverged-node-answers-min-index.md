@@ -40,10 +40,20 @@ what it receives, so a one-way partition had the same effect. Also, a node that 
 
 **Cost.** A restarted node whose peers are not `current` refuses `min_index` until they are, or until it is declared current.
 
-**Remaining.** A peer's report can precede its comparison while either node is still replaying its log. The conflict follows with the first
-report after the replay, unless the link fails before that. The simulator shows it for the replay of the diverged node, as the expected failure
-`ForkTest.peersThatReceiveReportsOnlyDuringTheReplayDoNotConfirmADivergedNode`. If the reports during the replay are lost too, the node refuses. The replay of a peer was not run,
-and no fix was attempted.
-
 The refusal masked the mutation `unconfirmed_state_served`, whose scenario has no quorum. It now names
 `RestoreTest.restoredQuorumServesNoMinIndexBeforeItsFirstCommit`; the former test is unchanged.
+
+## Reports during the replay confirmed the diverged node
+
+Predicted by the model that made the fix above, and shown in the simulator: the links from the restarted node failed before the end of its replay.
+
+**Cause.** A peer's report counted if that peer had received any recent report. One from the replay names only the common entries, and a peer
+that is itself replaying cannot compare.
+
+**Fix.** A report carries the receiver's index that its sender last compared without an apply backlog. It counts only if that index has reached the
+end of the receiver's replay.
+
+**Test.** `ForkTest.peersThatReceiveReportsOnlyDuringTheReplayDoNotConfirmADivergedNode`, with a mutation. The replay of a peer has no scenario.
+The new condition also covers the scenario of the mutation `one_way_link_confirms_history`, which therefore removes both.
+
+**Cost.** A report grows by 8 bytes. A restarted node needs up to two report intervals (450 ms) instead of one before it can answer `min_index` without a quorum.

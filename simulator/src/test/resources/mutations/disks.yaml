@@ -195,7 +195,15 @@
   test: scenario.ForkTest#peersThatReceiveNothingDoNotConfirmARestartedDivergedNode
   edits:
     - in: consensus.recovery.ForkDetector
-      from: "&& report.hearsReceiver()"
+      from: "&& report.hearsReceiver() && report.comparedIndex() >= requiredIndex"
+      to: ""
+
+- name: report_during_replay_confirms_history
+  rule: Only a peer that has compared the replayed history confirms it
+  test: scenario.ForkTest#peersThatReceiveReportsOnlyDuringTheReplayDoNotConfirmADivergedNode
+  edits:
+    - in: consensus.recovery.ForkDetector
+      from: "&& report.comparedIndex() >= requiredIndex"
       to: ""
 
 - name: conflict_keeps_confirmations

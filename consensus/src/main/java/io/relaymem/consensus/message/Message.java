@@ -144,6 +144,8 @@ public sealed interface Message {
      * Every node's periodic report to every other node.
      *
      * @param pendingEntryCount the entries through {@code historyIndex} that the state machine is still applying
+     * @param comparedIndex the {@code appliedIndex} of the receiver's last report that found the sender without an apply backlog,
+     *     or {@link #NOT_COMPARED}
      * @param hasLeader whether the sender knows a leader of the layer that continues its history
      * @param hearsReceiver whether the sender has a recent report of the receiver
      */
@@ -154,6 +156,7 @@ public sealed interface Message {
             long appliedIndex,
             long historyIndex,
             long pendingEntryCount,
+            long comparedIndex,
             ClockReading clock,
             TimestampEcho echo,
             boolean logFull,
@@ -161,6 +164,8 @@ public sealed interface Message {
             boolean hasLeader,
             boolean hearsReceiver)
             implements Message {
+        public static final long NOT_COMPARED = -1;
+
         public DiskStatus getStatus(Layer layer) {
             return layer == Layer.LEGACY ? legacyStatus : raftStatus;
         }

@@ -164,6 +164,7 @@ public final class MessageCodec {
                         .putLong(report.appliedIndex())
                         .putLong(report.historyIndex())
                         .putLong(report.pendingEntryCount())
+                        .putLong(report.comparedIndex())
                         .putClockReading(report.clock())
                         .putLong(report.echo().sentNanos())
                         .putLong(report.echo().receiverIncarnation())
@@ -336,6 +337,7 @@ public final class MessageCodec {
                         in.getStatus(),
                         in.getStatus(),
                         in.getPosition(),
+                        in.getLong(),
                         in.getLong(),
                         in.getLong(),
                         in.getLong(),

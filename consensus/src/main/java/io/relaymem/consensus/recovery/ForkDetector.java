@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
  * <p>Only the node that has applied more can compare the histories, so it tells the other.
  */
 public final class ForkDetector {
+    private static final long UNKNOWN_INDEX = Long.MAX_VALUE;
+
     private final ReplicaState state;
     private final ReplicaContext context;
     private final AppliedState applied;
@@ -28,6 +30,9 @@ public final class ForkDetector {
 
     /** A bit for this node, and for each that has confirmed the replayed history since the last conflict. */
     private int comparedNodes;
+
+    /** The index that a peer must have compared: the applied one at the first message after the replay or the last conflict. */
+    private long requiredIndex = UNKNOWN_INDEX;
 
     /** Whether {@link #comparedNodes} is irrelevant, because this disk serves only after a rejoin or a declaration. */
     private boolean isHistoryAccepted;
@@ -55,17 +60,21 @@ public final class ForkDetector {
             return false;
         }
         conflictingIncarnations[envelope.sender()] = 0;
-        if (!state.hasApplyBacklog() && confirmsHistory(envelope.message())) {
-            comparedNodes |= 1 << envelope.sender();
+        if (!state.hasApplyBacklog()) {
+            requiredIndex = Math.min(requiredIndex, applied.getClientIndex());
+            if (confirmsHistory(envelope.message())) {
+                comparedNodes |= 1 << envelope.sender();
+            }
         }
         return true;
     }
 
     /** A disk that is not current may have lost the other history, and a peer compares only the messages it receives. */
-    private static boolean confirmsHistory(Message message) {
+    private boolean confirmsHistory(Message message) {
         return message instanceof Message.PeerReport report
                 && report.legacyStatus() == DiskStatus.CURRENT
-                && report.hearsReceiver();
+                && report.hearsReceiver()
+                && report.comparedIndex() >= requiredIndex;
     }
 
     /** Replaces the comparison with a majority by the operator's declaration. */
@@ -92,6 +101,7 @@ public final class ForkDetector {
         conflictingIncarnations[envelope.sender()] = envelope.incarnation();
         // The sender's next process ends the conflict, even if it has lost its disk.
         comparedNodes = 1 << context.getNodeId();
+        requiredIndex = UNKNOWN_INDEX;
         isHistoryAccepted = false;
         notifySender(envelope);
         context.reportEvent(

@@ -21,6 +21,7 @@ public final class PeerTable {
             0,
             0,
             0,
+            Message.PeerReport.NOT_COMPARED,
             ClockReading.NONE,
             TimestampEcho.NONE,
             false,
@@ -32,6 +33,7 @@ public final class PeerTable {
         Message.PeerReport report = NO_REPORT;
         long incarnation;
         long reportNanos;
+        long comparedIndex = Message.PeerReport.NOT_COMPARED;
         boolean connected;
         boolean repliedAsCurrent;
         long replyNanos;
@@ -84,6 +86,9 @@ public final class PeerTable {
         long nowNanos = context.getNowNanos();
         if (peer.incarnation != incarnation || !isReachable(nodeId, nowNanos)) {
             nextReportNanos = nowNanos;
+        }
+        if (!state.hasApplyBacklog()) {
+            peer.comparedIndex = report.appliedIndex();
         }
         peer.report = report;
         peer.incarnation = incarnation;
@@ -198,6 +203,7 @@ public final class PeerTable {
                 applied.getClientIndex(),
                 applied.getHistoryIndex(),
                 getPendingEntryCount(),
+                peers[receiverId].comparedIndex,
                 clock.createReading(receiverId),
                 roundTrips.createEcho(receiverId, context.getNowNanos()),
                 state.getLogPressure().isFull(),

@@ -154,6 +154,7 @@ class MessageCodecTest {
                         1,
                         3,
                         11,
+                        12,
                         new ClockReading(2, 3, 4, 5, 6, 10),
                         new TimestampEcho(7, 8, 9),
                         true,

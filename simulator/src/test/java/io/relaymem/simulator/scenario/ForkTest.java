@@ -186,7 +186,6 @@ class ForkTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail(value = "The peers compared only the common entries", withExceptions = AssertionError.class)
     void peersThatReceiveReportsOnlyDuringTheReplayDoNotConfirmADivergedNode() {
         script.enterRaftPhase(D);
         commitWrites(D, 4 * getState(C).getContext().getLimits().applyBatchCount());
