@@ -19,6 +19,9 @@ states no source, and is admitted once another node has.
 
 **Limits.** A cluster of a fleet that a client has never contacted has no known id, so the client takes what a new client would. If the fleet file
 lacks the replacement of most of a cluster's machines, a new client refuses that cluster until the file is updated: it looks like another cluster at a reused address.
+A model that tested the clients reproduced that with both clients after two replacements of three, where those of c1a6d1b succeed. It stays open
+(`AddressChangeTest.newClientReachesAClusterWhoseMajorityIsMissingFromTheFleetFile`, expected to fail). Counting the caller's seeds as known addresses was rejected on paper:
+it does not help a client with one address, and seeds can be outdated too, so it would trade this outage for writes to another cluster. A fix needs the nodes to state the ids of the fleet's other clusters.
 
 **Changed test.** `BackupCommandTest` required that no restored file holds the source's cluster id. It now requires that exactly the three
 `restored-from.txt` files do.

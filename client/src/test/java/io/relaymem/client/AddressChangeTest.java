@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A running client follows nodes to new addresses. Each scripted node answers writes with its own index. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -108,6 +109,31 @@ class AddressChangeTest {
                     RelaymemClient.connect(OPTIONS.withTimeout(Duration.ofSeconds(1)), first.getAddress())) {
                 assertThatThrownBy(() -> client.listNamespaces("", 10, null)).isInstanceOf(RequestException.class);
                 assertThat(second.dataCommands).isEmpty();
+            }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "At the first contact, the cluster equals another fleet's cluster at one reused address",
+            withExceptions = RequestException.class)
+    void newClientReachesAClusterWhoseMajorityIsMissingFromTheFleetFile() throws IOException {
+        try (ScriptedNode seed = new ScriptedNode();
+                ScriptedNode remaining = startNode("127.0.0.1", 0, 1);
+                ScriptedNode firstReplacement = new ScriptedNode();
+                ScriptedNode secondReplacement = new ScriptedNode()) {
+            seed.nodeTable = "a %s@0 master - 0 0 1 connected 0-0\nb %s@0 master - 0 0 1 connected 1-16383\n"
+                    .formatted(seed.getAddress(), remaining.getAddress());
+            seed.clusterInfo = formatInfo("c1", "0-0", seed.getAddress());
+            remaining.clusterInfo = formatInfo(
+                    "c2",
+                    "1-16383",
+                    remaining.getAddress(),
+                    firstReplacement.getAddress(),
+                    secondReplacement.getAddress());
+            try (RelaymemClient client =
+                    RelaymemClient.connect(OPTIONS.withTimeout(Duration.ofSeconds(2)), seed.getAddress())) {
+                assertThat(writeMemory(client)).isEqualTo(1);
             }
         }
     }
