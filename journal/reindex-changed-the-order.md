@@ -22,8 +22,15 @@ It cannot fence a write to the namespace itself, so a run gives a new version to
 
 **Restores and imports.** The stored order was tied to the cluster's id, and a model that tested this found that wrong in both directions. After a restore, the
 next run deleted a valid order. After an import into the same cluster, it used outdated indexes, and moved the oldest memories to the front. The header now has the
-version of the last chunk, which a restore keeps (`RestoredRewritePlanTest`) and an import changes (`planIsIgnoredAfterAnImportHasChangedItsVersions`). An import of the namespace
-alone, while a killed run's order is stored, still counts as writes of another client.
+version of the last chunk, which a restore keeps (`RestoredRewritePlanTest`) and an import changes (`planIsIgnoredAfterAnImportHasChangedItsVersions`).
+
+**An import of the namespace alone** leaves the stored order valid. A model that tested the connectors killed a run, imported an export with `--overwrite`, and saw the
+next run move the 100 oldest memories to the front. An import keeps ids and update times, so the run took the imported memories of its plan for its own writes, and the others for newer ones.
+An import beside a live run had the same effect. A live run now compares versions with the results of its writes. For a later run, it updates the header before each write, so
+at most one own write has a version above the header's (`nextRunKeepsTheOrderOfAnImportAfterAnAbortedRewrite`, `runKeepsTheOrderOfAnImportDuringItsRewrite`).
+That doubles the number of a reindex's writes. Which write is that one is inferred from the plan's order, so an import can still misplace one memory (`nextRunKeepsTheOrderOfAnImportOfOnePlannedMemory`, expected to fail).
+What an import writes beside a run that is then killed also still counts as that run's. That was derived from the code, not observed.
+Rejected on paper: checkpoints only at lock renewals leave up to 2 s of writes ambiguous, and old update times also come from applications.
 
 **Fleets.** The same model stopped one cluster, and a reindex in another one waited for it, because the second namespace had another hash slot. Its name now
 has a number that gives it the namespace's slot (`RewritePlanStoreTest`).

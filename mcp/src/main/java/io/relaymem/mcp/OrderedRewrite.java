@@ -3,6 +3,7 @@ package io.relaymem.mcp;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RequestException;
+import io.relaymem.api.WriteResult;
 import io.relaymem.client.Change;
 import io.relaymem.client.Memory;
 import io.relaymem.client.Query;
@@ -14,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
@@ -94,10 +96,10 @@ final class OrderedRewrite {
                             "other clients write faster than the reindex restores the list order;"
                                     + " run it again when they write less");
                 }
-                rewriteMemories(plan.positions(), updatesById);
+                Set<Long> ownVersions = rewriteMemories(plan.positions(), updatesById);
                 Listing written = readPositions(plan.index());
-                plan = plan.planNextRound(
-                        written.index(), written.positionsById().values(), List.of());
+                plan = plan.excludeImportedMemories(written.positionsById(), ownVersions::contains)
+                        .planNextRound(written.index(), written.positionsById().values(), List.of());
             }
             planStore.deletePlan();
             return true;
@@ -108,6 +110,7 @@ final class OrderedRewrite {
 
     private RewritePlan planFirstRound(Map<String, Update> updatesById) {
         RewritePlan storedPlan = planStore.readPlan();
+        long checkpointIndex = planStore.readCheckpointIndex();
         Listing listing = readPositions(0);
         Map.copyOf(updatesById).forEach((id, update) -> {
             Position position = listing.positionsById().get(id);
@@ -121,18 +124,24 @@ final class OrderedRewrite {
         storedPlan.positions().stream()
                 .filter(position -> position.equals(listing.positionsById().get(position.id())))
                 .forEach(position -> rewrittenIds.add(position.id()));
-        return storedPlan.planNextRound(listing.index(), listing.positionsById().values(), rewrittenIds);
+        return storedPlan
+                .excludeImportedMemories(listing.positionsById(), version -> version <= checkpointIndex)
+                .planNextRound(listing.index(), listing.positionsById().values(), rewrittenIds);
     }
 
-    private void rewriteMemories(List<Position> positions, Map<String, Update> updatesById) {
+    /** Returns the versions that it has written. */
+    private Set<Long> rewriteMemories(List<Position> positions, Map<String, Update> updatesById) {
+        Set<Long> versions = new HashSet<>();
         for (int i = 0; i < positions.size(); i++) {
             if (i % PROGRESS_INTERVAL_COUNT == 0) {
                 listener.onProgress("writing " + (i + 1) + " of " + positions.size() + " memories");
             }
-            lock.renewLockIfDue();
+            planStore.saveCheckpoint();
             Update update = updatesById.remove(positions.get(i).id());
-            rewriteMemory(positions.get(i), update == null ? null : update.change());
+            rewriteMemory(positions.get(i), update == null ? null : update.change())
+                    .ifPresent(versions::add);
         }
+        return versions;
     }
 
     /** Lists the memories whose version exceeds {@code afterIndex}. */
@@ -169,9 +178,10 @@ final class OrderedRewrite {
         return finished;
     }
 
-    private void rewriteMemory(Position position, @Nullable Change change) {
+    /** Returns the new version, unless another client has changed or deleted the memory. */
+    private OptionalLong rewriteMemory(Position position, @Nullable Change change) {
         try {
-            requests.writeWithRetries(
+            WriteResult result = requests.writeWithRetries(
                     memory.namespace(),
                     Objects.requireNonNullElse(change, Change.update(position.id()))
                             .withUpdatedAt(Instant.ofEpochMilli(position.updatedAtMs()))
@@ -179,15 +189,17 @@ final class OrderedRewrite {
             if (change != null) {
                 listener.onUpdated();
             }
+            return OptionalLong.of(result.index());
         } catch (RequestException e) {
             if (change != null && e.getCode() == ErrorCode.MEMORY_FULL) {
                 listener.onSkipped(position.id(), e.getCode() + ": " + e.getMessage());
-                rewriteMemory(position, null);
+                return rewriteMemory(position, null);
             } else if (!SemanticMemory.isConflict(e)) {
                 throw e;
             } else if (change != null) {
                 listener.onSkipped(position.id(), CONFLICT_REASON);
             }
+            return OptionalLong.empty();
         }
     }
 }

@@ -2,12 +2,17 @@ package io.relaymem.mcp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 
 /**
  * The memories that one round of a rewrite moves to the front of the list, oldest first.
@@ -24,11 +29,38 @@ record RewritePlan(long index, List<Position> positions) {
 
     record Position(String id, long version, long updatedAtMs) {}
 
-    /** A rewrite keeps the update time, so this stays equal unless another client writes the memory. */
+    /** A rewrite keeps the update time, so this stays equal unless another client writes the memory with another time. */
     private record Revision(String id, long updatedAtMs) {
         Revision(Position position) {
             this(position.id(), position.updatedAtMs());
         }
+    }
+
+    /**
+     * Returns this plan without the memories that another client has written with their update time, as an import does.
+     * {@code isOwnVersion} accepts the versions that a run is known to have written. A stopped run can have one more write.
+     * That is taken to be the earliest of the others, unless a memory that is later in this plan is among them.
+     */
+    RewritePlan excludeImportedMemories(Map<String, Position> currentById, LongPredicate isOwnVersion) {
+        List<Position> imported = new ArrayList<>();
+        for (Position planned : positions) {
+            Position current = currentById.get(planned.id());
+            if (current != null
+                    && current.updatedAtMs() == planned.updatedAtMs()
+                    && current.version() != planned.version()
+                    && !isOwnVersion.test(current.version())) {
+                imported.add(current);
+            }
+        }
+        if (!imported.isEmpty() && imported.getLast().equals(Collections.min(imported, OLDEST_FIRST))) {
+            imported.removeLast();
+        }
+        Set<String> importedIds = imported.stream().map(Position::id).collect(Collectors.toSet());
+        return new RewritePlan(
+                index,
+                positions.stream()
+                        .filter(position -> !importedIds.contains(position.id()))
+                        .toList());
     }
 
     /**

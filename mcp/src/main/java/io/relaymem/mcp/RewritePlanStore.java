@@ -110,6 +110,17 @@ final class RewritePlanStore {
         obsoleteIds.forEach(id -> lock.writeFenced(Change.forget(id)));
     }
 
+    /** Precedes each write of the plan, so that at most one of them has a version above {@link #readCheckpointIndex}. */
+    void saveCheckpoint() {
+        lock.writeFenced(Change.update(HEADER_ID));
+    }
+
+    /** Returns the header's version, or 0 if no plan is stored. */
+    long readCheckpointIndex() {
+        Memory header = readMemoriesById().get(HEADER_ID);
+        return header == null ? 0 : header.version();
+    }
+
     void deletePlan() {
         lock.writeFenced(Change.forget(HEADER_ID));
         readMemoriesById().keySet().forEach(id -> lock.writeFenced(Change.forget(id)));

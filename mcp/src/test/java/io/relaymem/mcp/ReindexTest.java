@@ -19,10 +19,13 @@ import java.time.Duration;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
@@ -34,6 +37,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReindexTest extends SharedNamespaceFixture {
     private MockEmbeddingEndpoint endpoint;
@@ -349,6 +355,52 @@ class ReindexTest extends SharedNamespaceFixture {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 504", "501, 504", "501, 10"})
+    void nextRunKeepsTheOrderOfAnImportAfterAnAbortedRewrite(int abortedWriteNumber, int importedCount) {
+        assertImportedOrderIsKept(501, abortedWriteNumber, importedCount);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The import's only write to a planned memory counts as the aborted run's last write",
+            withExceptions = AssertionError.class)
+    void nextRunKeepsTheOrderOfAnImportOfOnePlannedMemory() {
+        assertImportedOrderIsKept(2, 1, 4);
+    }
+
+    private void assertImportedOrderIsKept(int unembeddedCount, int abortedWriteNumber, int importedCount) {
+        List<Memory> original = createPartlyEmbeddedMemories(unembeddedCount);
+        assertThatThrownBy(() -> runReindexInProcess(message -> {
+                    if (message.contains("writing " + abortedWriteNumber + " ")) {
+                        throw new CancellationException();
+                    }
+                }))
+                .isInstanceOf(CancellationException.class);
+        importMemories(original.subList(0, importedCount));
+
+        runReindexInProcess(_ -> {});
+
+        List<String> expectedIds =
+                new ArrayList<>(original.stream().map(Memory::id).toList());
+        Collections.rotate(expectedIds, -importedCount);
+        assertThat(listMemories().reversed()).map(Memory::id).containsExactlyElementsOf(expectedIds);
+    }
+
+    @Test
+    void runKeepsTheOrderOfAnImportDuringItsRewrite() {
+        List<Memory> original = createPartlyEmbeddedMemories(3);
+        AtomicInteger messageCount = new AtomicInteger();
+
+        runReindexInProcess(_ -> {
+            if (messageCount.incrementAndGet() == 1) {
+                importMemories(original);
+            }
+        });
+
+        assertOnlyEmbeddingsChanged(original.reversed());
+    }
+
     @Test
     void scanContinuesWhereAPageWithoutDuplicatesFails() {
         List<String> ids = IntStream.range(0, 1_000).mapToObj(i -> "m" + i).toList();
@@ -372,6 +424,27 @@ class ReindexTest extends SharedNamespaceFixture {
                     .hasFieldOrPropertyWithValue("code", ErrorCode.VERSION_MISMATCH);
         }
         assertThat(visitedIds).containsExactlyInAnyOrderElementsOf(ids);
+    }
+
+    /** Returns three embedded memories and {@code unembeddedCount} newer ones, oldest first. */
+    private List<Memory> createPartlyEmbeddedMemories(int unembeddedCount) {
+        applyChanges(Change.remember("a", "aaa"), Change.remember("b", "bbb"), Change.remember("c", "ccc"));
+        runReindexInProcess(_ -> {});
+        applyChanges(IntStream.range(0, unembeddedCount)
+                .mapToObj(i -> Change.remember("m" + i, "aaa"))
+                .toArray(Change[]::new));
+        return listMemories().reversed();
+    }
+
+    /** Like an import, gives each of {@code memories} a new version and keeps its update time. */
+    private void importMemories(List<Memory> memories) {
+        try (RelaymemClient client = connectClient()) {
+            for (Memory stored : memories) {
+                client.write(
+                        NAMESPACE,
+                        Change.update(stored.id()).withUpdatedAt(Objects.requireNonNull(stored.updatedAt())));
+            }
+        }
     }
 
     private RelaymemClient connectClient() {
