@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.relaymem.api.Limits;
 import io.relaymem.client.Change;
+import io.relaymem.mcp.embedding.Embedder;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -102,6 +103,7 @@ class VectorValidityTest extends SharedNamespaceFixture {
         "Léa can drive, Lea can drive, false",
         "Le\u0301a can drive, Lea can drive, false",
         "tea ≠ coffee, tea = coffee, false",
+        "tea =\u0338 coffee, tea = coffee, false",
         "Cá kho, Ca kho, false",
         "Léa can drive a large truck, Lea can drive a large truck, true",
         "The café isn’t open, The cafe isn’t open, true",
@@ -146,6 +148,13 @@ class VectorValidityTest extends SharedNamespaceFixture {
                         .at("/memories/0/score")
                         .asDouble())
                 .isLessThan(0.999);
+    }
+
+    @Test
+    void decomposedNegationIsEmbeddedLikeTheComposedOne() {
+        Embedder embedder = Embedder.loadLocalModel(64);
+
+        assertThat(embedder.embedText("a =\u0338 b, c ∈\u0338 d")).isEqualTo(embedder.embedText("a ≠ b, c ∉ d"));
     }
 
     @Test

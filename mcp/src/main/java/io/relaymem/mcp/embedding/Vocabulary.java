@@ -26,6 +26,7 @@ final class Vocabulary {
 
     private static final Pattern FLAG = Pattern.compile("[\\x{1F1E6}-\\x{1F1FF}]{2}");
     private static final Pattern SYMBOL = Pattern.compile("[\\p{S}\\p{P}\\p{No}&&[^\\p{ASCII}\\x{FFFD}]]");
+    private static final Pattern DECOMPOSED_NEGATION = Pattern.compile("\\p{S}\\x{338}");
     private static final Pattern WORD = Pattern.compile("\\p{L}[\\p{L}\\p{M}]*");
     private static final Pattern FOREIGN_LETTERS = Pattern.compile(NON_LATIN_LETTER + "{2}|" + VIETNAMESE_LETTER);
 
@@ -52,7 +53,7 @@ final class Vocabulary {
     /** Replaces each unknown symbol, such as an emoji, by its English name, and rejects any other unreadable text. */
     String prepareText(String text) {
         String withoutFlags = FLAG.matcher(text).replaceAll(flag -> " " + getCountryName(flag.group()) + " flag ");
-        String prepared = SYMBOL.matcher(withoutFlags)
+        String prepared = SYMBOL.matcher(composeNegations(withoutFlags))
                 .replaceAll(symbol -> Matcher.quoteReplacement(nameIfUnknown(symbol.group())));
         List<String> words = splitWords(text);
         // Beside words of another form, a capitalized syllable may be a name, such as Seán.
@@ -69,8 +70,19 @@ final class Vocabulary {
     /** A recall calls this for every scanned memory, so it does not tokenize {@code text}. */
     static boolean hasRevisedPreparation(String text) {
         return !CharMatcher.ascii().matchesAllOf(text)
-                && (SYMBOL.matcher(text).results().map(MatchResult::group).anyMatch(Vocabulary::isDecomposable)
+                && (SYMBOL.matcher(composeNegations(text))
+                                .results()
+                                .map(MatchResult::group)
+                                .anyMatch(Vocabulary::isDecomposable)
                         || isForeignLanguage(splitWords(text), /* countsCapitalizedSyllables= */ true));
+    }
+
+    /** Normalizing all of {@code text} to NFC would also change other symbols, and so outdate their stored vectors. */
+    private static String composeNegations(String text) {
+        return DECOMPOSED_NEGATION
+                .matcher(text)
+                .replaceAll(negation ->
+                        Matcher.quoteReplacement(Normalizer.normalize(negation.group(), Normalizer.Form.NFC)));
     }
 
     private static List<String> splitWords(String text) {
