@@ -367,3 +367,11 @@
     - in: consensus.read.ReadBarrier
       from: "peers.getClock().isBehind(reply.clusterTimeMs())"
       to: "false"
+
+- name: first_majority_after_a_step_decides
+  rule: The wall clocks confirm a later time only after the absent nodes have had time to report
+  test: scenario.MinorityClocksTest#uptimeJumpThatEqualsAStepOfTheWallClocksEndsNoTtl(int,int,long)
+  edits:
+    - in: consensus.time.TimeSupport
+      from: "samples.uptimeMs() < absentNodesDeadlineMs"
+      to: "false"

@@ -151,6 +151,7 @@ public final class ClusterClock {
         if (!samples.hasMajority()) {
             adoptionDeadlineMs = NO_DEADLINE;
             contestingAnchor = null;
+            support.resetAbsentNodesDeadline();
             return;
         }
         TimeInterval median = samples.estimateClusterTime(deriveTimeFromWallClocks(own, samples));
@@ -158,6 +159,9 @@ public final class ClusterClock {
         if (contestingMs != ClockReading.NO_TIME && support.isConfirmedByWallClocks(contestingMs, samples)) {
             median = new TimeInterval(contestingMs, contestingMs + STEP_THRESHOLD_MS);
             contestingMs = ClockReading.NO_TIME;
+        }
+        if (support.needsAbsentNodes(median.minMs(), samples, peerClocks.getDelayLimitMs())) {
+            contestingMs = Math.max(contestingMs, median.minMs());
         }
         contestingAnchor = contestingMs == ClockReading.NO_TIME ? null : new Anchor(own.uptimeMs(), contestingMs);
         if (isTimeContested()) {

@@ -31,6 +31,9 @@ final class TimeSupport {
      */
     private long minRefutingUptimeMs = Long.MAX_VALUE;
 
+    /** The uptime until which {@link #needsAbsentNodes} holds. */
+    private long absentNodesDeadlineMs = Long.MAX_VALUE;
+
     /** {@code maxErrorMs} is by how much a correct time can precede the last applied timestamp. */
     TimeSupport(ReplicaState state, long maxErrorMs) {
         this.state = state;
@@ -88,6 +91,28 @@ final class TimeSupport {
                 .count();
         return behindCount < samples.config().getMajority()
                 && samples.hasMajorityAtWallTime(timeMs + stateMachine.getWallOffsetMs());
+    }
+
+    /**
+     * Returns whether only wall clocks put {@code timeMs} above some anchors, and the absent nodes have had less than
+     * {@code timeoutMs} to report theirs. A step discards all samples, so the first majority after it can be any.
+     */
+    boolean needsAbsentNodes(long timeMs, SampleSet samples, long timeoutMs) {
+        long reachedCount = samples.samples().stream()
+                .filter(sample -> !sample.reading().hasClusterTime()
+                        || sample.extrapolateClock(sample.reading().clusterTimeMs(), samples.uptimeMs()).maxMs()
+                                > timeMs - MIN_CONTESTING_LEAD_MS)
+                .count();
+        if (samples.hasAllNodes() || reachedCount >= samples.config().getMajority()) {
+            resetAbsentNodesDeadline();
+            return false;
+        }
+        absentNodesDeadlineMs = Math.min(absentNodesDeadlineMs, samples.uptimeMs() + timeoutMs);
+        return samples.uptimeMs() < absentNodesDeadlineMs;
+    }
+
+    void resetAbsentNodesDeadline() {
+        absentNodesDeadlineMs = Long.MAX_VALUE;
     }
 
     /** Returns whether {@code timeMs} is provably wrong, because the history has a much later timestamp. */

@@ -91,6 +91,12 @@ public final class NodeClock implements Clock, ClockAnchorStore {
         hasRunSlowly |= newRatePercent < 100;
     }
 
+    /** Adds {@code stepMs} to the monotonic clock at once. */
+    public void stepUptime(long stepMs) {
+        valueAtRateChangeNanos += stepMs * EventQueue.MILLISECOND;
+        hasRunFast |= stepMs > 0;
+    }
+
     void setFrozen(boolean newFrozen) {
         recordRateChange();
         frozen = newFrozen;

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Wrong clocks on a minority of all nodes, while other nodes are silent or have lost their anchors. */
 class MinorityClocksTest extends ClockScenario {
@@ -185,6 +186,59 @@ class MinorityClocksTest extends ClockScenario {
         stepClocks(0, suspendedIds);
         waitForLeader();
         assertNewWritesAreCorrect();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 1, 0", "3, 2, 0", "5, 1, 0", "5, 2, 0", "3, 1, 300", "3, 2, 300", "5, 1, 300", "5, 2, 300"})
+    void uptimeJumpThatEqualsAStepOfTheWallClocksEndsNoTtl(int nodeCount, int jumpingId, long reportDelayMs) {
+        if (nodeCount == 3) {
+            useThreeNodes();
+        }
+        script.enterRaftPhase(A);
+        script.runFor(SECOND);
+        rememberMemory("minute", 60_000);
+        Interceptor reports = holdMessages(MessageFilter.ofType(Message.PeerReport.class)
+                .from(nodeCount == 3 ? new int[] {C} : new int[] {D, E}));
+
+        setWallClockOffsets(100_000, nodeCount == 3 ? new int[] {A, B, C} : ALL_NODES);
+        getNode(jumpingId).getClock().stepUptime(100_000);
+        script.runFor(reportDelayMs * MILLISECOND);
+        reports.stopIntercepting();
+        script.runFor(3 * SECOND);
+        waitForLeader();
+
+        assertThat(findExpiryMs("minute")).isPresent();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A suspension of A gives the same readings", withExceptions = AssertionError.class)
+    void uptimeJumpThatEqualsAStepBesideASilentNodeEndsNoTtl() {
+        useThreeNodes();
+        script.enterRaftPhase(A);
+        rememberMemory("minute", 60_000);
+        crashNodes(CrashKind.PROCESS, C);
+        script.runFor(3 * SECOND);
+
+        setWallClockOffsets(100_000, A, B);
+        getNode(B).getClock().stepUptime(100_000);
+        script.runFor(3 * SECOND);
+        getNode(C).startProcess();
+        waitForLeader();
+
+        assertThat(findExpiryMs("minute")).isPresent();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A suspension of A gives the same barrier reply", withExceptions = AssertionError.class)
+    void uptimeJumpBesideASilentNodeRefusesNoRecall() {
+        useThreeNodes();
+        script.enterRaftPhase(A);
+        script.runFor(SECOND);
+        crashNodes(CrashKind.PROCESS, C);
+
+        getNode(B).getClock().stepUptime(700);
+
+        assertThat(script.waitForAnswer(script.submitRecall(A)).isServed()).isTrue();
     }
 
     @Test
