@@ -47,3 +47,13 @@ follows the wall clocks after a reboot of all nodes.
 
 **Cost.** The time between two checks (90 minutes by default, plus any downtime) may not count if it includes a reboot or a backward step. A machine that
 always reboots sooner than that keeps the files until `compact`. The manifest grows by 16 bytes, and an upgrade restarts a running retention.
+
+## Frequent reboots kept the quarantine
+
+That cost broke the promise that forgotten text is gone within one interval. The simulator showed it.
+
+**Fix.** The checks are at most 10 s apart, so a reboot loses only that and the downtime.
+
+**Test.** `CompactionTest.frequentRebootsDoNotKeepTheQuarantine`.
+
+**Cost.** While a quarantine exists, the node rewrites `compaction.manifest` every 10 s.

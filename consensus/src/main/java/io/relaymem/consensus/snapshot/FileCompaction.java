@@ -28,6 +28,9 @@ final class FileCompaction {
     private static final int RETRY_CONTACT_COUNT = 32;
     private static final int QUARANTINE_CHECKS_PER_INTERVAL = 16;
 
+    /** The time between the last check and a reboot does not count towards the retention. */
+    private static final long MAX_QUARANTINE_CHECK_PERIOD_MS = 10_000;
+
     private final ReplicaState state;
     private final ReplicaContext context;
     private final CompactionStore store;
@@ -106,7 +109,7 @@ final class FileCompaction {
 
     private void checkQuarantine(long nowNanos) {
         step = Step.DELETING_FILES;
-        long periodNanos = Math.min(turns.intervalMs() / QUARANTINE_CHECKS_PER_INTERVAL, Integer.MAX_VALUE) * 1_000_000;
+        long periodNanos = Math.min(turns.intervalMs() / QUARANTINE_CHECKS_PER_INTERVAL, MAX_QUARANTINE_CHECK_PERIOD_MS) * 1_000_000;
         // The lower bound leaves time for compactions if the interval is very short.
         quarantineCheckNanos =
                 nowNanos + Math.max(periodNanos, context.getTimeouts().getContactNanos());

@@ -15,6 +15,7 @@ import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.ClusterObserver;
 import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.cluster.CrashKind;
+import io.relaymem.simulator.cluster.NodeClock;
 import io.relaymem.simulator.cluster.NodeDisk;
 import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.simulator.cluster.WriteAttempt;
@@ -251,6 +252,28 @@ class CompactionTest extends Scenario {
     }
 
     @Test
+    void frequentRebootsDoNotKeepTheQuarantine() {
+        long intervalMs = 400_000;
+        long rebootIntervalMs = 22_000;
+        quarantineSecret(LONG_LEASE.withSnapshotLimits(new SnapshotLimits(8_000, 8_000, 1_000, 1 << 20, intervalMs)));
+        getNode(C).callReplica(replica -> replica.declareCurrent());
+        script.runAll().runFor(SECOND);
+
+        for (long elapsedMs = 0; elapsedMs + rebootIntervalMs <= intervalMs; elapsedMs += rebootIntervalMs) {
+            if (elapsedMs <= intervalMs / 2) {
+                assertThat(findSecret(C)).anyMatch(file -> file.toString().contains("quarantine"));
+            }
+            NodeClock clock = getNode(C).getClock();
+            getNode(C).crashProcess(CrashKind.REBOOT);
+            clock.stepUptime(-clock.getUptimeMs());
+            getNode(C).startProcess();
+            script.runFor(rebootIntervalMs * EventQueue.MILLISECOND);
+        }
+
+        assertThat(findSecret(C)).noneMatch(file -> file.toString().contains("quarantine"));
+    }
+
+    @Test
     void requestDeletesTheQuarantineOfACurrentNode() {
         quarantineSecretAndOverride();
 
@@ -349,7 +372,11 @@ class CompactionTest extends Scenario {
     }
 
     private void quarantineSecret() {
-        useSettings(SETTINGS);
+        quarantineSecret(SETTINGS);
+    }
+
+    private void quarantineSecret(ClusterSettings settings) {
+        useSettings(settings);
         script.enterRaftPhase(A);
         rememberText(SECRET.repeat(10));
         rememberText("replaced");
