@@ -109,7 +109,8 @@ final class FileCompaction {
 
     private void checkQuarantine(long nowNanos) {
         step = Step.DELETING_FILES;
-        long periodNanos = Math.min(turns.intervalMs() / QUARANTINE_CHECKS_PER_INTERVAL, MAX_QUARANTINE_CHECK_PERIOD_MS) * 1_000_000;
+        long periodNanos = Math.min(turns.intervalMs() / QUARANTINE_CHECKS_PER_INTERVAL, MAX_QUARANTINE_CHECK_PERIOD_MS)
+                * 1_000_000;
         // The lower bound leaves time for compactions if the interval is very short.
         quarantineCheckNanos =
                 nowNanos + Math.max(periodNanos, context.getTimeouts().getContactNanos());

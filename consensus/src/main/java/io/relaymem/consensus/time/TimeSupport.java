@@ -100,7 +100,8 @@ final class TimeSupport {
     boolean needsAbsentNodes(long timeMs, SampleSet samples, long timeoutMs) {
         long reachedCount = samples.samples().stream()
                 .filter(sample -> !sample.reading().hasClusterTime()
-                        || sample.extrapolateClock(sample.reading().clusterTimeMs(), samples.uptimeMs()).maxMs()
+                        || sample.extrapolateClock(sample.reading().clusterTimeMs(), samples.uptimeMs())
+                                        .maxMs()
                                 > timeMs - MIN_CONTESTING_LEAD_MS)
                 .count();
         if (samples.hasAllNodes() || reachedCount >= samples.config().getMajority()) {

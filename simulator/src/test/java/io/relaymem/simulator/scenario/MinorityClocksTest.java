@@ -197,8 +197,8 @@ class MinorityClocksTest extends ClockScenario {
         script.enterRaftPhase(A);
         script.runFor(SECOND);
         rememberMemory("minute", 60_000);
-        Interceptor reports = holdMessages(MessageFilter.ofType(Message.PeerReport.class)
-                .from(nodeCount == 3 ? new int[] {C} : new int[] {D, E}));
+        Interceptor reports = holdMessages(
+                MessageFilter.ofType(Message.PeerReport.class).from(nodeCount == 3 ? new int[] {C} : new int[] {D, E}));
 
         setWallClockOffsets(100_000, nodeCount == 3 ? new int[] {A, B, C} : ALL_NODES);
         getNode(jumpingId).getClock().stepUptime(100_000);
