@@ -23,5 +23,9 @@ A model that tested the clients reproduced that with both clients after two repl
 (`AddressChangeTest.newClientReachesAClusterWhoseMajorityIsMissingFromTheFleetFile`, expected to fail). Counting the caller's seeds as known addresses was rejected on paper:
 it does not help a client with one address, and seeds can be outdated too, so it would trade this outage for writes to another cluster. A fix needs the nodes to state the ids of the fleet's other clusters.
 
+**A restore by c1a6d1b** wrote no `restored-from.txt`. A model that tested upgrades restored the same backup again with this build, and a running Python client refused the
+result until its restart. It stays open (`followsASecondRestoreOfABackupThatAnEarlierReleaseRestored`, expected to fail, with scripted replies). The client cannot tell this case from
+the restore of an unrelated backup, so a fix needs a further field in `CLUSTER INFO`, such as the backup's id, and the test's replies would then need it too. That was not attempted.
+
 **Changed test.** `BackupCommandTest` required that no restored file holds the source's cluster id. It now requires that exactly the three
 `restored-from.txt` files do.

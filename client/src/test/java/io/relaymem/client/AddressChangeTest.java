@@ -96,6 +96,24 @@ class AddressChangeTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "A cluster that c1a6d1b restored states no source, so nothing in CLUSTER INFO relates the two",
+            withExceptions = RequestException.class)
+    void followsASecondRestoreOfABackupThatAnEarlierReleaseRestored() throws IOException {
+        try (ScriptedNode node = startNode("127.0.0.1", 0, 1)) {
+            node.nodeTable = "a %s@0 master - 0 0 1 connected 0-16383\n".formatted(node.getAddress());
+            String template = formatInfo("%s", "0-16383", node.getAddress()) + "relaymem_restored_from:%s\r\n";
+            node.clusterInfo = template.formatted("first-restore", "");
+            try (RelaymemClient client =
+                    RelaymemClient.connect(OPTIONS.withTimeout(Duration.ofSeconds(2)), node.getAddress())) {
+                node.clusterInfo = template.formatted("second-restore", "original");
+
+                assertThat(writeMemory(client)).isEqualTo(1);
+            }
+        }
+    }
+
+    @Test
     void listingFailsInsteadOfAskingOneClusterTwice() throws IOException {
         try (ScriptedNode first = new ScriptedNode();
                 ScriptedNode second = new ScriptedNode()) {
