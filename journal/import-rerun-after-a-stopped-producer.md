@@ -19,5 +19,15 @@ the next export of a source that has shrunk, which must not be refused.
 **Cost.** A pipe that extends an earlier one skips the earlier lines, as after a trial with `head`. The checkpoints of 20 ended pipes stay, with 8 bytes a line.
 Repeated lines are parsed twice and need temporary space. Not measured.
 
-**Limit.** A producer that stops twice at the same line delivers the same bytes as a deliberate second import, and counts as one.
-`ImportRerunTest.rerunWhoseProducerStopsAtTheSameLineRevivesNothing` is an expected failure.
+## A producer that stops twice at the same line
+
+It delivers the same bytes as a deliberate second import, counted as one, and so restored forgotten memories. No rule can tell the two apart.
+
+**Fix.** Such an input stores nothing by default. It succeeds if all its memories exist and `--overwrite` is not given, and otherwise fails and names
+`--unknown-outcome`, which already decides the same question for a late rerun. Skipping the lines silently was rejected: a deliberate import into an
+emptied namespace would exit with 0 and store nothing.
+
+**Tests.** `ImportRerunTest.rerunWhoseProducerStopsAtTheSameLineRevivesNothing` now expects the refusal; its last assertion is the same.
+`ImportCommandTest.rerunAfterACorrectedLineRevivesNothingButANewImportDoes` required the revival from the same input. It now requires the refusal, and then the revival with the option.
+
+**Cost.** A script that pipes the same lines again to restore or overwrite memories needs `--unknown-outcome=store`. Without an option, a repeat reads its memories one at a time. Not measured.

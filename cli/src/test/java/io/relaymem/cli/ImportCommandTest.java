@@ -190,7 +190,9 @@ class ImportCommandTest {
         importFromPipe().requireOutput();
 
         assertThat(listIds()).containsExactly("m1", "m2");
-        importFromPipe().requireOutput();
+        Commands.assertOneLineError(importFromPipe(), "--unknown-outcome=store");
+        assertThat(listIds()).containsExactly("m1", "m2");
+        importFromPipe("--unknown-outcome=store").requireOutput();
         assertThat(listIds()).containsExactly("m1", "m2", "m0");
     }
 
@@ -251,9 +253,10 @@ class ImportCommandTest {
         }
     }
 
-    private ProgramResult importFromPipe() {
+    private ProgramResult importFromPipe(String... options) {
         List<String> command = new ArrayList<>(List.of("bash", "-c", "cat \"$0\" | \"$@\"", file.toString()));
         command.addAll(Commands.buildJavaCommand("import", "-", "--dir", cluster.getDirectory()));
+        command.addAll(List.of(options));
         ProcessBuilder builder = new ProcessBuilder(command);
         builder.environment().put("XDG_STATE_HOME", file.resolveSibling("state").toString());
         return ProgramResult.runProgram(builder);

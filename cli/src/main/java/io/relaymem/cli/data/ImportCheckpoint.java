@@ -65,6 +65,7 @@ final class ImportCheckpoint implements Closeable {
 
     private @Nullable ImportWindow interruptedWindow;
     private long lastLineNumber;
+    private boolean repeatsEndedInput;
     private boolean hasFailed;
 
     /** Finds the checkpoint of an interrupted import of the same content, with the same {@code options} and clusters. */
@@ -117,6 +118,11 @@ final class ImportCheckpoint implements Closeable {
     @Nullable
     ImportWindow getInterruptedWindow() {
         return interruptedWindow;
+    }
+
+    /** Returns whether the input equals that of an earlier pipe: a new import, or a producer that stopped there again. */
+    boolean repeatsEndedInput() {
+        return repeatsEndedInput;
     }
 
     /** Must be called for each memory of a pipe, before a window with its line is saved. */
@@ -242,11 +248,11 @@ final class ImportCheckpoint implements Closeable {
         if (match == null) {
             return;
         }
-        // The same input as that of an import that reached its end is a deliberate new import.
         if (match.content().hasEnded()
                 && reader.getLineNumber() == match.content().window().lastLine()
                 && reader.readMemory() == null) {
             previousPath = match.path();
+            repeatsEndedInput = true;
         } else {
             resumeFrom(match);
         }

@@ -42,7 +42,7 @@ public final class ImportCommand extends DataCommand {
             names = "--unknown-outcome",
             paramLabel = "fail|store|skip",
             description =
-                    "What a late rerun does with a line that the interrupted import may or may not have stored (default: fail).")
+                    "What a late rerun does with a line that the interrupted import may or may not have stored, and a repeated pipe with its lines (default: fail).")
     private Importer.UnknownOutcomePolicy unknownOutcomePolicy = Importer.UnknownOutcomePolicy.FAIL;
 
     @Option(names = "--json", description = "Prints the summary as one JSON object.")

@@ -72,6 +72,7 @@ final class Importer {
     private ToLongFunction<String> fetchIndex = _ -> 0;
     private @Nullable ImportWindow interruptedWindow;
     private List<Write> window = new ArrayList<>();
+    private boolean repeatsEndedInput;
     private long windowBytes;
     private long lineCount;
     private long existingCount;
@@ -89,6 +90,7 @@ final class Importer {
         this.fetchIndex = fetchIndex;
         saveWindow = checkpoint::saveWindow;
         interruptedWindow = checkpoint.getInterruptedWindow();
+        repeatsEndedInput = checkpoint.repeatsEndedInput();
     }
 
     /** {@code memoryExists} takes a namespace and an id. */
@@ -104,7 +106,11 @@ final class Importer {
                 ? interruptedWindow.expiredUntilMs()
                 : nowMs;
         boolean isExpired = expiresAtMs != MemoryTimes.NOT_GIVEN && expiresAtMs <= expiredUntilMs;
-        boolean isSettled = interruptedWindow != null && lineNumber < interruptedWindow.firstLine();
+        String namespace = new String(line.namespace(), UTF_8);
+        Write write = new Write(lineNumber, namespace, line, overwrite ? Operation.ANY_VERSION : 0, isExpired);
+        boolean isSettled = repeatsEndedInput
+                ? isRepeatedLineKept(write)
+                : interruptedWindow != null && lineNumber < interruptedWindow.firstLine();
         if (isExpired) {
             expiredCount++;
         } else if (isSettled) {
@@ -117,14 +123,13 @@ final class Importer {
             flushWindow();
             interruptedWindow = null;
         }
-        String namespace = new String(line.namespace(), UTF_8);
         List<String> key = List.of(namespace, new String(line.memory().id(), UTF_8));
         // The writes of a window can apply in any order, so it holds one line for each memory.
         if (windowKeys.contains(key)) {
             flushWindow();
         }
         windowKeys.add(key);
-        window.add(new Write(lineNumber, namespace, line, overwrite ? Operation.ANY_VERSION : 0, isExpired));
+        window.add(write);
         windowBytes += line.estimateBytes();
         if (window.size() == MAX_WINDOW_COUNT || windowBytes >= MAX_WINDOW_BYTES) {
             flushWindow();
@@ -250,6 +255,20 @@ final class Importer {
             }
         }
         return unknownLines;
+    }
+
+    /** Throws if storing the line could undo a later change, and {@code unknownOutcomePolicy} does not decide. */
+    private boolean isRepeatedLineKept(Write write) {
+        if (write.isExpired() && !overwrite) {
+            return true;
+        }
+        Long outcome = assumeOutcome(write);
+        if (outcome == null) {
+            throw new IllegalStateException(
+                    "the input equals that of an earlier import, as when its producer stops at the same line again, and line %d may undo a later forget or update; nothing was stored. Run the import again with --unknown-outcome=store to import all lines anew, or with --unknown-outcome=skip to omit them"
+                            .formatted(write.lineNumber()));
+        }
+        return outcome == ImportWindow.KEPT;
     }
 
     private @Nullable Long assumeOutcome(Write write) {

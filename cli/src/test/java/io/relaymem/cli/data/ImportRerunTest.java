@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reruns of piped imports on a scripted cluster that evicts every result at once. Each line has its own namespace. */
 class ImportRerunTest {
@@ -107,17 +106,36 @@ class ImportRerunTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Its input equals that of a deliberate second import",
-            withExceptions = AssertionError.class)
     void rerunWhoseProducerStopsAtTheSameLineRevivesNothing() throws IOException {
         importLines("a", "b");
         storedNamespaces.remove("a");
 
-        importLines("a", "b");
+        assertThatThrownBy(() -> importLines("a", "b")).hasMessageContainingAll("line 1", "--unknown-outcome=store");
         importLines("a", "b", "c");
 
         assertThat(storedNamespaces).containsExactlyInAnyOrder("b", "c");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"STORE, a b", "SKIP, b"})
+    void policyDecidesWhetherARepeatedInputIsStored(UnknownOutcomePolicy remedy, String expected) throws IOException {
+        importLines("a", "b");
+        storedNamespaces.remove("a");
+        policy = remedy;
+
+        importLines("a", "b");
+
+        assertThat(storedNamespaces).containsExactlyInAnyOrder(expected.split(" "));
+    }
+
+    @Test
+    void repeatedInputWhoseMemoriesExistSendsNoWrite() throws IOException {
+        importLines("a", "b");
+        usedRequestIds.clear();
+
+        assertThat(importLines("a", "b")).isEqualTo(new Importer.Summary(0, 2, 0));
+
+        assertThat(usedRequestIds).isEmpty();
     }
 
     @Test
