@@ -32,7 +32,6 @@ on the snapshot thread for each snapshot. The end-to-end benchmarks were not rep
 |---|---|
 | Damage that hides a memory or changes a count or ranking: an id, a filtered field, an index (`getOfMemoryWithDamagedIdIsRefused`) | A recall verifies only what it returns. Damaged records are found by the next base, at the latest by the compaction. The indexes are derived, have no checksums and are rebuilt by a restart. |
 | Damage to a running sum or to the deletion log reaches a delta (`deltaRefusesDamagedRunningDigest`) | Finding it takes a read of all records every 10 s. A damaged sum differs from the peers', which quarantines the node. Backups and compactions are bases, and are checked. |
-| A node with state, or one whose staged load met a malformed frame, installs a download before it loads it (`nodeWithStateKeepsItsSnapshotIfADownloadDoesNotMatchItsDigest`) | Verifying first needs both states in RAM, and a malformed frame also results from a wrong dimension, which must stop the node. |
 | A backup or snapshot that an earlier release wrote from a damaged state | It does not say which record is wrong. |
 
 A background scan would bound the time for the first case's records. It was not built: it needs a second capture beside the snapshot's.

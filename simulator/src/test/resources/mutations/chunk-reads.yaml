@@ -45,3 +45,19 @@
     - in: consensus.snapshot.Snapshots
       from: "download.onOffer(nodeId);"
       to: ""
+
+- name: loading_node_is_silent
+  rule: A source retains the log after its snapshot while the receiver loads that
+  test: scenario.StalledDownloadTest#sourceRetainsItsLogDuringALongLoad
+  edits:
+    - in: consensus.snapshot.ChunkDownload
+      from: "requestChunk(snapshot.byteCount());"
+      to: ""
+
+- name: node_continues_without_its_state
+  rule: A node stops if it has freed its state for a download that it cannot load
+  test: scenario.StalledDownloadTest#nodeThatCannotLoadADownloadStopsAndRestartsWithItsOwnState
+  edits:
+    - in: storage.snapshot.FileSnapshotStore
+      from: "loadFailure = error;"
+      to: ""

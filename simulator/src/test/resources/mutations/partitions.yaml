@@ -92,8 +92,8 @@
   test: scenario.ApplyThreadsTest#downloadedSnapshotIsLoadedOnlyAfterThePendingEntries
   edits:
     - in: consensus.snapshot.Snapshots
-      from: "idleActions.runWhenIdle(() -> onCommitted(snapshot, committed))"
-      to: "onCommitted(snapshot, committed)"
+      from: "idleActions.runWhenIdle(() -> commitDownload(snapshot))"
+      to: "commitDownload(snapshot)"
 
 - name: partial_forget_is_visible
   rule: No recall sees a part of a forget by filter

@@ -96,11 +96,15 @@ public record DataDirectory(Disk disk, StorageConfig config) {
 
     /** Writes the next content of the manifest {@code name} to a temporary file. A failure changes nothing. */
     public void stageManifest(String name, ByteBuffer payload) throws IOException {
-        deleteFile(name + TEMPORARY_SUFFIX);
+        deleteStagedManifest(name);
         try (DiskFile file = openFile(name + TEMPORARY_SUFFIX, OpenMode.READ_WRITE)) {
             file.write(new MetadataCodec(config).encode(payload), 0);
             file.sync();
         }
+    }
+
+    public void deleteStagedManifest(String name) throws IOException {
+        deleteFile(name + TEMPORARY_SUFFIX);
     }
 
     /** Atomically and durably replaces the manifest {@code name}. After a failure, either version may survive. */

@@ -29,12 +29,16 @@ public interface SnapshotStore {
      */
     void writeChunk(SnapshotDescriptor snapshot, long offset, byte[] chunk, Consumer<Boolean> callback);
 
-    /** Verifies the complete download and durably makes it the latest snapshot. On failure, nothing changes. */
+    /**
+     * Verifies the complete download by building its state, and durably makes it the latest snapshot. On failure, the disk
+     * keeps its snapshot. Because this may free the current state, the state machine must be idle, and the replica does not
+     * use it until the callback of {@link #loadSnapshot} or {@link #cancelLoad} runs.
+     */
     void commitDownload(SnapshotDescriptor snapshot, Consumer<Boolean> callback);
 
-    /**
-     * Replaces the state machine's content with the latest snapshot. The replica does not call the state machine until
-     * the callback runs. A failure stops the node.
-     */
+    /** Follows a successful {@link #commitDownload}, and replaces the state machine's content with that snapshot. */
     void loadSnapshot(Runnable callback);
+
+    /** Follows a failed {@link #commitDownload}. Stops the node if that has freed the state, which only a start rebuilds. */
+    void cancelLoad(Runnable callback);
 }

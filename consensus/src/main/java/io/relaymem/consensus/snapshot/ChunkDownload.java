@@ -97,10 +97,14 @@ final class ChunkDownload {
         silenceNanos +=
                 Math.min(nowNanos - lastTimersNanos, context.getTimeouts().electionNanos());
         lastTimersNanos = nowNanos;
+        long contactNanos = context.getTimeouts().getContactNanos();
+        if (storedBytes == snapshot.byteCount() && nowNanos - requestNanos > contactNanos) {
+            // While this node loads the snapshot, requests make the source retain the log that continues it.
+            requestChunk(snapshot.byteCount());
+        }
         if (!isAwaitingSource()) {
             return;
         }
-        long contactNanos = context.getTimeouts().getContactNanos();
         if (silenceNanos
                 > Math.clamp(progressDurationNanos, 2 * contactNanos, MAX_SILENCE_CONTACT_COUNT * contactNanos)) {
             failDownload("the source is silent");

@@ -291,14 +291,12 @@ public final class Snapshots implements StorageCommands {
         }
     }
 
-    /** Makes a downloaded snapshot the latest, and loads it unless the log has overtaken it. */
+    /** Installs a downloaded snapshot unless the log has overtaken it. The node relies on none that it has not loaded. */
     private final class Installer implements ChunkDownload.Listener {
         @Override
         public void onAllChunksStored(SnapshotDescriptor snapshot) {
             // The seal must be durable before a snapshot that includes the fence is.
-            state.getSyncQueue()
-                    .runWhenDurable(() -> store.commitDownload(
-                            snapshot, committed -> idleActions.runWhenIdle(() -> onCommitted(snapshot, committed))));
+            state.getSyncQueue().runWhenDurable(() -> idleActions.runWhenIdle(() -> commitDownload(snapshot)));
         }
 
         @Override
@@ -307,24 +305,29 @@ public final class Snapshots implements StorageCommands {
             context.reportEvent(ReplicaListener.Event.SNAPSHOT_FAILED, reason);
         }
 
+        private void commitDownload(SnapshotDescriptor snapshot) {
+            if (applied.getPosition().isAtLeast(snapshot.metadata().position())) {
+                // The next snapshot or download deletes its files.
+                endDownload();
+                return;
+            }
+            activity = Activity.LOADING;
+            store.commitDownload(snapshot, committed -> onCommitted(snapshot, committed));
+        }
+
         private void onCommitted(SnapshotDescriptor snapshot, boolean committed) {
             if (!committed) {
                 state.onSnapshotNotStored();
-                onDownloadFailed("the downloaded snapshot could not be verified and stored");
+                store.cancelLoad(() -> onDownloadFailed("the downloaded snapshot could not be verified and stored"));
                 return;
             }
             latest = snapshot;
-            if (applied.getPosition().isAtLeast(snapshot.metadata().position())) {
+            state.adoptSnapshot(snapshot.metadata());
+            installListener.run();
+            store.loadSnapshot(() -> {
                 endDownload();
-            } else {
-                activity = Activity.LOADING;
-                state.adoptSnapshot(snapshot.metadata());
-                installListener.run();
-                store.loadSnapshot(() -> {
-                    endDownload();
-                    context.reportEvent(ReplicaListener.Event.SNAPSHOT_INSTALLED, describe(snapshot));
-                });
-            }
+                context.reportEvent(ReplicaListener.Event.SNAPSHOT_INSTALLED, describe(snapshot));
+            });
             compactor.releaseWal(snapshot.metadata());
         }
 

@@ -82,6 +82,9 @@ final class NodeProcess implements StateMachineHook {
 
     @Override
     public SnapshotContent.Restore decorate(SnapshotContent.Restore restore) {
+        if (node.areSnapshotsUnloadable()) {
+            return new MismatchedRestore(restore);
+        }
         return sequentialEngine == null
                 ? restore
                 : new MirroredRestore(restore, sequentialEngine.beginStagedRestore(1));

@@ -44,6 +44,7 @@ public final class SimulatedNode {
     private boolean diskStalled;
     private boolean snapshotsStalled;
     private boolean applyingStalled;
+    private boolean snapshotsUnloadable;
 
     SimulatedNode(SimulatedCluster cluster, int id, Generation generation) {
         this.cluster = cluster;
@@ -108,6 +109,15 @@ public final class SimulatedNode {
 
     public boolean isDigestDiverged() {
         return digestDiverged;
+    }
+
+    /** While {@code unloadable}, no snapshot that this machine begins to load matches its digest. */
+    public void setSnapshotsUnloadable(boolean unloadable) {
+        snapshotsUnloadable = unloadable;
+    }
+
+    boolean areSnapshotsUnloadable() {
+        return snapshotsUnloadable;
     }
 
     public boolean isPaused() {
@@ -348,7 +358,7 @@ public final class SimulatedNode {
     }
 
     void onStorageFailure(StorageException error) {
-        if (!disk.canFail()) {
+        if (!disk.canFail() && !snapshotsUnloadable) {
             throw new IllegalStateException(
                     "the storage of " + this + " failed without an injected fault: " + error.getMessage(), error);
         }

@@ -15,7 +15,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Retained parts, and the transfer of a snapshot between two stores. */
 class SnapshotTransferTest {
@@ -60,7 +59,6 @@ class SnapshotTransferTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Only a staged load verifies the digest first", withExceptions = AssertionError.class)
     void nodeWithStateKeepsItsSnapshotIfADownloadDoesNotMatchItsDigest() throws IOException {
         List<String> expectedFiles = targetNode.directory.listDataFiles();
         target.content.supportsStagedRestore = false;
@@ -69,6 +67,21 @@ class SnapshotTransferTest {
         downloadStream(target, stream, 300);
 
         assertThat(targetNode.directory.listDataFiles()).isEqualTo(expectedFiles);
+    }
+
+    @Test
+    void nodeThatFreedItsStateForAnUnloadableDownloadStopsAndRecoversFromItsDisk() {
+        target.content.supportsStagedRestore = false;
+        target.content.hasDigestMismatch = true;
+        assertThat(downloadStream(target, stream, 300)).isFalse();
+
+        assertThatThrownBy(() -> target.<Boolean>awaitResult(
+                        callback -> target.storage.getSnapshots().cancelLoad(() -> callback.accept(true))))
+                .isInstanceOf(StorageException.class)
+                .hasMessageContainingAll("this disk is unchanged", "does not match its digest");
+
+        target.content.hasDigestMismatch = false;
+        targetNode.workload.verifyAndResume(targetNode.restartProcess());
     }
 
     @Test

@@ -8,9 +8,11 @@ import io.relaymem.api.Operation;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.consensus.config.LogLimits;
 import io.relaymem.consensus.config.SnapshotLimits;
+import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.ReplicaListener.Event;
 import io.relaymem.consensus.request.CompactionOutcome;
+import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.ClusterObserver;
 import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.simulator.model.Requests;
@@ -119,6 +121,34 @@ class StalledDownloadTest extends Scenario {
         exceedLogLimit();
 
         assertDownloadCompletesWithoutRestart();
+    }
+
+    @Test
+    void sourceRetainsItsLogDuringALongLoad() {
+        chunks.stopIntercepting();
+        script.runUntil(
+                "E frees its state",
+                () -> getNode(E).getEngine().getStatistics().offHeapBytes() == 0);
+        getNode(E).setSnapshotsStalled(true);
+        commitWrites(A, 2 * WRITE_COUNT);
+        script.runFor(40 * SECOND);
+        getNode(E).setSnapshotsStalled(false);
+
+        assertDownloadCompletesWithoutRestart();
+    }
+
+    @Test
+    void nodeThatCannotLoadADownloadStopsAndRestartsWithItsOwnState() {
+        Position expectedEnd = getState(E).getEnd();
+        getNode(E).setSnapshotsUnloadable(true);
+        chunks.stopIntercepting();
+        script.runUntil("E stops", () -> !getNode(E).isRunning());
+
+        getNode(E).startProcess();
+
+        assertThat(getState(E).getEnd()).isEqualTo(expectedEnd);
+        assertThat(getNode(E).getLowestStatus()).isEqualTo(DiskStatus.CURRENT);
+        getNode(E).setSnapshotsUnloadable(false);
     }
 
     @Test

@@ -5,6 +5,7 @@ import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.consensus.port.SnapshotStore;
 import io.relaymem.storage.DataDirectory;
 import io.relaymem.storage.StorageContext;
+import io.relaymem.storage.StorageException;
 import io.relaymem.storage.file.CorruptionException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -44,9 +45,12 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
     /** Belongs to the last download, and outlives its commit. */
     private StagedLoad stagedLoad = new StagedLoad(null);
 
+    /** Why a download could not be loaded after the state machine had freed its state for it. */
+    private @Nullable StorageException loadFailure;
+
     /**
-     * The parts of the snapshot that the state machine last wrote or loaded. They outlive their manifest if the replica
-     * commits a download and then has no need to load it.
+     * The parts of the snapshot that the state machine last wrote or loaded. They outlive their manifest until a
+     * committed download is loaded.
      */
     private List<PartFile> retainableParts = List.of();
 
@@ -70,6 +74,7 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
         while (!complete) {
             complete = load.loadNextBlock();
         }
+        load.getRestore().finish();
         latest = manifest;
         retainableParts = manifest.getParts();
     }
@@ -142,9 +147,18 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
     @Override
     public void commitDownload(SnapshotDescriptor snapshot, Consumer<Boolean> callback) {
         context.submitSnapshotTask(() -> {
-            boolean committed = tryCommit(
-                    () -> getDownloadAt(snapshot, snapshot.byteCount()).createManifest(), /* isLocal= */ false);
-            context.submitCallback(() -> callback.accept(committed));
+            SnapshotManifest manifest = tryStageManifest(
+                    () -> getDownloadAt(snapshot, snapshot.byteCount()).createManifest());
+            if (manifest == null) {
+                context.submitCallback(() -> callback.accept(false));
+            } else if (stagedLoad.isCancelled()) {
+                // This frees the current state, so the steps that a full disk can fail precede it.
+                SnapshotLoad load = new SnapshotLoad(manifest, content, reader, context.getListener());
+                stagedLoad = new StagedLoad(load.getRestore());
+                continueLoad(load, manifest, callback);
+            } else {
+                commitVerifiedDownload(manifest, callback);
+            }
         });
     }
 
@@ -154,11 +168,18 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
             SnapshotManifest manifest = Objects.requireNonNull(latest, "there is no snapshot to load");
             retainableParts = manifest.getParts();
             deleteUnreferencedParts();
-            if (stagedLoad.tryFinishLoad()) {
-                context.submitCallback(callback);
-            } else {
-                continueLoad(new SnapshotLoad(manifest, content, reader, context.getListener()), callback);
+            stagedLoad.finishLoad();
+            context.submitCallback(callback);
+        });
+    }
+
+    @Override
+    public void cancelLoad(Runnable callback) {
+        context.submitSnapshotTask(() -> {
+            if (loadFailure != null) {
+                throw new StorageException("a peer's snapshot was refused, and this disk is unchanged", loadFailure);
             }
+            context.submitCallback(callback);
         });
     }
 
@@ -174,8 +195,9 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
             SnapshotCreation creation, SnapshotMetadata metadata, Consumer<Optional<SnapshotDescriptor>> completion)
             throws IOException {
         if (creation.isComplete()) {
-            SnapshotManifest manifest = new SnapshotManifest(metadata, creation.getParts());
-            if (tryCommit(() -> manifest, /* isLocal= */ true)) {
+            SnapshotManifest manifest = tryStageManifest(() -> new SnapshotManifest(metadata, creation.getParts()));
+            if (manifest != null) {
+                commitManifest(manifest, /* isLocal= */ true);
                 completion.accept(Optional.of(manifest.getDescriptor()));
                 return;
             }
@@ -186,12 +208,26 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
         completion.accept(Optional.empty());
     }
 
-    private void continueLoad(SnapshotLoad load, Runnable callback) throws IOException {
-        if (load.loadNextBlock()) {
-            context.submitCallback(callback);
-        } else {
-            context.submitSnapshotTask(() -> continueLoad(load, callback));
+    private void continueLoad(SnapshotLoad load, SnapshotManifest manifest, Consumer<Boolean> callback)
+            throws IOException {
+        try {
+            if (!load.loadNextBlock()) {
+                context.submitSnapshotTask(() -> continueLoad(load, manifest, callback));
+                return;
+            }
+        } catch (StorageException error) {
+            loadFailure = error;
+            directory.deleteStagedManifest(DataDirectory.SNAPSHOT_MANIFEST);
+            abandonSnapshot(error);
+            context.submitCallback(() -> callback.accept(false));
+            return;
         }
+        commitVerifiedDownload(manifest, callback);
+    }
+
+    private void commitVerifiedDownload(SnapshotManifest manifest, Consumer<Boolean> callback) throws IOException {
+        commitManifest(manifest, /* isLocal= */ false);
+        context.submitCallback(() -> callback.accept(true));
     }
 
     /** Runs a step whose failure leaves the latest snapshot intact. Returns whether it succeeded. */
@@ -205,16 +241,20 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
         }
     }
 
-    /** Returns whether the manifest became the latest. Throws if that is unknown. */
-    private boolean tryCommit(ManifestSupplier supplier, boolean isLocal) throws IOException {
-        SnapshotManifest manifest;
+    /** Returns the manifest that {@link #commitManifest} can make the latest, or null after a failure. */
+    private @Nullable SnapshotManifest tryStageManifest(ManifestSupplier supplier) {
         try {
-            manifest = supplier.get();
+            SnapshotManifest manifest = supplier.get();
             directory.stageManifest(DataDirectory.SNAPSHOT_MANIFEST, manifest.encode());
+            return manifest;
         } catch (IOException error) {
             abandonSnapshot(error);
-            return false;
+            return null;
         }
+    }
+
+    /** Makes the staged {@code manifest} the latest. Throws if it is unknown whether that succeeded. */
+    private void commitManifest(SnapshotManifest manifest, boolean isLocal) throws IOException {
         directory.commitManifest(DataDirectory.SNAPSHOT_MANIFEST);
         if (latest != null && retainedIds.contains(latest.getDescriptor().id())) {
             replacedSnapshots.put(latest.getDescriptor().id(), latest);
@@ -224,7 +264,6 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
             retainableParts = manifest.getParts();
         }
         deleteUnreferencedParts();
-        return true;
     }
 
     /** Abandons any unfinished snapshot or download, and starts to delete the part files that are no longer needed. */
@@ -246,7 +285,7 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
                 .toList();
     }
 
-    private void abandonSnapshot(IOException error) {
+    private void abandonSnapshot(Exception error) {
         LOG.warn("Cannot store a snapshot: {}", error.toString());
         stagedLoad.cancelLoad();
         deleteUnreferencedParts();

@@ -28,11 +28,16 @@ final class SnapshotLoad {
         this.listener = listener;
     }
 
-    /** Returns true once the state machine holds the whole snapshot. */
+    /** Returns the restore, which the caller finishes or cancels. */
+    SnapshotContent.Restore getRestore() {
+        return restore;
+    }
+
+    /** Returns true once the restore holds the whole snapshot and matches its digest. */
     boolean loadNextBlock() throws IOException {
         try {
             if (partIndex == manifest.getParts().size()) {
-                restore.finish();
+                restore.verifyState();
                 LOG.info(
                         "Loaded a snapshot of {} bytes in {} ms",
                         doneBytes,

@@ -2,6 +2,7 @@ package io.relaymem.storage.snapshot;
 
 import io.relaymem.storage.file.CorruptionException;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,12 +41,14 @@ final class StagedLoad {
         }
     }
 
-    /** Returns whether the state machine now holds the snapshot, whose download must be committed. */
-    boolean tryFinishLoad() {
-        runStep(SnapshotContent.Restore::finish);
-        boolean finished = restore != null;
+    boolean isCancelled() {
+        return restore == null;
+    }
+
+    /** Passes the verified state to the state machine. Its download must be committed. */
+    void finishLoad() {
+        Objects.requireNonNull(restore, "there is no snapshot to load").finish();
         restore = null;
-        return finished;
     }
 
     void cancelLoad() {
