@@ -19,9 +19,28 @@ show memory that is damaged afterwards. A difference is lost if every node that 
 **Cost.** One entry a minute in a cluster that takes writes. A node that has known a difference after the handoff writes a WAL record of a new
 type, which c1a6d1b cannot read.
 
+## Samples bring the check forward
+
+After the review below, a model tried to close the window of up to a minute. It is now shorter, but not closed.
+
+**Built.** Each node keeps its digests at the recent indexes at which its engine was idle, and puts the latest into its peer reports, every 225 ms. A sample that
+contradicts the leader's makes the periodic check due. Only the check gives a verdict, so a false mismatch costs one entry, and equal samples cost none.
+
+**Tests.** `DigestVerdictTest.nodeThatAppliesAWriteDifferentlyIsQuarantinedWithinASecond`, for a leader and a follower, its mutation, and `equalSamplesStartNoCheck`.
+`QuarantineTest.downloadFromTheDifferingNodeEnds` let a differing leader commit 60 writes, which it no longer can. Its difference now begins just before its check; the assertions are the same.
+
+**Cost.** 16 bytes in each peer report, and one digest, in constant time, for each poll that finds a new index and an idle engine. Not measured.
+
+**Remaining.** A recall that precedes the verdict is served, so `differingNodeServesNoRecall` is still an expected failure. A load under which the leader and
+the node are never idle at one index gives no comparable sample.
+
+**Designed, not built.** The replies of the read barrier could carry the samples, which would pass that test without a log entry. But a recall could be compared
+only while two engines are idle at one index, so under writes it would either be served unchecked, as now, or wait until applying stops. With three nodes and one of them down,
+a mismatch would also refuse the intact node's recalls. A complete fix needs digests for each namespace at the index of its last change, in barriers and probes alike.
+
 ## Why no fix covers every fault
 
-This is an argument; nothing was built for it. It does not show that a wrong apply, the known issue, has no fix.
+This is an argument. It does not show that a wrong apply, the known issue, has no fix.
 
 **Claim.** No implementation has both properties:
 

@@ -37,3 +37,11 @@
     - in: consensus.handoff.DigestTable
       from: "if (isPeriodicCheckDue()) {"
       to: "if (false) {"
+
+- name: sample_mismatch_ignored
+  rule: A peer's digest sample that contradicts the leader's starts a check
+  test: scenario.DigestVerdictTest#nodeThatAppliesAWriteDifferentlyIsQuarantinedWithinASecond(int)
+  edits:
+    - in: consensus.handoff.DigestTable
+      from: "mismatchIndex = Math.max(mismatchIndex, index);"
+      to: ""

@@ -176,7 +176,12 @@ public final class Replica {
             case Message.AppendProgress progress -> getLeader(progress.layer()).onProgress(sender, progress);
             case Message.Forward forward -> writes.onForward(envelope, forward);
             case Message.ForwardReply reply -> writes.onForwardReply(envelope, reply);
-            case Message.PeerReport report -> peers.onReport(sender, envelope.incarnation(), report);
+            case Message.PeerReport report -> {
+                peers.onReport(sender, envelope.incarnation(), report);
+                if (peers.getDigestSamples().contradictsSample(report.digestSample())) {
+                    digests.onSampleMismatch(sender, report.digestSample().index());
+                }
+            }
             case Message.TimeRequest request -> timeConfirmation.onRequest(sender, envelope.incarnation(), request);
             case Message.TimeReply reply -> timeConfirmation.onReply(sender, reply);
             case Message.PreVote request -> getElection(request.layer()).onPreVote(sender, request);
@@ -356,6 +361,9 @@ public final class Replica {
      */
     public long poll() {
         boolean hasApplyBacklog = !snapshots.isLoading() && applier.applyBatch();
+        if (!snapshots.isLoading()) {
+            peers.getDigestSamples().recordSampleIfIdle();
+        }
         if (state.isQuarantined()) {
             enforceQuarantine();
         }

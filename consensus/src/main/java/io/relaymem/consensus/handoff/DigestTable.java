@@ -54,6 +54,9 @@ public final class DigestTable {
     private long lastCheckIndex;
     private long lastCheckNanos;
 
+    /** The highest index at which the sample of a peer without a known difference contradicted this node's. */
+    private long mismatchIndex;
+
     public DigestTable(ReplicaState state, ControlRequests controlRequests) {
         this.state = state;
         this.context = state.getContext();
@@ -94,6 +97,13 @@ public final class DigestTable {
         updateQuarantine();
         if (digestsByIndex.size() > MAX_CHECK_COUNT) {
             digestsByIndex.pollFirstEntry();
+        }
+    }
+
+    /** Brings the next check forward. Only that shows which of the two nodes differs from a majority. */
+    public void onSampleMismatch(int nodeId, long index) {
+        if (!getKnownVerdict(nodeId).isBlocking()) {
+            mismatchIndex = Math.max(mismatchIndex, index);
         }
     }
 
@@ -219,7 +229,9 @@ public final class DigestTable {
      * handoff, each check that repeats a difference would add an entry to a log that is not compacted.
      */
     private boolean isPeriodicCheckDue() {
-        return context.getNowNanos() - lastCheckNanos > CHECK_INTERVAL_NANOS
+        long intervalNanos =
+                mismatchIndex > lastCheckIndex ? context.getTimeouts().getContactNanos() : CHECK_INTERVAL_NANOS;
+        return context.getNowNanos() - lastCheckNanos > intervalNanos
                 && state.isLeader(controlRequests.getHistoryLayer())
                 && state.getApplied().getClientIndex() > lastCheckIndex
                 && context.ports().stateMachine().getPendingBytes() == 0

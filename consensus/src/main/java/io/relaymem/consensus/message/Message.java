@@ -159,6 +159,7 @@ public sealed interface Message {
             long comparedIndex,
             ClockReading clock,
             TimestampEcho echo,
+            DigestSample digestSample,
             boolean logFull,
             boolean mayLead,
             boolean hasLeader,

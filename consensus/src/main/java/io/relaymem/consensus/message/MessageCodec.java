@@ -18,7 +18,7 @@ public final class MessageCodec {
 
     static final int POSITION_BYTES = 1 + 2 * Long.BYTES;
 
-    private static final int MAX_FIXED_BYTES = 144;
+    private static final int MAX_FIXED_BYTES = 160;
     private static final Tag[] TAGS = Tag.values();
     private static final Message.AppendResult[] APPEND_RESULTS = Message.AppendResult.values();
 
@@ -169,6 +169,8 @@ public final class MessageCodec {
                         .putLong(report.echo().sentNanos())
                         .putLong(report.echo().receiverIncarnation())
                         .putLong(report.echo().receiverNanos())
+                        .putLong(report.digestSample().index())
+                        .putLong(report.digestSample().digest())
                         .putBoolean(report.logFull())
                         .putBoolean(report.mayLead())
                         .putBoolean(report.hasLeader())
@@ -343,6 +345,7 @@ public final class MessageCodec {
                         in.getLong(),
                         in.getClockReading(),
                         new TimestampEcho(in.getLong(), in.getLong(), in.getLong()),
+                        new DigestSample(in.getLong(), in.getLong()),
                         in.getBoolean(),
                         in.getBoolean(),
                         in.getBoolean(),

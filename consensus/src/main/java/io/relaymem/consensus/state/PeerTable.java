@@ -3,6 +3,7 @@ package io.relaymem.consensus.state;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.ClockReading;
+import io.relaymem.consensus.message.DigestSample;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.message.TimestampEcho;
 import io.relaymem.consensus.port.StateMachine;
@@ -24,6 +25,7 @@ public final class PeerTable {
             Message.PeerReport.NOT_COMPARED,
             ClockReading.NONE,
             TimestampEcho.NONE,
+            DigestSample.NONE,
             false,
             false,
             false,
@@ -44,6 +46,7 @@ public final class PeerTable {
     private final Peer[] peers;
     private final ClusterClock clock;
     private final RoundTrips roundTrips;
+    private final DigestSamples digestSamples;
     private long nextReportNanos;
 
     /** The history index at which this node waits for entries that a peer has applied, or -1. */
@@ -59,6 +62,7 @@ public final class PeerTable {
         Arrays.setAll(peers, _ -> new Peer());
         this.clock = new ClusterClock(state, this::isQuorum);
         this.roundTrips = new RoundTrips(context.config(), context.incarnation());
+        this.digestSamples = new DigestSamples(state);
         this.nextReportNanos = context.getNowNanos();
     }
 
@@ -194,6 +198,10 @@ public final class PeerTable {
         return roundTrips;
     }
 
+    public DigestSamples getDigestSamples() {
+        return digestSamples;
+    }
+
     private Message.PeerReport createReport(int receiverId) {
         AppliedState applied = state.getApplied();
         return new Message.PeerReport(
@@ -206,6 +214,7 @@ public final class PeerTable {
                 peers[receiverId].comparedIndex,
                 clock.createReading(receiverId),
                 roundTrips.createEcho(receiverId, context.getNowNanos()),
+                digestSamples.getLatest(),
                 state.getLogPressure().isFull(),
                 state.mayLead(),
                 state.getLayer(applied.hasFence() ? Layer.RAFT : Layer.LEGACY).getLeaderId() != ClusterView.NO_NODE,

@@ -157,6 +157,7 @@ class MessageCodecTest {
                         12,
                         new ClockReading(2, 3, 4, 5, 6, 10),
                         new TimestampEcho(7, 8, 9),
+                        new DigestSample(13, 14),
                         true,
                         false,
                         false,

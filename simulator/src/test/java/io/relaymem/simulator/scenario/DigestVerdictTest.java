@@ -11,6 +11,8 @@ import io.relaymem.simulator.network.MessageFilter;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After the handoff, a digest difference of node E is found without a command, and no check passes until it has ended. */
@@ -76,8 +78,41 @@ class DigestVerdictTest extends Scenario {
         resolveDifference();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {A, E})
+    void nodeThatAppliesAWriteDifferentlyIsQuarantinedWithinASecond(int nodeId) {
+        getNode(E).setDigestDiverged(false);
+        assertUnresolvedNodes(A);
+        script.runFor(2 * SECOND);
+        getNode(nodeId).setDigestDiverged(true);
+
+        commitWrites(A, 1);
+        script.runFor(SECOND);
+
+        assertThat(script.getCluster().getNodes())
+                .filteredOn(node -> node.getState().isQuarantined())
+                .containsExactly(getNode(nodeId));
+        getNode(nodeId).setDigestDiverged(false);
+        script.allowElections();
+        resolveDifference();
+    }
+
     @Test
-    @ExpectedToFail(value = "digests are compared only once a minute", withExceptions = AssertionError.class)
+    void equalSamplesStartNoCheck() {
+        getNode(E).setDigestDiverged(false);
+        assertUnresolvedNodes(A);
+        int entryCount = script.getCluster().getHistory().size();
+
+        for (int count = 0; count < 3; count++) {
+            commitWrites(A, 1);
+            script.runFor(SECOND);
+        }
+
+        assertThat(script.getCluster().getHistory()).hasSize(entryCount + 3);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a recall does not wait for a comparison of digests", withExceptions = AssertionError.class)
     void differingNodeServesNoRecall() {
         commitWrites(A, 1);
         boolean isServed = script.waitForAnswer(script.submitRecall(E)).isServed();

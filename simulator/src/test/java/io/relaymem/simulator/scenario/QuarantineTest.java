@@ -104,12 +104,15 @@ class QuarantineTest extends Scenario {
 
     @Test
     void downloadFromTheDifferingNodeEnds() {
+        // A differing leader would be quarantined during the writes.
+        getNode(E).setDigestDiverged(false);
         script.enterRaftPhase(E);
         commitWrites(E, 60);
         Interceptor requests =
                 holdMessages(MessageFilter.ofType(Message.ChunkRequest.class).to(E));
         restartWithEmptyDisk(B);
         script.runUntil("node B downloads from node E", requests::hasPackets);
+        getNode(E).setDigestDiverged(true);
         script.getCluster().submitMigration(A, null);
         exchangeMessages();
         Interceptor chunks =
