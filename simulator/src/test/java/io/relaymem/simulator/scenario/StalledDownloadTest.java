@@ -142,7 +142,8 @@ class StalledDownloadTest extends Scenario {
         Position expectedEnd = getState(E).getEnd();
         getNode(E).setSnapshotsUnloadable(true);
         chunks.stopIntercepting();
-        script.runUntil("E stops", () -> !getNode(E).isRunning());
+        script.runFor(SECOND);
+        assertThat(getNode(E).isRunning()).isFalse();
 
         getNode(E).startProcess();
 
