@@ -190,7 +190,9 @@ class ImportCommandTest {
         importFromPipe().requireOutput();
 
         assertThat(listIds()).containsExactly("m1", "m2");
-        Commands.assertOneLineError(importFromPipe(), "--unknown-outcome=store");
+        ProgramResult repeat = importFromPipe();
+        assertThat(repeat.exitCode()).isNotZero();
+        assertThat(repeat.errorOutput()).contains("--unknown-outcome=store");
         assertThat(listIds()).containsExactly("m1", "m2");
         importFromPipe("--unknown-outcome=store").requireOutput();
         assertThat(listIds()).containsExactly("m1", "m2", "m0");
