@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -77,10 +78,11 @@ public final class LocalFleet {
             FleetDirectory fleet = FleetDirectory.ofCluster(directory);
             SecurityDirectory security = SecurityDirectory.resolveIn(fleet.root());
             List<FleetCluster> entries = fleet.readMap().clusters();
+            List<String> hosts = cluster.nodes().stream().map(FleetNode::host).toList();
             options.fleet(new FleetShare(cluster.name(), cluster.slots(), entries.size()))
                     .nodeCount(cluster.nodes().size())
                     .basePort(cluster.getNode(1).respPort() - 1)
-                    .hosts(cluster.nodes().stream().map(FleetNode::host).toList())
+                    .hosts(Set.copyOf(hosts).size() == 1 ? hosts.subList(0, 1) : hosts)
                     .tokens(PathChecks.isPresent(security.getTokensFile()))
                     .tls(PathChecks.isPresent(security.getCaFile()));
             entries.stream()
