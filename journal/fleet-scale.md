@@ -105,6 +105,15 @@ On the same machine, `plain-clients` at 280,000 requests/s with `--node-cpus 4` 
 used 11.6 of its 12 CPUs and the nodes 12.6 of 20. It counted 7.4 million failures, as `OVERLOADED`, `NO_QUORUM` and `OUTCOME_UNKNOWN`. It also gives the last two codes to its own timeouts, so its backlog is the likely cause; that was not traced.
 One run of large HTTP batches on 1,000 connections had no failure.
 
+## A smaller run, also without a report
+
+On 11b7286b, with 300,000 namespaces, 100,000 requests/s and a generator heap of 2 GiB, at least 18 GiB stayed available. All 80 clusters reached Raft under the faults, within
+the 180 s of load, at a load average of up to 880. No node logged an error.
+
+The script then failed, because the ten killed nodes had not opened their ports 120 s after their restart. Each had spent 66 to 80 s in the request warm-up, which took 5 s on one node
+at the fleet's start, and all ten finished within one second, presumably when the load ended. A node gets 0.08 of a core here, so a lack of CPU is the likely cause. The benchmark prints nothing after a failed event, so
+failed writes, gaps and wrong answers are unknown again. Its timeout was not raised, and no machine time was left for another run.
+
 ## Is a run on separate machines needed?
 
 Yes. One machine answered the questions about routing, orchestration and correctness. It cannot answer

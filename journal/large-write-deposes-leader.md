@@ -38,6 +38,10 @@ Test: `forwardedRetryOfAFailedSlowWriteGetsItsResult`.
 got `MEMORY_FULL` crosses the link again. Keeping that failure was rejected on paper: another attempt may have succeeded since, also under a
 leader that this one has not heard of, and the client would be told that an applied write had failed.
 
+A model that tested the core found the same for `REQUEST_ID_CONFLICT` and a future UUIDv7, through a follower at 10 Mbit/s: six of six attempts got `OUTCOME_UNKNOWN`.
+These refusals can change too, with a finite retention or with time, so keeping them would trade a retryable error for a possible wrong answer.
+`forwardedRetryOfASlowWriteWithAUsedIdGetsItsError` is expected to fail.
+
 ## Slow legacy entries and the Raft election
 
 A partial message names no layer, so it counts as contact in each layer that its sender leads. If a lease holder gives up Raft's leadership in the phase

@@ -18,9 +18,8 @@ is how long they take. The table shows the slowest command of single runs on 8 v
 
 Stack samples of three later pauses show three attempts of 2.5 s on the paused node. With a follower as the start node, the command then
 succeeded (7.8 s). With the paused leader, Jedis spent two more timeouts on the topology and gave up (12.6 and 12.9 s, twice of two), and the
-next command succeeded. The 25 s equal two such deadlines, but did not recur. A paused node cannot influence that. The pause is not in
-the suite, because waiting for Jedis would more than double that test's duration. Nor has it an expected failure: the delay is a multiple of Jedis's own
-timeout, so no change to a node could make such a test pass, and each run would wait 8 to 25 s.
+next command succeeded. The 25 s equal two such deadlines, but did not recur. A paused node cannot influence that. The delay is a multiple of Jedis's own timeout, so
+`JedisFailoverTest` is expected to fail until Jedis changes. It took 8.1 s for a write, against a limit of two timeouts.
 
 ## Lettuce
 

@@ -158,6 +158,25 @@ class SlowLinkTest extends Scenario {
     }
 
     @Test
+    @ExpectedToFail(value = "A follower keeps no refusal that could change", withExceptions = AssertionError.class)
+    void forwardedRetryOfASlowWriteWithAUsedIdGetsItsError() {
+        script.enterRaftPhase(A);
+        WriteRequest request = createLargeWrite();
+        WriteRequest other = new WriteRequest(
+                request.namespace(), request.requestId(), List.of(new Operation.Forget(Requests.toBytes("absent"), 1)));
+        script.getCluster().submitWrite(A, other, true);
+        script.runFor(SECOND);
+        limitLinksFrom(E);
+        script.getCluster().submitWrite(E, request, true);
+        script.runFor(5 * SECOND);
+
+        WriteAttempt retry = script.getCluster().submitWrite(E, request, true);
+        script.runFor(5 * SECOND);
+
+        assertThat(retry.getOutcome()).isInstanceOf(WriteOutcome.Applied.class);
+    }
+
+    @Test
     void slowLegacyEntriesDelayARaftElectionOnlyForABoundedTime() {
         script.enterShadowPhase(A, A);
         limitLinksFrom(A);
