@@ -57,3 +57,13 @@ That cost broke the promise that forgotten text is gone within one interval. The
 **Test.** `CompactionTest.frequentRebootsDoNotKeepTheQuarantine`.
 
 **Cost.** While a quarantine exists, the node rewrites `compaction.manifest` every 10 s.
+
+## A compaction before the rejoin restarted the retention
+
+Found by a model that tested the core. All machines rebooted across a node's compaction turn, and its quarantine stayed for 61 s where the docs allow 51.
+
+**Cause.** The periodic check skipped an `unverified` node, but a compaction passed an unlimited retention, which resets the age.
+
+**Fix.** Both leave the age unchanged on such a node. There is no cost.
+
+**Test.** `CompactionTest.compactionBeforeTheRejoinKeepsTheAgeOfTheQuarantine`.

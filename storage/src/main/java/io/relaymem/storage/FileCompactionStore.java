@@ -7,6 +7,7 @@ import io.relaymem.storage.wal.WalEraser;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -77,18 +78,20 @@ final class FileCompactionStore implements CompactionStore {
     }
 
     @Override
-    public void finishCompaction(long startMs, QuarantineCheck check, Consumer<Boolean> callback) {
+    public void finishCompaction(long startMs, @Nullable QuarantineCheck check, Consumer<Boolean> callback) {
         context.submitHousekeepingTask(() -> submitResult(callback, storeTimes(startMs, check)));
     }
 
     @Override
-    public void checkQuarantine(QuarantineCheck check, Consumer<Boolean> callback) {
+    public void checkQuarantine(@Nullable QuarantineCheck check, Consumer<Boolean> callback) {
         context.submitHousekeepingTask(() -> submitResult(callback, storeTimes(compactionMs, check)));
     }
 
-    private boolean storeTimes(long startMs, QuarantineCheck check) {
+    private boolean storeTimes(long startMs, @Nullable QuarantineCheck check) {
         try {
-            expireQuarantine(check);
+            if (check != null) {
+                expireQuarantine(check);
+            }
             ByteBuffer payload = Buffers.allocate(4 * Long.BYTES)
                     .putLong(startMs)
                     .putLong(quarantineAge.wallClockMs())

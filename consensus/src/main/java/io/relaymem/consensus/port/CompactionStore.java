@@ -1,6 +1,7 @@
 package io.relaymem.consensus.port;
 
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The steps with which a node erases forgotten data from its files. No method blocks, and each callback runs later, on
@@ -28,11 +29,12 @@ public interface CompactionStore {
     void deleteObsoleteFiles(Consumer<Boolean> callback);
 
     /** Stores {@code startMs} as the time of the last compaction, and does what {@link #checkQuarantine} does. */
-    void finishCompaction(long startMs, QuarantineCheck check, Consumer<Boolean> callback);
+    void finishCompaction(long startMs, @Nullable QuarantineCheck check, Consumer<Boolean> callback);
 
     /**
      * Adds the time that both clocks have advanced since the last check to the age of the quarantined files, and deletes
-     * them if it has reached {@code check.retentionMs()}. A retention of {@link Long#MAX_VALUE} resets the age.
+     * them if it has reached {@code check.retentionMs()}. A retention of {@link Long#MAX_VALUE} resets the age, and a
+     * null {@code check} leaves it unchanged.
      */
-    void checkQuarantine(QuarantineCheck check, Consumer<Boolean> callback);
+    void checkQuarantine(@Nullable QuarantineCheck check, Consumer<Boolean> callback);
 }

@@ -99,12 +99,16 @@ final class FileCompaction {
         }
     }
 
-    /** An unverified node is not checked, so that a reboot does not restart the retention. Damage makes a node stale. */
     private boolean isQuarantineCheckDue(long nowNanos) {
         return turns.intervalMs() > 0
                 && nowNanos - quarantineCheckNanos >= 0
                 && store.hasQuarantine()
-                && state.getHardState().getLowestStatus() != DiskStatus.UNVERIFIED;
+                && !isRetentionPaused();
+    }
+
+    /** An unverified node is not checked, so that a reboot does not restart the retention. Damage makes a node stale. */
+    private boolean isRetentionPaused() {
+        return state.getHardState().getLowestStatus() == DiskStatus.UNVERIFIED;
     }
 
     private void checkQuarantine(long nowNanos) {
@@ -117,7 +121,10 @@ final class FileCompaction {
         store.checkQuarantine(createQuarantineCheck(), _ -> step = Step.IDLE);
     }
 
-    private CompactionStore.QuarantineCheck createQuarantineCheck() {
+    private CompactionStore.@Nullable QuarantineCheck createQuarantineCheck() {
+        if (isRetentionPaused()) {
+            return null;
+        }
         Clock clock = context.ports().clock();
         return new CompactionStore.QuarantineCheck(
                 clock.getWallClockMs(), clock.getUptimeMs(), getQuarantineRetentionMs());

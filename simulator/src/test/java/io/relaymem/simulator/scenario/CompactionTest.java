@@ -274,6 +274,26 @@ class CompactionTest extends Scenario {
     }
 
     @Test
+    void compactionBeforeTheRejoinKeepsTheAgeOfTheQuarantine() {
+        long intervalMs = 100_000;
+        quarantineSecret(LONG_LEASE.withSnapshotLimits(new SnapshotLimits(8_000, 8_000, 1_000, 1 << 20, intervalMs)));
+        getNode(C).callReplica(replica -> replica.declareCurrent());
+        script.runAll().runFor(intervalMs / 2 * EventQueue.MILLISECOND);
+        Interceptor rejoinRequests = holdMessages(MessageFilter.ofType(Message.ControlRequest.class));
+        getNode(C).crashProcess(CrashKind.REBOOT);
+        getNode(C).startProcess();
+        script.runFor(SECOND);
+
+        assertThat(compactFiles(C)).isInstanceOf(CompactionOutcome.Failed.class);
+        script.runFor(SECOND);
+        assertThat(findSecret(C)).anyMatch(file -> file.toString().contains("quarantine"));
+        rejoinRequests.stopIntercepting();
+        script.runFor(intervalMs / 2 * EventQueue.MILLISECOND);
+
+        assertThat(findSecret(C)).noneMatch(file -> file.toString().contains("quarantine"));
+    }
+
+    @Test
     void requestDeletesTheQuarantineOfACurrentNode() {
         quarantineSecretAndOverride();
 
