@@ -31,3 +31,18 @@ emptied namespace would exit with 0 and store nothing.
 `ImportCommandTest.rerunAfterACorrectedLineRevivesNothingButANewImportDoes` required the revival from the same input. It now requires the refusal, and then the revival with the option.
 
 **Cost.** A script that pipes the same lines again to restore or overwrite memories needs `--unknown-outcome=store`. Without an option, a repeat reads its memories one at a time. Not measured.
+
+## A pipe that extends an ended one
+
+Found by a model that tested the fix above. A job piped `m1 = 10 mg`, then `m1 = 90 mg`, then the first input with one more line, each with `--overwrite`.
+The third run exited with 0 and left `90 mg`, also with `--unknown-outcome=store`.
+
+**Cause.** An extension always counted as the rerun of a stopped producer, although it is as ambiguous as an equal input.
+Without `--overwrite`, an extension into an emptied namespace likewise exited with 0 and omitted the repeated lines.
+
+**Fix.** The repeated lines of an extension follow the rule for an equal input. Only the checkpoint of an import that failed or was killed still resumes without a decision.
+
+**Tests.** `ImportRerunTest.policyDecidesWhetherAnExtendedInputOverwrites`. `ImportRerunTest.rerunWhoseProducerStopsAtTheSameLineRevivesNothing` and
+`ImportCommandTest.rerunAfterAStoppedProducerRevivesNothing` required the silent omission. They now require the refusal, and then the same final state with `--unknown-outcome=skip`.
+
+**Cost.** The rerun of a stopped producer needs `--unknown-outcome` with `--overwrite` or after a forget. Without an option, it reads the repeated memories one at a time. Not measured.

@@ -173,8 +173,12 @@ class ImportCommandTest {
         client.write(NAMESPACE, Change.forget("m0"));
         Files.writeString(file, formatLine("m1", "second", ""), StandardOpenOption.APPEND);
 
-        importFromPipe().requireOutput();
+        ProgramResult rerun = importFromPipe();
 
+        assertThat(rerun.exitCode()).isNotZero();
+        assertThat(rerun.errorOutput()).contains("--unknown-outcome=skip");
+        assertThat(listIds()).isEmpty();
+        importFromPipe("--unknown-outcome=skip").requireOutput();
         assertThat(listIds()).containsExactly("m1");
     }
 

@@ -65,7 +65,7 @@ final class ImportCheckpoint implements Closeable {
 
     private @Nullable ImportWindow interruptedWindow;
     private long lastLineNumber;
-    private boolean repeatsEndedInput;
+    private long lastRepeatedLineNumber;
     private boolean hasFailed;
 
     /** Finds the checkpoint of an interrupted import of the same content, with the same {@code options} and clusters. */
@@ -120,9 +120,12 @@ final class ImportCheckpoint implements Closeable {
         return interruptedWindow;
     }
 
-    /** Returns whether the input equals that of an earlier pipe: a new import, or a producer that stopped there again. */
-    boolean repeatsEndedInput() {
-        return repeatsEndedInput;
+    /**
+     * Returns the last line of an earlier pipe that was read to its end and that this input starts with, or 0. The input is
+     * then either a new import or the rerun of a producer that stopped at that line.
+     */
+    long getLastRepeatedLineNumber() {
+        return lastRepeatedLineNumber;
     }
 
     /** Must be called for each memory of a pipe, before a window with its line is saved. */
@@ -248,11 +251,9 @@ final class ImportCheckpoint implements Closeable {
         if (match == null) {
             return;
         }
-        if (match.content().hasEnded()
-                && reader.getLineNumber() == match.content().window().lastLine()
-                && reader.readMemory() == null) {
+        if (match.content().hasEnded()) {
             previousPath = match.path();
-            repeatsEndedInput = true;
+            lastRepeatedLineNumber = match.content().window().lastLine();
         } else {
             resumeFrom(match);
         }
@@ -267,9 +268,10 @@ final class ImportCheckpoint implements Closeable {
     private void resumeFrom(Candidate candidate) {
         previousPath = candidate.path();
         interruptedWindow = candidate.content().window();
-        notices.accept("import: resuming at line " + interruptedWindow.firstLine()
-                + ". What the earlier import stored counts as existing, even if it was forgotten since;"
-                + " to store that again, run the import once more afterwards");
+        notices.accept(
+                "import: resuming at line " + interruptedWindow.firstLine()
+                        + ". What the earlier import stored counts as existing, even if it was forgotten since;"
+                        + " to store that again, run the import once more afterwards, from a pipe with --unknown-outcome=store");
     }
 
     private void deleteOldPipeCheckpoints() {

@@ -72,7 +72,7 @@ final class Importer {
     private ToLongFunction<String> fetchIndex = _ -> 0;
     private @Nullable ImportWindow interruptedWindow;
     private List<Write> window = new ArrayList<>();
-    private boolean repeatsEndedInput;
+    private long lastRepeatedLineNumber;
     private long windowBytes;
     private long lineCount;
     private long existingCount;
@@ -90,7 +90,7 @@ final class Importer {
         this.fetchIndex = fetchIndex;
         saveWindow = checkpoint::saveWindow;
         interruptedWindow = checkpoint.getInterruptedWindow();
-        repeatsEndedInput = checkpoint.repeatsEndedInput();
+        lastRepeatedLineNumber = checkpoint.getLastRepeatedLineNumber();
     }
 
     /** {@code memoryExists} takes a namespace and an id. */
@@ -108,7 +108,7 @@ final class Importer {
         boolean isExpired = expiresAtMs != MemoryTimes.NOT_GIVEN && expiresAtMs <= expiredUntilMs;
         String namespace = new String(line.namespace(), UTF_8);
         Write write = new Write(lineNumber, namespace, line, overwrite ? Operation.ANY_VERSION : 0, isExpired);
-        boolean isSettled = repeatsEndedInput
+        boolean isSettled = lineNumber <= lastRepeatedLineNumber
                 ? isRepeatedLineKept(write)
                 : interruptedWindow != null && lineNumber < interruptedWindow.firstLine();
         if (isExpired) {
@@ -265,8 +265,8 @@ final class Importer {
         Long outcome = assumeOutcome(write);
         if (outcome == null) {
             throw new IllegalStateException(
-                    "the input equals that of an earlier import, as when its producer stops at the same line again, and line %d may undo a later forget or update; nothing was stored. Run the import again with --unknown-outcome=store to import all lines anew, or with --unknown-outcome=skip to omit them"
-                            .formatted(write.lineNumber()));
+                    "lines 1 to %d equal the whole input of an earlier import, whose producer may have stopped there, and line %d may undo a later forget or update; nothing was stored. Run the import again with --unknown-outcome=store to import all lines anew, or with --unknown-outcome=skip to omit those lines"
+                            .formatted(lastRepeatedLineNumber, write.lineNumber()));
         }
         return outcome == ImportWindow.KEPT;
     }

@@ -33,6 +33,7 @@ class ImportRerunTest {
     private final Set<String> storedNamespaces = new HashSet<>();
     private UnknownOutcomePolicy policy = UnknownOutcomePolicy.FAIL;
     private Map<String, ErrorCode> errorsByNamespace = Map.of();
+    private boolean overwrite;
 
     /** The first character of a namespace is the first slot of its cluster. */
     private IntFunction<String> fetchId = _ -> "original";
@@ -111,6 +112,10 @@ class ImportRerunTest {
         storedNamespaces.remove("a");
 
         assertThatThrownBy(() -> importLines("a", "b")).hasMessageContainingAll("line 1", "--unknown-outcome=store");
+        assertThatThrownBy(() -> importLines("a", "b", "c"))
+                .hasMessageContainingAll("line 1", "--unknown-outcome=skip");
+        assertThat(storedNamespaces).containsExactly("b");
+        policy = UnknownOutcomePolicy.SKIP;
         importLines("a", "b", "c");
 
         assertThat(storedNamespaces).containsExactlyInAnyOrder("b", "c");
@@ -126,6 +131,32 @@ class ImportRerunTest {
         importLines("a", "b");
 
         assertThat(storedNamespaces).containsExactlyInAnyOrder(expected.split(" "));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"STORE, a b c", "SKIP, c"})
+    void policyDecidesWhetherAnExtendedInputOverwrites(UnknownOutcomePolicy remedy, String expected)
+            throws IOException {
+        overwrite = true;
+        importLines("a", "b");
+        importLines("a", "other");
+        usedRequestIds.clear();
+
+        assertThatThrownBy(() -> importLines("a", "b", "c"))
+                .hasMessageContainingAll("lines 1 to 2", "--unknown-outcome=store");
+
+        assertThat(usedRequestIds).isEmpty();
+        storedNamespaces.clear();
+        policy = remedy;
+        importLines("a", "b", "c");
+        assertThat(storedNamespaces).containsExactlyInAnyOrder(expected.split(" "));
+    }
+
+    @Test
+    void extendedInputWhoseEarlierMemoriesExistNeedsNoPolicy() throws IOException {
+        importLines("a", "b");
+
+        assertThat(importLines("a", "b", "c")).isEqualTo(new Importer.Summary(1, 2, 0));
     }
 
     @Test
@@ -204,7 +235,7 @@ class ImportRerunTest {
         String content = Stream.of(namespaces)
                 .map(namespace -> "{\"namespace\":\"" + namespace + "\",\"id\":\"m\",\"text\":\"t\"}\n")
                 .collect(Collectors.joining());
-        Importer importer = new Importer((namespace, requestId, _) -> applyWrite(namespace, requestId), false, 0);
+        Importer importer = new Importer((namespace, requestId, _) -> applyWrite(namespace, requestId), overwrite, 0);
         importer.setUnknownOutcomePolicy(policy, (namespace, _) -> storedNamespaces.contains(namespace));
         ClusterIds clusterIds = new ClusterIds(namespace -> namespace.charAt(0), slot -> fetchId.apply(slot));
         try (PipeInput pipe = new PipeInput(new ByteArrayInputStream(content.getBytes(UTF_8)));
