@@ -11,3 +11,9 @@ Found by a model that tested the MCP server.
 **Tests.** `VectorValidityTest.decomposedNegationIsEmbeddedLikeTheComposedOne`, and a row of `vectorOfAnEarlierReleaseGetsAScoreOnlyIfItsEmbeddingIsUnchanged`.
 
 **Cost.** One more regular expression for each embedded text, and each scanned one that is not ASCII. It was not measured.
+
+## Negations without a composed form
+
+A model that tested this fix got the score 1.0 for `⩽`, `≪` or `⟹` with U+0338, and for `=` with U+0337 or U+20D2. NFC leaves those marks, and the tokenizer dropped them.
+A symbol with a remaining stroke overlay is now embedded as "not" and the symbol, and its earlier vectors get no score until a reindex
+(`VectorValidityTest.negationWithoutAComposedFormIsEmbeddedWithTheWordNot`).

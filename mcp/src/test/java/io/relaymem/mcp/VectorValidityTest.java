@@ -104,6 +104,7 @@ class VectorValidityTest extends SharedNamespaceFixture {
         "Le\u0301a can drive, Lea can drive, false",
         "tea ≠ coffee, tea = coffee, false",
         "tea =\u0338 coffee, tea = coffee, false",
+        "tea ≪\u0338 coffee, tea ≪ coffee, false",
         "Cá kho, Ca kho, false",
         "Léa can drive a large truck, Lea can drive a large truck, true",
         "The café isn’t open, The cafe isn’t open, true",
@@ -155,6 +156,16 @@ class VectorValidityTest extends SharedNamespaceFixture {
         Embedder embedder = Embedder.loadLocalModel(64);
 
         assertThat(embedder.embedText("a =\u0338 b, c ∈\u0338 d")).isEqualTo(embedder.embedText("a ≠ b, c ∉ d"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"⩽, \u0338", "⟹, \u0338", "=, \u0337", "=, \u20d2"})
+    void negationWithoutAComposedFormIsEmbeddedWithTheWordNot(String symbol, String overlay) {
+        Embedder embedder = Embedder.loadLocalModel(64);
+
+        assertThat(embedder.embedText("dose " + symbol + overlay + " limit"))
+                .isNotEqualTo(embedder.embedText("dose " + symbol + " limit"))
+                .isEqualTo(embedder.embedText("dose not " + symbol + " limit"));
     }
 
     @Test

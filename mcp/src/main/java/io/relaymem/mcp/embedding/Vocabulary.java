@@ -26,7 +26,8 @@ final class Vocabulary {
 
     private static final Pattern FLAG = Pattern.compile("[\\x{1F1E6}-\\x{1F1FF}]{2}");
     private static final Pattern SYMBOL = Pattern.compile("[\\p{S}\\p{P}\\p{No}&&[^\\p{ASCII}\\x{FFFD}]]");
-    private static final Pattern DECOMPOSED_NEGATION = Pattern.compile("\\p{S}\\x{338}");
+    private static final Pattern DECOMPOSED_NEGATION =
+            Pattern.compile("(\\p{S})[\\x{337}\\x{338}\\x{20D2}\\x{20D3}\\x{20E5}\\x{20EB}]");
     private static final Pattern WORD = Pattern.compile("\\p{L}[\\p{L}\\p{M}]*");
     private static final Pattern FOREIGN_LETTERS = Pattern.compile(NON_LATIN_LETTER + "{2}|" + VIETNAMESE_LETTER);
 
@@ -70,19 +71,24 @@ final class Vocabulary {
     /** A recall calls this for every scanned memory, so it does not tokenize {@code text}. */
     static boolean hasRevisedPreparation(String text) {
         return !CharMatcher.ascii().matchesAllOf(text)
-                && (SYMBOL.matcher(composeNegations(text))
+                && (DECOMPOSED_NEGATION.matcher(text).find()
+                        || SYMBOL.matcher(text)
                                 .results()
                                 .map(MatchResult::group)
                                 .anyMatch(Vocabulary::isDecomposable)
                         || isForeignLanguage(splitWords(text), /* countsCapitalizedSyllables= */ true));
     }
 
-    /** Normalizing all of {@code text} to NFC would also change other symbols, and so outdate their stored vectors. */
+    /**
+     * Writes a negation that has no composed form with the word "not". Normalizing all of {@code text} to NFC would also change
+     * other symbols, and so outdate their stored vectors.
+     */
     private static String composeNegations(String text) {
-        return DECOMPOSED_NEGATION
-                .matcher(text)
-                .replaceAll(negation ->
-                        Matcher.quoteReplacement(Normalizer.normalize(negation.group(), Normalizer.Form.NFC)));
+        return DECOMPOSED_NEGATION.matcher(text).replaceAll(negation -> {
+            String composed = Normalizer.normalize(negation.group(), Normalizer.Form.NFC);
+            boolean hasComposedForm = composed.codePointCount(0, composed.length()) == 1;
+            return Matcher.quoteReplacement(hasComposedForm ? composed : " not " + negation.group(1));
+        });
     }
 
     private static List<String> splitWords(String text) {
