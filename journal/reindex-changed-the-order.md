@@ -32,6 +32,10 @@ That doubles the number of a reindex's writes. Which write is that one is inferr
 What an import writes beside a run that is then killed also still counts as that run's. That was derived from the code, not observed.
 Rejected on paper: checkpoints only at lock renewals leave up to 2 s of writes ambiguous, and old update times also come from applications.
 
+**One memory imported beside a live run.** A model that tested this fix saw such a memory return to its old position. The allowance for a stopped run's unknown write
+applied to every run. It now applies only to a run that finds a stored order (`runKeepsThePositionOfOneMemoryImportedDuringItsRewrite`). That run needs it after its own writes too,
+because the stopped run's last write can arrive late.
+
 **Fleets.** The same model stopped one cluster, and a reindex in another one waited for it, because the second namespace had another hash slot. Its name now
 has a number that gives it the namespace's slot (`RewritePlanStoreTest`).
 

@@ -86,7 +86,10 @@ final class OrderedRewrite {
     /** Returns false if the lock has expired. */
     private boolean tryWriteRounds(Map<String, Update> updatesById) {
         try {
-            RewritePlan plan = planFirstRound(updatesById);
+            RewritePlan storedPlan = planStore.readPlan();
+            // The last write of the run that stored the plan can still be applied during this run.
+            boolean hasStoppedRun = !storedPlan.positions().isEmpty();
+            RewritePlan plan = planFirstRound(storedPlan, updatesById);
             long remainingWriteCount = 2L * plan.positions().size() + EXTRA_WRITE_COUNT;
             while (!plan.positions().isEmpty()) {
                 planStore.savePlan(plan);
@@ -98,7 +101,7 @@ final class OrderedRewrite {
                 }
                 Set<Long> ownVersions = rewriteMemories(plan.positions(), updatesById);
                 Listing written = readPositions(plan.index());
-                plan = plan.excludeImportedMemories(written.positionsById(), ownVersions::contains)
+                plan = plan.excludeImportedMemories(written.positionsById(), ownVersions::contains, hasStoppedRun)
                         .planNextRound(written.index(), written.positionsById().values(), List.of());
             }
             planStore.deletePlan();
@@ -108,8 +111,7 @@ final class OrderedRewrite {
         }
     }
 
-    private RewritePlan planFirstRound(Map<String, Update> updatesById) {
-        RewritePlan storedPlan = planStore.readPlan();
+    private RewritePlan planFirstRound(RewritePlan storedPlan, Map<String, Update> updatesById) {
         long checkpointIndex = planStore.readCheckpointIndex();
         Listing listing = readPositions(0);
         Map.copyOf(updatesById).forEach((id, update) -> {
@@ -125,7 +127,8 @@ final class OrderedRewrite {
                 .filter(position -> position.equals(listing.positionsById().get(position.id())))
                 .forEach(position -> rewrittenIds.add(position.id()));
         return storedPlan
-                .excludeImportedMemories(listing.positionsById(), version -> version <= checkpointIndex)
+                .excludeImportedMemories(
+                        listing.positionsById(), version -> version <= checkpointIndex, /* hasStoppedRun= */ true)
                 .planNextRound(listing.index(), listing.positionsById().values(), rewrittenIds);
     }
 

@@ -38,10 +38,11 @@ record RewritePlan(long index, List<Position> positions) {
 
     /**
      * Returns this plan without the memories that another client has written with their update time, as an import does.
-     * {@code isOwnVersion} accepts the versions that a run is known to have written. A stopped run can have one more write.
-     * That is taken to be the earliest of the others, unless a memory that is later in this plan is among them.
+     * {@code isOwnVersion} accepts the versions that a run is known to have written. With {@code hasStoppedRun}, there can be
+     * one more write. That is taken to be the earliest of the others, unless a memory that is later in this plan is among them.
      */
-    RewritePlan excludeImportedMemories(Map<String, Position> currentById, LongPredicate isOwnVersion) {
+    RewritePlan excludeImportedMemories(
+            Map<String, Position> currentById, LongPredicate isOwnVersion, boolean hasStoppedRun) {
         List<Position> imported = new ArrayList<>();
         for (Position planned : positions) {
             Position current = currentById.get(planned.id());
@@ -52,7 +53,9 @@ record RewritePlan(long index, List<Position> positions) {
                 imported.add(current);
             }
         }
-        if (!imported.isEmpty() && imported.getLast().equals(Collections.min(imported, OLDEST_FIRST))) {
+        if (hasStoppedRun
+                && !imported.isEmpty()
+                && imported.getLast().equals(Collections.min(imported, OLDEST_FIRST))) {
             imported.removeLast();
         }
         Set<String> importedIds = imported.stream().map(Position::id).collect(Collectors.toSet());

@@ -388,6 +388,24 @@ class ReindexTest extends SharedNamespaceFixture {
     }
 
     @Test
+    void runKeepsThePositionOfOneMemoryImportedDuringItsRewrite() {
+        List<Memory> original = createPartlyEmbeddedMemories(3);
+        Memory imported = original.get(original.size() - 2);
+        AtomicInteger messageCount = new AtomicInteger();
+
+        runReindexInProcess(_ -> {
+            if (messageCount.incrementAndGet() == 1) {
+                importMemories(List.of(imported));
+            }
+        });
+
+        List<String> expectedIds =
+                new ArrayList<>(original.stream().map(Memory::id).toList());
+        Collections.swap(expectedIds, original.size() - 2, original.size() - 1);
+        assertThat(listMemories().reversed()).map(Memory::id).containsExactlyElementsOf(expectedIds);
+    }
+
+    @Test
     void runKeepsTheOrderOfAnImportDuringItsRewrite() {
         List<Memory> original = createPartlyEmbeddedMemories(3);
         AtomicInteger messageCount = new AtomicInteger();
