@@ -57,3 +57,15 @@ end of the receiver's replay.
 The new condition also covers the scenario of the mutation `one_way_link_confirms_history`, which therefore removes both.
 
 **Cost.** A report grows by 8 bytes. A restarted node needs up to two report intervals (450 ms) instead of one before it can answer `min_index` without a quorum.
+
+## Reports about the node's earlier process
+
+A model that reviewed the changed tests found that the mutation of `hearsReceiver` had been widened to pass, and wrote a scenario that catches the original.
+Without that scenario's wait of 3 s, a restarted diverged node served `min_index` on unchanged code. This was shown only in the simulator.
+
+**Cause.** For 0.9 s, the peers' `hearsReceiver` and `comparedIndex` still described the node's earlier process.
+
+**Fix.** A report confirms only if its echo names the receiver's incarnation. A peer with an apply backlog also discards the index of an earlier incarnation; that line has no test.
+
+**Test.** `ForkTest.recentComparisonsWithAnEarlierProcessDoNotConfirmADivergedNode`. The fix masked the original mutation again, so
+`comparisonsFromBeforeTheForkDoNotConfirmADivergedNodeAfterAConflict` now catches it. No cost is known.

@@ -192,10 +192,18 @@
 
 - name: one_way_link_confirms_history
   rule: Only a peer that receives a node's messages confirms its history
-  test: scenario.ForkTest#peersThatReceiveNothingDoNotConfirmARestartedDivergedNode
+  test: scenario.ForkTest#comparisonsFromBeforeTheForkDoNotConfirmADivergedNodeAfterAConflict
   edits:
     - in: consensus.recovery.ForkDetector
-      from: "&& report.hearsReceiver() && report.comparedIndex() >= requiredIndex"
+      from: "&& report.hearsReceiver()"
+      to: ""
+
+- name: comparison_with_an_earlier_process_confirms_history
+  rule: A peer confirms only the history of the process that it has heard
+  test: scenario.ForkTest#recentComparisonsWithAnEarlierProcessDoNotConfirmADivergedNode
+  edits:
+    - in: consensus.recovery.ForkDetector
+      from: "&& report.echo().receiverIncarnation() == context.incarnation()"
       to: ""
 
 - name: report_during_replay_confirms_history

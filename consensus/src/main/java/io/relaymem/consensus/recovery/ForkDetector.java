@@ -74,6 +74,7 @@ public final class ForkDetector {
         return message instanceof Message.PeerReport report
                 && report.legacyStatus() == DiskStatus.CURRENT
                 && report.hearsReceiver()
+                && report.echo().receiverIncarnation() == context.incarnation()
                 && report.comparedIndex() >= requiredIndex;
     }
 

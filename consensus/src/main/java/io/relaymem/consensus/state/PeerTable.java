@@ -93,6 +93,8 @@ public final class PeerTable {
         }
         if (!state.hasApplyBacklog()) {
             peer.comparedIndex = report.appliedIndex();
+        } else if (peer.incarnation != incarnation) {
+            peer.comparedIndex = Message.PeerReport.NOT_COMPARED;
         }
         peer.report = report;
         peer.incarnation = incarnation;

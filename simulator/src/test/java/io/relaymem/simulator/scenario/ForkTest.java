@@ -186,6 +186,33 @@ class ForkTest extends Scenario {
     }
 
     @Test
+    void comparisonsFromBeforeTheForkDoNotConfirmARestartedDivergedNode() {
+        forkHistoryAfterAComparison();
+        script.runFor(3 * SECOND);
+        getNode(C).restartProcess(CrashKind.PROCESS);
+
+        assertThatUnheardCRefusesMinIndex();
+    }
+
+    @Test
+    void recentComparisonsWithAnEarlierProcessDoNotConfirmADivergedNode() {
+        forkHistoryAfterAComparison();
+        getNode(C).restartProcess(CrashKind.PROCESS);
+
+        assertThatUnheardCRefusesMinIndex();
+    }
+
+    @Test
+    void comparisonsFromBeforeTheForkDoNotConfirmADivergedNodeAfterAConflict() {
+        forkHistoryAfterAComparison();
+        script.runFor(3 * SECOND);
+        script.runOnly(A, C).runFor(SECOND);
+        getNode(A).restartProcess(CrashKind.PROCESS);
+
+        assertThatUnheardCRefusesMinIndex();
+    }
+
+    @Test
     void peersThatReceiveReportsOnlyDuringTheReplayDoNotConfirmADivergedNode() {
         script.enterRaftPhase(D);
         commitWrites(D, 4 * getState(C).getContext().getLimits().applyBatchCount());
@@ -350,8 +377,42 @@ class ForkTest extends Scenario {
         script.replicateLogs();
     }
 
+    private void forkHistoryAfterAComparison() {
+        script.enterRaftPhase(D);
+        forkHistory(
+                RAFT,
+                () -> {
+                    script.electLeader(C, RAFT);
+                    commitWrites(C, 10);
+                },
+                () -> {
+                    // D and E have only the common entries, so C's reports contradict nothing.
+                    MessageFilter reports = MessageFilter.ofType(Message.PeerReport.class);
+                    holdMessages(packet -> !reports.matches(packet));
+                    script.runOnly(C, D, E).runFor(SECOND);
+                    script.getNetwork().removeInterceptors();
+                });
+        commitWrites(E, 20);
+    }
+
+    private void assertThatUnheardCRefusesMinIndex() {
+        holdMessages(MessageFilter.ALL.from(C));
+        holdMessages(selectAppends(RAFT).to(C));
+        script.runAll().runFor(2 * SECOND);
+
+        boolean isServed = isServedWithMinIndex(C);
+
+        script.getNetwork().removeInterceptors();
+        assertOnlyCStops();
+        assertThat(isServed).as("C serves min_index").isFalse();
+    }
+
     /** Runs {@code lostSteps} on A, B and C. Then A and B forget them, and E leads {@code layer} without C. */
     private void forkHistory(Layer layer, Runnable lostSteps) {
+        forkHistory(layer, lostSteps, () -> {});
+    }
+
+    private void forkHistory(Layer layer, Runnable lostSteps, Runnable stepsBeforeElection) {
         DiskImage diskOfA = getNode(A).getDisk().copyImage();
         DiskImage diskOfB = getNode(B).getDisk().copyImage();
         int commonEntryCount = script.getCluster().getHistory().size();
@@ -365,6 +426,7 @@ class ForkTest extends Scenario {
         getNode(A).callReplica(Replica::declareCurrent);
         script.runOnly(A, B).runFor(6 * SECOND);
         getNode(D).restartProcess(CrashKind.PROCESS);
+        stepsBeforeElection.run();
         script.runOnly(A, B, D, E).electLeader(E, layer);
         waitUntilCurrent(A, layer);
         waitUntilCurrent(B, layer);
