@@ -49,7 +49,8 @@ Node 1 of three processes got a substituted class that drops one namespace's wri
   disputed check adds an entry to a log that is not compacted before the fence.
 - Refusing snapshots alone is not live. A lagging candidate for the lease picks the quarantined node as the source of its fetch, and
   waits. Granting only to candidates with at least its own log failed 6 of 400 seeds: with unverified or stale peers, the quorum needs
-  this node. It now serves its log, and refuses the pre-vote and the grant only to a candidate that would need its snapshot.
+  this node. It now serves its log, and refuses the pre-vote and the grant only to a candidate that would need its snapshot. Its log
+  is [fetched last](corruption-between-nodes.md#a-quarantined-node-still-supplied-its-log).
 - Cost: with three nodes, one quarantined and one down, the third cannot be elected if its log is the shorter one.
 - Seed 20,776 of 800 then wiped one of three disks while the second lagged, so five committed entries were only in the quarantined
   snapshot. Neither choice is safe. The cluster waits for `recover`, which the simulator runs in exactly that state.

@@ -61,6 +61,25 @@
     - in: consensus.election.QuorumRound
       from: "!state.canSupplyLog(request.logEnd())"
       to: "false"
+    - in: consensus.election.QuorumRound
+      from: "state.isQuarantined()"
+      to: "false"
+
+- name: differing_node_supplies_entries
+  rule: A candidate waits for the other nodes before it fetches entries from a node whose digest a majority contradicts
+  test: scenario.QuarantineTest#laggingLeaseCandidatesWaitForAnIntactLog
+  edits:
+    - in: consensus.election.QuorumRound
+      from: "return reply.quarantined()"
+      to: "return false"
+
+- name: differing_node_is_preferred_source
+  rule: Of two equal logs, a candidate fetches the one of the node that is not quarantined
+  test: scenario.QuarantineTest#candidatePrefersTheIntactOneOfTwoEqualLogs
+  edits:
+    - in: consensus.election.QuorumRound
+      from: "|| replacesQuarantinedSource"
+      to: ""
 
 - name: differing_node_is_not_notified
   rule: A node whose digest a majority contradicts learns of its verdict from its peers

@@ -43,6 +43,10 @@ public final class QuorumRound {
 
     private final Consumer<Outcome> completionListener;
     private final Map<Integer, Reply> replies = new TreeMap<>();
+
+    /** The replies of quarantined nodes that do not count yet, because the round would have to fetch their entries. */
+    private final Map<Integer, Reply> deferredReplies = new TreeMap<>();
+
     private final LegacyFetch fetch;
     private Quorum quorum;
     private Stage stage = Stage.IDLE;
@@ -73,7 +77,8 @@ public final class QuorumRound {
                 isCounted(state, layer, granted),
                 state.getEpoch(layer),
                 state.getLog(layer).getEnd(),
-                state.getStatus(layer));
+                state.getStatus(layer),
+                state.isQuarantined());
     }
 
     /**
@@ -100,6 +105,7 @@ public final class QuorumRound {
         roundId = context.ports().random().nextLong();
         roleVersion = roleLayer.getRoleVersion();
         replies.clear();
+        deferredReplies.clear();
         enterStage(Stage.COLLECTING);
         Message.RoundReply ownReply = createReply(state, kind, roundId, true);
         state.getSyncQueue().runWhenDurable(() -> {
@@ -128,8 +134,13 @@ public final class QuorumRound {
 
             return;
         }
-        replies.put(nodeId, new Reply(incarnation, reply));
-        quorum.add(nodeId, reply.status());
+        deferredReplies.remove(nodeId);
+        if (needsQuarantinedLog(reply)) {
+            deferredReplies.put(nodeId, new Reply(incarnation, reply));
+        } else {
+            countReply(nodeId, new Reply(incarnation, reply));
+        }
+        countDeferredReplies();
         if (quorum.isReached()) {
             enterStage(Stage.CONFIRMING);
             context.broadcast(new Message.Confirm(kind, roundId));
@@ -157,6 +168,7 @@ public final class QuorumRound {
 
     public void discardReply(int nodeId) {
         replies.remove(nodeId);
+        deferredReplies.remove(nodeId);
         quorum.remove(nodeId);
     }
 
@@ -198,9 +210,36 @@ public final class QuorumRound {
         return fetching;
     }
 
+    private void countReply(int nodeId, Reply reply) {
+        replies.put(nodeId, reply);
+        quorum.add(nodeId, reply.content.status());
+    }
+
+    /** Counts a deferred reply once another node has its entries, or once all nodes have replied and form no quorum without it. */
+    private void countDeferredReplies() {
+        boolean isLastResort = !quorum.isReached() && replies.size() + deferredReplies.size() == context.getNodeCount();
+        deferredReplies.forEach((nodeId, reply) -> {
+            if (isLastResort || !needsQuarantinedLog(reply.content)) {
+                countReply(nodeId, reply);
+            }
+        });
+        deferredReplies.keySet().removeAll(replies.keySet());
+    }
+
+    /** Returns whether counting {@code reply} would make a quarantined node, whose entries may be damaged, the fetch source. */
+    private boolean needsQuarantinedLog(Message.RoundReply reply) {
+        return reply.quarantined()
+                && reply.status() != DiskStatus.STALE
+                && replies.values().stream()
+                        .map(Reply::content)
+                        .noneMatch(counted -> counted.status() != DiskStatus.STALE
+                                && counted.logEnd().isAtLeast(reply.logEnd()));
+    }
+
     private void onQuorumConfirmed() {
         Position highestEnd = Position.ORIGIN;
         int sourceId = context.getNodeId();
+        boolean isSourceQuarantined = false;
         highestEpoch = 0;
         for (Map.Entry<Integer, Reply> reply : replies.entrySet()) {
             Message.RoundReply content = reply.getValue().content;
@@ -208,7 +247,10 @@ public final class QuorumRound {
                 continue;
             }
             highestEpoch = Math.max(highestEpoch, content.epoch());
-            if (!highestEnd.isAtLeast(content.logEnd())) {
+            boolean replacesQuarantinedSource =
+                    isSourceQuarantined && content.logEnd().isAtLeast(highestEnd);
+            if (!highestEnd.isAtLeast(content.logEnd()) || replacesQuarantinedSource) {
+                isSourceQuarantined = content.quarantined();
                 highestEnd = content.logEnd();
                 sourceId = reply.getKey();
             }

@@ -9,7 +9,7 @@ import io.relaymem.consensus.state.ReplicaState;
 
 /**
  * Starts and ends {@link ReplicaState#isQuarantined}. A quarantined node still stores and acknowledges entries and votes,
- * because its log is checksummed and does not depend on its state machine.
+ * because its log does not depend on its state machine. A damaged entry can be the cause, so its log is fetched last.
  */
 final class StateQuarantine {
     private static final int MAX_BACKOFF_SHIFT = 16;

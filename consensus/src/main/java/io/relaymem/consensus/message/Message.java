@@ -23,7 +23,14 @@ public sealed interface Message {
     record RoundRequest(RoundKind kind, long roundId, long epoch, Position logEnd) implements Message {}
 
     /** Answers a {@link RoundRequest} after the fsync. {@code epoch} is the sender's highest. */
-    record RoundReply(RoundKind kind, long roundId, boolean granted, long epoch, Position logEnd, DiskStatus status)
+    record RoundReply(
+            RoundKind kind,
+            long roundId,
+            boolean granted,
+            long epoch,
+            Position logEnd,
+            DiskStatus status,
+            boolean quarantined)
             implements Message {}
 
     /** Asks whether the process that answered a round still runs. */

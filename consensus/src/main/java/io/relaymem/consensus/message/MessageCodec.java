@@ -200,7 +200,8 @@ public final class MessageCodec {
                         .putBoolean(reply.granted())
                         .putLong(reply.epoch())
                         .putPosition(reply.logEnd())
-                        .putEnum(reply.status());
+                        .putEnum(reply.status())
+                        .putBoolean(reply.quarantined());
             case Message.Confirm request ->
                 out.putEnum(Tag.CONFIRM).putEnum(request.kind()).putLong(request.roundId());
             case Message.ConfirmReply reply ->
@@ -356,7 +357,13 @@ public final class MessageCodec {
             case ROUND_REQUEST -> new Message.RoundRequest(in.getKind(), in.getLong(), in.getLong(), in.getPosition());
             case ROUND_REPLY ->
                 new Message.RoundReply(
-                        in.getKind(), in.getLong(), in.getBoolean(), in.getLong(), in.getPosition(), in.getStatus());
+                        in.getKind(),
+                        in.getLong(),
+                        in.getBoolean(),
+                        in.getLong(),
+                        in.getPosition(),
+                        in.getStatus(),
+                        in.getBoolean());
             case CONFIRM -> new Message.Confirm(in.getKind(), in.getLong());
             case CONFIRM_REPLY -> new Message.ConfirmReply(in.getKind(), in.getLong(), in.getStatus());
             case FETCH -> new Message.Fetch(in.getKind(), in.getLong(), in.getLong(), in.getPosition());

@@ -112,7 +112,7 @@ class MessageCodecTest {
                 new Message.PreVote(Layer.RAFT, 1, raft),
                 new Message.PreVoteReply(Layer.RAFT, 1, true, 2, DiskStatus.UNVERIFIED),
                 new Message.RoundRequest(RoundKind.SEAL, 1, 2, legacy),
-                new Message.RoundReply(RoundKind.VOTE, 1, true, 2, raft, DiskStatus.CURRENT),
+                new Message.RoundReply(RoundKind.VOTE, 1, true, 2, raft, DiskStatus.CURRENT, true),
                 new Message.Confirm(RoundKind.VOTE, 1),
                 new Message.ConfirmReply(RoundKind.SEAL, 1, DiskStatus.UNVERIFIED),
                 new Message.Fetch(RoundKind.GRANT, 1, 2, legacy),

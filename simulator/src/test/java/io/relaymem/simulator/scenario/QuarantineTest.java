@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.config.SnapshotLimits;
+import io.relaymem.consensus.log.Entry;
+import io.relaymem.consensus.log.EntryLog;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.request.Refusal;
@@ -19,6 +21,8 @@ import io.relaymem.simulator.network.Interceptor;
 import io.relaymem.simulator.network.MessageFilter;
 import io.relaymem.simulator.script.LivenessCheck;
 import io.relaymem.simulator.script.Script;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -146,6 +150,70 @@ class QuarantineTest extends Scenario {
     }
 
     @Test
+    void laggingLeaseCandidatesWaitForAnIntactLog() {
+        assertCandidatesWaitForAnIntactLog(Layer.LEGACY);
+    }
+
+    @Test
+    void laggingRaftCandidatesWaitForAnIntactLog() {
+        assertCandidatesWaitForAnIntactLog(Layer.RAFT);
+    }
+
+    @Test
+    void candidatePrefersTheIntactOneOfTwoEqualLogs() {
+        getNode(E).setDigestDiverged(false);
+        getNode(A).setDigestDiverged(true);
+        commitWriteAndStopIntactCopies(Layer.LEGACY, A);
+        corruptLastEntry(A, Layer.LEGACY);
+        getNode(D).startProcess();
+
+        script.runOnly(A, B, D).electLeader(B, Layer.LEGACY);
+
+        script.commitWrite(B);
+    }
+
+    @Test
+    void uncommittedEntryOfTheDifferingNodeDelaysNoElection() {
+        script.enterLegacyPhase(C);
+        checkDigests();
+        script.runOnly(C, E).submitWrite(C);
+        exchangeMessages();
+
+        script.runOnly(A, B, D, E).electLeader(A, Layer.LEGACY);
+
+        script.commitWrite(A);
+    }
+
+    @Test
+    void onlyCopyOfAnEntryIsFetchedOnceAllNodesHaveReplied() {
+        commitWriteAndStopIntactCopies(Layer.LEGACY, E);
+        restartWithEmptyDisk(C);
+        restartWithEmptyDisk(D);
+
+        script.runAll().electLeader(A, Layer.LEGACY);
+
+        script.commitWrite(A);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A log entry in memory has no checksum", withExceptions = AssertionError.class)
+    void entryThatIsDamagedInMemoryIsNotReplicated() {
+        Layer layer = Layer.RAFT;
+        getNode(E).setDigestDiverged(false);
+        enterPhaseOf(layer);
+        appendInIsolation(C);
+        corruptLastEntry(C, layer);
+        ByteBuffer damagedPayload = copyLastPayload(C, layer);
+
+        script.runOnly(A, C).replicateLogs();
+        ByteBuffer storedPayload = copyLastPayload(A, layer);
+
+        getNode(C).restartProcess(CrashKind.PROCESS);
+        restartWithEmptyDisk(A);
+        assertThat(storedPayload).isNotEqualTo(damagedPayload);
+    }
+
+    @Test
     void nodeThatMissedTheReportsIsNotified() {
         script.enterRaftPhase(A);
         holdMessages(MessageFilter.ofType(Message.DigestReport.class).to(E));
@@ -222,6 +290,56 @@ class QuarantineTest extends Scenario {
         getNode(E).callReplica(Replica::declareCurrent);
         waitUntilCurrent(A, Layer.RAFT);
         assertThat(hasLeader).isTrue();
+    }
+
+    private void assertCandidatesWaitForAnIntactLog(Layer layer) {
+        commitWriteAndStopIntactCopies(layer, E);
+        corruptLastEntry(E, layer);
+
+        script.runAll().allowElections();
+        script.runFor(10 * SECOND);
+        assertThat(script.getCluster().getNodes()).noneMatch(node -> node.isLeader(layer));
+
+        getNode(D).startProcess();
+        script.runUntil("node A serves", () -> getNode(A).getView().servesRecalls());
+        assertThat(script.waitForAnswer(script.submitRecall(A)).isServed()).isTrue();
+    }
+
+    private void enterPhaseOf(Layer layer) {
+        if (layer == Layer.LEGACY) {
+            script.enterLegacyPhase(C);
+        } else {
+            script.enterRaftPhase(C);
+        }
+    }
+
+    /** Commits a write on the leader C, on D and on {@code quarantinedId}, and stops C and D. */
+    private void commitWriteAndStopIntactCopies(Layer layer, int quarantinedId) {
+        enterPhaseOf(layer);
+        script.waitForAnswer(script.getCluster().submitMigration(C, null));
+        script.replicateLogs();
+        script.runOnly(C, D, quarantinedId);
+        commitWrites(C, 1);
+        getNode(C).crashProcess(CrashKind.PROCESS);
+        getNode(D).crashProcess(CrashKind.PROCESS);
+    }
+
+    private ByteBuffer copyLastPayload(int nodeId, Layer layer) {
+        EntryLog log = getState(nodeId).getLog(layer);
+        Entry entry = log.getEntry(log.getLastIndex());
+        byte[] payload = new byte[entry.getPayloadLength()];
+        entry.buffer().get(entry.getPayloadOffset(), payload);
+        return ByteBuffer.wrap(payload);
+    }
+
+    /** Flips a bit of the first write's text, "w1", in the last entry in the node's memory. The WAL keeps the correct bytes. */
+    private void corruptLastEntry(int nodeId, Layer layer) {
+        EntryLog log = getState(nodeId).getLog(layer);
+        Entry entry = log.getEntry(log.getLastIndex());
+        String payload = new String(copyLastPayload(nodeId, layer).array(), StandardCharsets.ISO_8859_1);
+        script.requireStep("the last entry is the first write", payload.contains("w1"));
+        int offset = entry.getPayloadOffset() + payload.lastIndexOf("w1");
+        entry.buffer().put(offset, (byte) (entry.buffer().get(offset) ^ 1));
     }
 
     private void leaveTheOnlyCopyOnE() {
