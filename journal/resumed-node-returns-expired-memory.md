@@ -48,7 +48,7 @@ ahead, or a minority's anchors disagree with one whose clocks agree, writes wait
 A third model measured the recalls on three nodes: they waited 0.6 to 0.8 s after such a jump. Beside a silent node, an uptime step of 0.6 to
 0.7 s caused a gap of 1.2 s, and a jump of both clocks beyond a memory's TTL refused its recalls throughout. c1a6d1b refused none of these.
 The simulator shows that gap while the silent node's last report is still recent, as the expected failure
-`MinorityClocksTest.uptimeJumpBesideASilentNodeRefusesNoRecall`. No fix was attempted: the correct node cannot tell that reply from one after its own suspension.
+`MinorityClocksTest.uptimeJumpBesideASilentNodeRefusesNoRecall`. No fix was attempted: the correct node cannot tell that reply from one after its own suspension. [A later fix](recalls-refused-beside-a-later-time.md) narrowed this.
 
 The barrier's rule masked the mutations `recall_by_the_earlier_contested_time` and `reports_from_before_a_suspension`. Their tests now also
 assert that a probed recall gets no result.

@@ -361,12 +361,36 @@
       to: "HAS_TTL) != 0"
 
 - name: barrier_reply_from_a_later_time
-  rule: A barrier reply counts only if the receiver's time has nearly reached the sender's
+  rule: A node compares the time of each barrier reply with its own
   test: scenario.MinorityClocksTest#recallThatPrecedesAllReportsAfterASuspensionMissesNoExpiry(int)
   edits:
     - in: consensus.read.ReadBarrier
       from: "peers.getClock().isBehind(reply.clusterTimeMs())"
       to: "false"
+
+- name: needed_barrier_reply_from_a_later_time_is_ignored
+  rule: A barrier reply from a later time counts if the other nodes form no quorum
+  test: scenario.MinorityClocksTest#uptimeJumpBesideASilentNodeRefusesNoRecall
+  edits:
+    - in: consensus.read.ReadBarrier
+      from: "if (hasQuorumWithoutPeersAhead())"
+      to: "if (true)"
+
+- name: counted_barrier_reply_does_not_advance_the_time
+  rule: A recall that relies on a barrier reply from a later time checks its expiries by that time
+  test: scenario.MinorityClocksTest#recallThatPrecedesAllReportsAfterASuspensionMissesNoExpiry(int)
+  edits:
+    - in: consensus.read.ReadBarrier
+      from: "peers.getClock().recordLeadingTime(nodeId, reply.clusterTimeMs());"
+      to: ""
+
+- name: needless_barrier_reply_from_a_later_time_counts
+  rule: A barrier reply from a later time is ignored while the other nodes form a quorum
+  test: scenario.MinorityClocksTest#uptimeJumpBeyondAnExpiryRefusesNoRecallWhileAllNodesRun
+  edits:
+    - in: consensus.read.ReadBarrier
+      from: "if (hasQuorumWithoutPeersAhead())"
+      to: "if (false)"
 
 - name: first_majority_after_a_step_decides
   rule: The wall clocks confirm a later time only after the absent nodes have had time to report

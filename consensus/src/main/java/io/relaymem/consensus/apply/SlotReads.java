@@ -50,7 +50,7 @@ public final class SlotReads {
         this.state = state;
         this.stateMachine = state.getContext().ports().stateMachine();
         this.isLoadingSnapshot = isLoadingSnapshot;
-        stateMachine.setOverdueTimeSource(() -> clock.estimateTimeMs() - MAX_OVERDUE_MS);
+        stateMachine.setOverdueTimeSource(() -> clock.estimateLatestTimeMs() - MAX_OVERDUE_MS);
     }
 
     /** Returns the submission that the read barrier receives in place of {@code read}. */
@@ -89,7 +89,7 @@ public final class SlotReads {
     }
 
     private long getOverdueTimeMs() {
-        return clock.estimateTimeMs() - MAX_OVERDUE_MS + EXECUTION_MARGIN_MS;
+        return clock.estimateLatestTimeMs() - MAX_OVERDUE_MS + EXECUTION_MARGIN_MS;
     }
 
     private final class SlotRead implements ReadSubmission {

@@ -9,6 +9,7 @@ import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.state.AppliedState;
 import io.relaymem.consensus.state.LayerState;
 import io.relaymem.consensus.state.PeerTable;
+import io.relaymem.consensus.state.Quorum;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.DiskStatus;
@@ -51,6 +52,10 @@ public final class ReadBarrier {
             new PriorityQueue<>(Comparator.comparingLong(read -> read.submission.getMinIndex()));
 
     private final BarrierRounds rounds;
+
+    /** By node id, whether the time in that peer's last reply was well ahead of this node's. */
+    private final boolean[] isPeerAhead;
+
     private boolean hasUncheckedReply;
     private @Nullable NamespaceBarrierRound namespaceRound;
     private long namespaceRoundNanos;
@@ -64,6 +69,7 @@ public final class ReadBarrier {
         this.peers = peers;
         this.isLoadingSnapshot = isLoadingSnapshot;
         this.rounds = new BarrierRounds(state, peers.getRoundTrips(), this::createReply);
+        this.isPeerAhead = new boolean[context.getNodeCount() + 1];
         this.namespaceRoundNanos = context.getNowNanos();
     }
 
@@ -102,8 +108,13 @@ public final class ReadBarrier {
     public void onReply(int nodeId, Message.BarrierReply reply) {
         // This machine may have been suspended with all its clocks, and would then miss an expiry that no leader has
         // committed.
-        if (peers.getClock().isBehind(reply.clusterTimeMs())) {
-            return;
+        isPeerAhead[nodeId] = peers.getClock().isBehind(reply.clusterTimeMs());
+        if (isPeerAhead[nodeId]) {
+            if (hasQuorumWithoutPeersAhead()) {
+                return;
+            }
+            // Nodes that hear different peers can keep different times for good.
+            peers.getClock().recordLeadingTime(nodeId, reply.clusterTimeMs());
         }
         if (reply.lastWrites().isEmpty()) {
             rounds.onReply(nodeId, reply);
@@ -167,6 +178,16 @@ public final class ReadBarrier {
                 read -> refuseIfExpired(read.submission, read.blockedNanos, nowNanos, Refusal.REPLICA_BEHIND));
         indexReads.removeIf(
                 read -> refuseIfExpired(read.submission, read.submittedNanos, nowNanos, Refusal.REPLICA_BEHIND));
+    }
+
+    private boolean hasQuorumWithoutPeersAhead() {
+        Quorum quorum = peers.countReachable(Layer.LEGACY, context.getNowNanos());
+        for (int nodeId = 1; nodeId < isPeerAhead.length; nodeId++) {
+            if (isPeerAhead[nodeId]) {
+                quorum.remove(nodeId);
+            }
+        }
+        return quorum.isReached();
     }
 
     /** Only a history's first entry loses indexes, and no recall waits for that one, so one check suffices. */

@@ -30,6 +30,9 @@ public final class ClusterClock {
     /** By how much a timestamp may exceed the times that a majority has reported. A memory expires at most this early. */
     private static final long MAX_EXTRAPOLATION_MS = 750;
 
+    /** For how long a peer's leading time counts. It exceeds the timeout of the recalls that relied on its reply. */
+    private static final long LEADING_TIME_RETENTION_MS = 2_000;
+
     private static final long NO_DEADLINE = Long.MAX_VALUE;
 
     private final ReplicaState state;
@@ -67,6 +70,9 @@ public final class ClusterClock {
     /** By node id, the uptime after which that node's last reported time is too far behind. The array is copied on write. */
     private volatile long[] lagDeadlinesMs;
 
+    /** By node id, the argument of the last {@link #recordLeadingTime}. The array is copied on write. */
+    private volatile @Nullable Anchor[] leadingAnchors;
+
     private long reportedBootTimeMs;
     private boolean isEchoDue;
     private boolean hasNewSample;
@@ -86,6 +92,7 @@ public final class ClusterClock {
         Arrays.fill(deadlinesMs, Long.MIN_VALUE);
         deadlinesMs[context.getNodeId()] = NO_DEADLINE;
         this.lagDeadlinesMs = deadlinesMs;
+        this.leadingAnchors = new Anchor[deadlinesMs.length];
     }
 
     /** Returns the reading for a report to {@code receiverId}, which may be this node. */
@@ -222,6 +229,24 @@ public final class ClusterClock {
         return current == null
                 ? clock.getWallClockMs() + wallClockCorrectionMs - stateMachine.getWallOffsetMs()
                 : current.toClusterTimeMs(clock.getUptimeMs());
+    }
+
+    /** Makes {@link #estimateLatestTimeMs} cover a peer's time for which {@link #isBehind} holds. */
+    public void recordLeadingTime(int nodeId, long peerTimeMs) {
+        @Nullable Anchor[] anchors = leadingAnchors.clone();
+        anchors[nodeId] = new Anchor(clock.getUptimeMs(), peerTimeMs);
+        leadingAnchors = anchors;
+    }
+
+    /** Returns {@link #estimateTimeMs}, or a later time that was recently recorded. Any thread may call this. */
+    public long estimateLatestTimeMs() {
+        long timeMs = estimateTimeMs();
+        for (Anchor leading : leadingAnchors) {
+            if (leading != null && clock.getUptimeMs() - leading.uptimeMs() < LEADING_TIME_RETENTION_MS) {
+                timeMs = Math.max(timeMs, leading.toClusterTimeMs(clock.getUptimeMs()));
+            }
+        }
+        return timeMs;
     }
 
     /** Returns the time by this node's anchor, or {@link ClockReading#NO_TIME} if it has none. */

@@ -229,7 +229,6 @@ class MinorityClocksTest extends ClockScenario {
     }
 
     @Test
-    @ExpectedToFail(value = "A suspension of A gives the same barrier reply", withExceptions = AssertionError.class)
     void uptimeJumpBesideASilentNodeRefusesNoRecall() {
         useThreeNodes();
         script.enterRaftPhase(A);
@@ -237,6 +236,34 @@ class MinorityClocksTest extends ClockScenario {
         crashNodes(CrashKind.PROCESS, C);
 
         getNode(B).getClock().stepUptime(700);
+
+        assertThat(script.waitForAnswer(script.submitRecall(A)).isServed()).isTrue();
+    }
+
+    @Test
+    void uptimeJumpBeyondAnExpiryRefusesNoRecallWhileAllNodesRun() {
+        script.enterRaftPhase(A);
+        rememberMemory("short", 30_000);
+        script.runFor(SECOND);
+
+        getNode(B).getClock().stepUptime(60_000);
+
+        for (int i = 0; i < 3; i++) {
+            assertThat(script.waitForAnswer(script.submitRecall(A)).isServed()).isTrue();
+            script.runFor(SECOND / 10);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "A suspension of A gives the same barrier reply", withExceptions = AssertionError.class)
+    void uptimeJumpBeyondAnExpiryBesideASilentNodeRefusesNoRecall() {
+        useThreeNodes();
+        script.enterRaftPhase(A);
+        rememberMemory("short", 30_000);
+        script.runFor(SECOND);
+        crashNodes(CrashKind.PROCESS, C);
+
+        getNode(B).getClock().stepUptime(60_000);
 
         assertThat(script.waitForAnswer(script.submitRecall(A)).isServed()).isTrue();
     }
