@@ -7,6 +7,9 @@ times converge. They need not: after clock faults, a node that also hears the cu
 
 **Fix.** Such a reply counts if the other reachable nodes form no quorum. For 2 s, the node then looks for overdue expiries by that peer's time, so a resumed node still returns no expired memory.
 
+The first version, 9c94daf4, was committed while two of its new tests failed. One showed that a waiting recall was served once the 2 s had passed, so
+such a recall now keeps the latest time that it has seen.
+
 | Rejected on paper | Reason |
 |---|---|
 | Hold the reply until the local time has reached it | The leads exceed the timeout. |

@@ -97,6 +97,9 @@ public final class SlotReads {
         private int slot;
         private long requiredIndex;
 
+        /** Never decreases, so that a waiting recall outlasts the retention of a peer's leading time. */
+        private long overdueTimeMs = Long.MIN_VALUE;
+
         SlotRead(ReadSubmission read) {
             this.read = read;
         }
@@ -154,7 +157,11 @@ public final class SlotReads {
 
         boolean isSlotOverdue() {
             long nextExpiryMs = stateMachine.getNextExpiryMs(slot);
-            return nextExpiryMs != Long.MAX_VALUE && nextExpiryMs <= getOverdueTimeMs();
+            if (nextExpiryMs == Long.MAX_VALUE) {
+                return false;
+            }
+            overdueTimeMs = Math.max(overdueTimeMs, getOverdueTimeMs());
+            return nextExpiryMs <= overdueTimeMs;
         }
 
         void enqueueRead(Map<Integer, Queue<SlotRead>> queues) {

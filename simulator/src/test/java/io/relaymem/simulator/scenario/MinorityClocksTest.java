@@ -245,13 +245,17 @@ class MinorityClocksTest extends ClockScenario {
         script.enterRaftPhase(A);
         rememberMemory("short", 30_000);
         script.runFor(SECOND);
-
+        // B cannot correct its time without reports.
+        holdMessages(MessageFilter.ofType(Message.PeerReport.class).to(B));
         getNode(B).getClock().stepUptime(60_000);
+        Interceptor otherReplies =
+                holdMessages(MessageFilter.ofType(Message.BarrierReply.class).from(C, D, E));
 
-        for (int i = 0; i < 3; i++) {
-            assertThat(script.waitForAnswer(script.submitRecall(A)).isServed()).isTrue();
-            script.runFor(SECOND / 10);
-        }
+        var recall = script.submitRecall(A);
+        script.runFor(300 * MILLISECOND);
+        otherReplies.stopIntercepting();
+
+        assertThat(script.waitForAnswer(recall).isServed()).isTrue();
     }
 
     @Test
@@ -262,6 +266,9 @@ class MinorityClocksTest extends ClockScenario {
         rememberMemory("short", 30_000);
         script.runFor(SECOND);
         crashNodes(CrashKind.PROCESS, C);
+        script.runFor(SECOND);
+        // B cannot correct its time without reports.
+        holdMessages(MessageFilter.ofType(Message.PeerReport.class).to(B));
 
         getNode(B).getClock().stepUptime(60_000);
 
