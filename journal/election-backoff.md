@@ -39,7 +39,7 @@ that was being replaced, and its 694 obsolete requests went through the store.
 
 Answering those without the store changed nothing alone. With the narrower rule it made the seed pass, but that rule fails
 `nineOfTenElectionsEndWithinTwelveFsyncs`. Waiting for the rival without raising the backoff failed both. So the rule stays, and this
-miss is not fixed: no seed of the present schedules shows it, but one can.
+miss is not fixed. [Seed 127383](quorum-waited-for-downloads.md) shows it.
 
 ## Lasting partial partitions
 

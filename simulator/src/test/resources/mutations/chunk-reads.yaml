@@ -61,3 +61,11 @@
     - in: storage.snapshot.FileSnapshotStore
       from: "loadFailure = error;"
       to: ""
+
+- name: stale_node_downloads_before_first_commit
+  rule: A leader offers a stale node no snapshot until it has committed an entry
+  test: scenario.QuorumDownloadTest#onlyTheCurrentNodeDownloadsBeforeTheFirstCommit
+  edits:
+    - in: consensus.replication.Leader
+      from: "reply.status() != DiskStatus.STALE ||"
+      to: "true ||"

@@ -70,7 +70,8 @@ final class FollowerStream {
         return sentIndex == log.getLastIndex();
     }
 
-    void onReply(Message.AppendReply reply) {
+    /** If {@code mayOfferSnapshot} is false, a follower that needs a snapshot gets its offer after a later heartbeat. */
+    void onReply(Message.AppendReply reply, boolean mayOfferSnapshot) {
         if (reply.attempt() != attempt) {
             return;
         }
@@ -83,11 +84,11 @@ final class FollowerStream {
             }
             case MISMATCHED -> {
                 restartAfter(Math.min(reply.index(), log.getLastIndex()));
-                if (sentIndex < log.getBase().index()) {
+                if (sentIndex < log.getBase().index() && mayOfferSnapshot) {
                     offerSnapshot();
                 }
             }
-            case NEEDS_COPY -> sendCopy(reply.index());
+            case NEEDS_COPY -> sendCopy(reply.index(), mayOfferSnapshot);
             case OLD_EPOCH -> {}
         }
     }
@@ -119,7 +120,7 @@ final class FollowerStream {
         }
     }
 
-    private void sendCopy(long requestedIndex) {
+    private void sendCopy(long requestedIndex, boolean mayOfferSnapshot) {
         Fence fence = Objects.requireNonNull(state.getFence());
         EntryLog legacyLog = state.getLog(Layer.LEGACY);
         long previousIndex = Math.min(requestedIndex, fence.lastLegacy().index());
@@ -127,7 +128,9 @@ final class FollowerStream {
         restartAfter(fence.position().index() - 1);
         copying = true;
         if (previousIndex < legacyLog.getBase().index()) {
-            offerSnapshot();
+            if (mayOfferSnapshot) {
+                offerSnapshot();
+            }
             return;
         }
         lastRequestNanos = context.getNowNanos();

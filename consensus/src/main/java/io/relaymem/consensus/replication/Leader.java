@@ -106,7 +106,9 @@ public final class Leader {
         if (!state.isLeader(layer) || reply.epoch() != state.getEpoch(layer)) {
             return;
         }
-        Objects.requireNonNull(streams.get(envelope.sender())).onReply(reply);
+        // A stale node's log counts for no commit, so its download would only slow those that the first commit needs.
+        boolean mayOfferSnapshot = reply.status() != DiskStatus.STALE || layerState.getCommitIndex() >= startIndex;
+        Objects.requireNonNull(streams.get(envelope.sender())).onReply(reply, mayOfferSnapshot);
         if (reply.result() == Message.AppendResult.MATCHED) {
             countAcknowledgement(new Acknowledgements.Acknowledgement(
                     envelope.sender(),
