@@ -38,7 +38,7 @@ That result is mixed, and the gain is about a second in a rare state, so the rul
 
 ## Step-downs during a needed download: open
 
-A model that tested real processes once saw a needed node install three snapshots from three leaders, during an outage of 23 s. It was not reproduced, and has no test.
+A model that tested real processes once saw a needed node install three snapshots from three leaders, during an outage of 23 s. `SlowDownloadTest.leaderStaysWhileTheDownloadThatItsQuorumNeedsAdvances` shows the step-down and is expected to fail; the repeated download was not reproduced.
 A node that downloads acknowledges no entry, so its leader steps down, and a successor with a later snapshot causes another download. In the two seeds, the same node won
 again and no download restarted.
 

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** E downloads a snapshot from A. A slow download completes, and a failing one does not delay A's own snapshots. */
 class SlowDownloadTest extends Scenario {
@@ -62,6 +63,21 @@ class SlowDownloadTest extends Scenario {
             }
         }
         assertThat(offsets).hasSizeGreaterThan(20).doesNotHaveDuplicates();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A node answers no offer while it downloads", withExceptions = AssertionError.class)
+    void leaderStaysWhileTheDownloadThatItsQuorumNeedsAdvances() {
+        List<Event> eventsOfA = recordEvents(A);
+        Interceptor link = holdMessages(MessageFilter.ofType(Message.ChunkReply.class));
+        script.runOnly(A, B, E).runUntil("A sends a chunk", link::hasPackets);
+
+        for (int count = 0; count < 10; count++) {
+            script.runFor(250 * MILLISECOND);
+            script.getNetwork().deliverPacket(link.getPackets().get(count));
+        }
+
+        assertThat(eventsOfA).doesNotContain(Event.STEPPED_DOWN);
     }
 
     @Test
