@@ -40,3 +40,15 @@ The fix masks the mutation `differing_node_is_fetch_source`, which now removes b
 **Open.** An entry has no checksum between the frame and the WAL, or while it is in the log in memory. A node that is not quarantined yet can
 therefore send a damaged one, and so can a quarantined node with the only copy (`entryThatIsDamagedInMemoryIsNotReplicated`). A fix needs a
 checksum from the entry's creation to its application, which changes the encoding that the log, the WAL and the peers share. It was not attempted.
+
+## The last resort fetches too much: open
+
+A model that tested the fix on real processes damaged an entry of a quarantined node, gave that node one further entry, and rebooted all machines. In two of two runs the new leader
+fetched both from it and served "90 mg" for "10 mg", although a running peer had the first intact. With equal logs it fetched from that peer.
+
+**Cause.** `QuorumRound.onQuorumConfirmed` chooses one source for the whole range.
+
+**Not fixed.** It was found too late for a change of the consensus code and a full test run. The fix to try: fetch through the longest intact log first, and only the rest from the quarantined node.
+`QuarantineTest.entriesThatAnIntactNodeHoldsAreNotFetchedFromTheLongerQuarantinedLog` is expected to fail.
+
+The same model saw once that `quorum_problem` is null while a quarantined log blocks the election.

@@ -23,6 +23,8 @@ import io.relaymem.simulator.script.LivenessCheck;
 import io.relaymem.simulator.script.Script;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -290,6 +292,32 @@ class QuarantineTest extends Scenario {
         getNode(E).callReplica(Replica::declareCurrent);
         waitUntilCurrent(A, Layer.RAFT);
         assertThat(hasLeader).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A round fetches all entries from one node", withExceptions = AssertionError.class)
+    void entriesThatAnIntactNodeHoldsAreNotFetchedFromTheLongerQuarantinedLog() {
+        enterPhaseOf(Layer.LEGACY);
+        script.waitForAnswer(script.getCluster().submitMigration(C, null));
+        script.replicateLogs();
+        long commonIndex = getState(A).getLog(Layer.LEGACY).getLastIndex();
+        script.runOnly(C, D, E);
+        commitWrites(C, 1);
+        script.runOnly(C, E).submitWrite(C);
+        exchangeMessages();
+        restartWithEmptyDisk(B);
+        restartWithEmptyDisk(C);
+        List<Long> fetchedAfterIndexes = new ArrayList<>();
+        holdMessages(packet -> {
+            if (packet.receiver() == E && packet.message() instanceof Message.Fetch fetch) {
+                fetchedAfterIndexes.add(fetch.previousIndex());
+            }
+            return false;
+        });
+
+        script.runAll().electLeader(A, Layer.LEGACY);
+
+        assertThat(fetchedAfterIndexes).noneMatch(index -> index <= commonIndex);
     }
 
     private void assertCandidatesWaitForAnIntactLog(Layer layer) {
