@@ -23,3 +23,11 @@ first relaxed to accept that for every repeat, which would have hidden a lost ta
 later, gives the same 665 answers as the current code: it evicts the oldest result, one of the 2,500 forgets that fill
 its partition. Expecting exactly that one failed, since the number of evictions depends on the number of entries before the repeat.
 The test now allows an eviction only for those forgets, and expects the first result for the other 615 writes.
+
+## 1da26b19
+
+This release treats a restart with the clock 20 minutes ahead as a step
+of the clocks, which should age no request id. The generator therefore deletes the clock anchors, so that the offset counts as downtime. A third of the old ids are not
+UUIDv7, so their evictions leave fingerprints. New as well: a forget by metadata filter, a given expiry time, a fingerprint retention, a
+valid and a revoked token, and the tokens file from before the revocation. The test installs that file, so only `revoked-tokens.json`, or the backup's
+list, can refuse the token. Each fixture has 124 memories and 667 repeats: 512 successes, 147 failed conditions and 8 expired ids.

@@ -4,30 +4,37 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.relaymem.api.Credentials;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.MemoryRequests;
 import io.relaymem.cli.support.ProgramResult;
+import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
+import io.relaymem.cluster.admin.AdminClient;
 import io.relaymem.cluster.support.Polling;
 import io.relaymem.storage.snapshot.BackupFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Opens the files that a release wrote, and expects its answers. {@code src/test/fixtures} has their generator. */
 class ReleaseFixtureTest {
     private static final ObjectMapper MAPPER = new ObjectMapper();
+    private static final List<String> RELEASES = List.of("f513f7e", "c1a6d1b", "1da26b19");
     private static final Pattern PORT = Pattern.compile("(_port\" ?: )(\\d+)");
 
     @RegisterExtension
@@ -36,8 +43,13 @@ class ReleaseFixtureTest {
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture();
 
+    static Stream<Arguments> listFixtures() {
+        return RELEASES.stream()
+                .flatMap(release -> Stream.of(Arguments.of(release, "shadow"), Arguments.of(release, "raft")));
+    }
+
     @ParameterizedTest
-    @CsvSource({"f513f7e,shadow", "f513f7e,raft", "c1a6d1b,shadow", "c1a6d1b,raft"})
+    @MethodSource("listFixtures")
     void dataDirectoriesOpenWithEveryMemoryAndRequestId(String release, String phase) throws IOException {
         JsonNode expected = extractArchive(release, phase);
         Files.move(archive.getDirectory().resolve("cluster"), fixture.getDirectory());
@@ -46,18 +58,21 @@ class ReleaseFixtureTest {
 
         assertThat(runOnCluster("cluster", "up")).startsWith("phase " + phase);
         assertReleasedState(release, expected);
+        assertReleasedTokens(expected);
 
         // The state must also survive its conversion to the current formats.
         new MemoryRequests(LocalCluster.open(fixture.getDirectory())).rememberText("new", "after the upgrade");
         runOnCluster("migrate", "handoff");
         Commands.runCommand("compact", "--dir", fixture.getDirectory()).requireOutput();
         runOnCluster("cluster", "down");
+        installTokensFileBeforeRevocation(expected);
         runOnCluster("cluster", "up");
         assertReleasedState(release, expected);
+        assertReleasedTokens(expected);
     }
 
     @ParameterizedTest
-    @CsvSource({"f513f7e,shadow", "f513f7e,raft", "c1a6d1b,shadow", "c1a6d1b,raft"})
+    @MethodSource("listFixtures")
     void backupRestoresEveryMemoryAndRequestId(String release, String phase) throws IOException {
         JsonNode expected = extractArchive(release, phase);
 
@@ -67,15 +82,26 @@ class ReleaseFixtureTest {
                         "--dir=" + fixture.getDirectory(),
                         "--restore=" + archive.getDirectory().resolve("backup"),
                         "--nodes=3",
+                        "--tokens",
                         "--phase=" + phase,
                         "--base-port=" + FreePorts.findBasePort())
                 .requireOutput();
 
         assertReleasedState(release, expected);
+        if (expected.has("tokens")) {
+            Files.copy(
+                    archive.getDirectory().resolve("cluster/security/operator.token"),
+                    fixture.getDirectory().resolve("security/operator.token"),
+                    StandardCopyOption.REPLACE_EXISTING);
+            runOnCluster("cluster", "down");
+            installTokensFileBeforeRevocation(expected);
+            runOnCluster("cluster", "up");
+            assertReleasedTokens(expected);
+        }
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"f513f7e", "c1a6d1b"})
+    @FieldSource("RELEASES")
     void backupOfAnEarlierReleasesNodeHasThatReleasesFormat(String release) throws IOException {
         extractArchive(release, "raft");
         BackupFile original = new BackupFile(archive.getDirectory().resolve("backup"));
@@ -121,6 +147,43 @@ class ReleaseFixtureTest {
         }
     }
 
+    /** Only the nodes' own lists of revocations then refuse the revoked token. */
+    private void installTokensFileBeforeRevocation(JsonNode expected) throws IOException {
+        if (expected.has("tokens")) {
+            Files.copy(
+                    archive.getDirectory().resolve("tokens-before-revocation.json"),
+                    fixture.getDirectory().resolve("security/tokens.json"),
+                    StandardCopyOption.REPLACE_EXISTING);
+        }
+    }
+
+    /** The fixtures of the releases before 1da26b19 have only the operator's token. */
+    private void assertReleasedTokens(JsonNode expected) {
+        if (!expected.has("tokens")) {
+            return;
+        }
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            assertThat(listWithToken(nodeId, expected.at("/tokens/valid"), "u1"))
+                    .isEqualTo(200);
+            assertThat(listWithToken(nodeId, expected.at("/tokens/valid"), "u2"))
+                    .isEqualTo(403);
+            assertThat(listWithToken(nodeId, expected.at("/tokens/revoked"), "u1"))
+                    .isEqualTo(401);
+        }
+    }
+
+    /** Returns the first HTTP status code that is not a retryable 503. */
+    private int listWithToken(int nodeId, JsonNode token, String namespace) {
+        ClusterNode node = LocalCluster.open(fixture.getDirectory()).getNode(nodeId);
+        AdminClient client = new AdminClient(node.host(), node.httpPort(), Credentials.NONE.withToken(token.asText()));
+        return Polling.waitForValue(
+                "a final reply from node " + nodeId,
+                ClusterFixture.TIMEOUT,
+                () -> Optional.of(client.post("/v1/list", "{\"namespace\":\"" + namespace + "\"}")
+                                .statusCode())
+                        .filter(statusCode -> statusCode != 503));
+    }
+
     private String runOnCluster(String command, String subcommand) {
         return Commands.runCommand(command, subcommand, "--dir", fixture.getDirectory())
                 .requireOutput();
@@ -135,8 +198,8 @@ class ReleaseFixtureTest {
                 () -> Optional.of(listMemories(requests, 1, "expired")).filter(JsonNode::isEmpty));
         for (JsonNode write : expected.required("writes")) {
             JsonNode firstResult = extractResult(write.required("reply"));
-            // The forgets of "absent" exceed their partition's capacity in c1a6d1b, so each later entry evicts some.
-            boolean isEvictable = release.equals("c1a6d1b")
+            // The forgets of "absent" exceed their partition's capacity since c1a6d1b, so each later entry evicts some.
+            boolean isEvictable = !release.equals("f513f7e")
                     && write.at("/request/id").asText().equals("absent");
             JsonNode lateResult = isEvictable ? MAPPER.valueToTree("REQUEST_ID_EXPIRED") : firstResult;
             assertThat((Object) extractResult(repeatWrite(requests, write)))
