@@ -40,6 +40,8 @@ class BenchmarkTest {
         "NONE, true, --saturate",
         "NONE, false, --saturate",
         "NONE, true, --rate 4000 --set vector_spread=0",
+        "NONE, true, --rate 4000 --set tagged_search_fraction=0.5",
+        "UNKNOWN_OUTCOME, true, --rate 4000 --set ttl_fraction=0.8 --set min_ttl_ms=1 --set max_ttl_ms=1500",
         "UNKNOWN_OUTCOME, true, --rate 4000"
     })
     void acceptsCorrectAnswers(Defect defect, boolean indexed, String load) throws IOException {
@@ -84,6 +86,39 @@ class BenchmarkTest {
         assertThat(status).isOne();
         assertThat(output.toString()).contains(expectedText);
         assertThat(output.toString().lines().toList().getLast()).startsWith("steady: FAILED");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"IGNORED_TAG_FILTER, other tags", "SEARCH_OMISSION, INEXACT: SEARCH"})
+    void reportsPlantedDefectInTaggedSearches(Defect defect, String expectedText) {
+        int status = runBenchmark(
+                new InMemoryTarget(defect, true),
+                "--workload steady --rate 4000 --set list_weight=0 --set tagged_search_fraction=1");
+
+        assertThat(status).isOne();
+        assertThat(output.toString()).contains(expectedText);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "EARLY_EXPIRY, 1300, 0, before its expiry time",
+        "LATE_EXPIRY, 1, 2, after its expiry time",
+        "REVIVED_MEMORY, 1, 0, reappeared",
+        "EXPIRED_IN_LISTS_ONLY, 1, 0, INEXACT: LIST",
+        "LOST_INSERT, 60000, 0, although it has no TTL",
+        "LOST_FORGET, 60000, 0, STALE",
+        "WRONG_COUNT, 60000, 0, count=0",
+        "SEARCH_OMISSION, 60000, 0, INEXACT: SEARCH"
+    })
+    void reportsPlantedDefectBesideTtls(Defect defect, int ttlMs, int warmupSeconds, String expectedText) {
+        int status = runBenchmark(
+                new InMemoryTarget(defect, true),
+                "--workload steady --rate 3000 --set write_weight=8 --set ttl_fraction=1 --set exact_check_fraction=1"
+                        + " --set min_ttl_ms=%d --set max_ttl_ms=%d --set warmup_seconds=%d"
+                                .formatted(ttlMs, ttlMs, warmupSeconds));
+
+        assertThat(status).isOne();
+        assertThat(output.toString()).contains(expectedText);
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.relaymem.api.Operation.Remember;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.Request;
 import io.relaymem.api.WriteRequest;
+import io.relaymem.api.WriteResult;
 import io.relaymem.bench.spi.Completion;
 import io.relaymem.bench.spi.Driver;
 import io.relaymem.bench.spi.DriverOptions;
@@ -52,19 +53,28 @@ final class InMemoryTarget implements Target {
         SEARCH_DUPLICATE,
         WRONG_SCORE,
         DIFFERENT_REPLICAS,
+        EARLY_EXPIRY,
+        LATE_EXPIRY,
+        /** Only gets see an expiry, for its first 0.5 s. */
+        REVIVED_MEMORY,
+        /** Only lists see an expiry, for its first 0.5 s. */
+        EXPIRED_IN_LISTS_ONLY,
         /** Not a wrong answer: some writes are applied and then reported as unknown. */
         UNKNOWN_OUTCOME
     }
 
     /** A stored memory, with its score in a search. */
-    private record Entry(Remember memory, long version, double score) {}
+    private record Entry(Remember memory, long version, double score, long expiryNanos) {}
+
+    private static final long HIDDEN_MS = 500;
 
     private final Defect defect;
     private final boolean indexed;
     private final Map<String, Map<String, Entry>> namespaces = new HashMap<>();
-    private final Map<String, Long> indexesByRequestId = new HashMap<>();
+    private final Map<String, WriteResult> resultsByRequestId = new HashMap<>();
     private final List<Action> appliedActions = new ArrayList<>();
     private long lastIndex;
+    private long expiryCount;
 
     InMemoryTarget(Defect defect, boolean indexed) {
         this.defect = defect;
@@ -95,6 +105,11 @@ final class InMemoryTarget implements Target {
     private synchronized Runnable executeRequest(Request request, Completion completion) {
         Map<String, Entry> memories =
                 namespaces.computeIfAbsent(new String(request.namespace(), US_ASCII), _ -> new TreeMap<>());
+        long nowNanos = System.nanoTime();
+        if (memories.values().removeIf(entry -> entry.expiryNanos() <= nowNanos)) {
+            lastIndex++;
+            expiryCount++;
+        }
         if (request instanceof WriteRequest write) {
             return executeWrite(write, memories, completion);
         }
@@ -112,33 +127,54 @@ final class InMemoryTarget implements Target {
         String requestId = new String(write.requestId(), US_ASCII);
         boolean isReplacement = write.operations().getFirst() instanceof Remember remember
                 && memories.containsKey(new String(remember.id(), US_ASCII));
-        boolean fails = !indexesByRequestId.containsKey(requestId) && isReplacement && lastIndex % 4 == 0;
-        long index = indexesByRequestId.computeIfAbsent(
+        boolean fails = !resultsByRequestId.containsKey(requestId) && isReplacement && lastIndex % 4 == 0;
+        WriteResult result = resultsByRequestId.computeIfAbsent(
                 requestId, _ -> applyOperation(write.operations().getFirst(), memories));
         if (fails && (defect == Defect.APPLIED_REFUSAL || defect == Defect.UNKNOWN_OUTCOME)) {
             return () -> completion.onFailed(
                     defect == Defect.APPLIED_REFUSAL ? ErrorCode.NO_LEADER : ErrorCode.OUTCOME_UNKNOWN, "planted");
         }
-        return () -> completion.onWritten(reportIndex(index), defect == Defect.WRONG_COUNT ? 0 : 1);
+        return () ->
+                completion.onWritten(reportIndex(result.index()), defect == Defect.WRONG_COUNT ? 0 : result.count());
     }
 
-    private long applyOperation(Operation operation, Map<String, Entry> memories) {
-        boolean fifthWrite = indexesByRequestId.size() == 4;
+    private WriteResult applyOperation(Operation operation, Map<String, Entry> memories) {
+        boolean fifthWrite = resultsByRequestId.size() == 4;
         lastIndex += defect == Defect.SHARED_INDEX && fifthWrite ? 0 : 1;
         if (operation instanceof Remember remember) {
             String id = new String(remember.id(), US_ASCII);
             if (defect != (memories.containsKey(id) ? Defect.LOST_REPLACEMENT : Defect.LOST_INSERT)) {
-                memories.put(id, new Entry(remember, lastIndex, Double.NaN));
+                memories.put(id, new Entry(remember, lastIndex, Double.NaN, computeExpiryNanos(remember)));
             }
         } else if (operation instanceof Operation.Forget forget && defect != Defect.LOST_FORGET) {
-            memories.remove(new String(forget.id(), US_ASCII));
+            Entry removed = memories.remove(new String(forget.id(), US_ASCII));
+            return new WriteResult(1, lastIndex, removed == null && expiryCount > 0 ? 0 : 1);
         }
-        return lastIndex;
+        return new WriteResult(1, lastIndex, 1);
+    }
+
+    private long computeExpiryNanos(Remember remember) {
+        long errorMs = switch (defect) {
+            case EARLY_EXPIRY -> -1_200;
+            case LATE_EXPIRY -> 1_200;
+            case REVIVED_MEMORY, EXPIRED_IN_LISTS_ONLY -> HIDDEN_MS;
+            default -> 0;
+        };
+        return remember.ttlMs() == Operation.NO_TTL
+                ? Long.MAX_VALUE
+                : System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(remember.ttlMs() + errorMs);
+    }
+
+    private boolean isHidden(Entry entry, Defect hidingDefect) {
+        return defect == hidingDefect
+                && entry.expiryNanos() < System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(HIDDEN_MS);
     }
 
     private Stream<Entry> selectEntries(RecallRequest recall, Map<String, Entry> memories) {
         return switch (recall) {
-            case RecallRequest.Get get -> Stream.ofNullable(memories.get(new String(get.id(), US_ASCII)));
+            case RecallRequest.Get get ->
+                Stream.ofNullable(memories.get(new String(get.id(), US_ASCII)))
+                        .filter(entry -> !isHidden(entry, Defect.REVIVED_MEMORY));
             case RecallRequest.ListByTags list -> listEntries(list, memories);
             case RecallRequest.Search search -> searchEntries(search, memories);
             default -> throw new IllegalArgumentException("the generator sends only get, list and search");
@@ -147,9 +183,7 @@ final class InMemoryTarget implements Target {
 
     private Stream<Entry> listEntries(RecallRequest.ListByTags list, Map<String, Entry> memories) {
         List<Entry> page = memories.values().stream()
-                .filter(entry -> defect == Defect.IGNORED_TAG_FILTER
-                        || entry.memory().tags().stream()
-                                .anyMatch(tag -> Arrays.equals(tag, list.tags().getFirst())))
+                .filter(entry -> hasTags(entry, list.tags()) && !isHidden(entry, Defect.EXPIRED_IN_LISTS_ONLY))
                 .sorted(Comparator.comparingLong(Entry::version).reversed())
                 .skip(defect == Defect.LIST_OMISSION ? 1 : 0)
                 .limit(list.limit() + (defect == Defect.EXCEEDED_LIMIT ? 1L : 0L))
@@ -157,12 +191,21 @@ final class InMemoryTarget implements Target {
         return (defect == Defect.LIST_ORDER ? page.reversed() : page).stream();
     }
 
+    private boolean hasTags(Entry entry, List<byte[]> tags) {
+        return defect == Defect.IGNORED_TAG_FILTER
+                || tags.stream()
+                        .allMatch(required ->
+                                entry.memory().tags().stream().anyMatch(tag -> Arrays.equals(tag, required)));
+    }
+
     private Stream<Entry> searchEntries(RecallRequest.Search search, Map<String, Entry> memories) {
         return memories.values().stream()
+                .filter(entry -> hasTags(entry, search.tags()))
                 .map(entry -> new Entry(
                         entry.memory(),
                         entry.version(),
-                        computeCosine(entry.memory().vector(), search.vector())))
+                        computeCosine(entry.memory().vector(), search.vector()),
+                        entry.expiryNanos()))
                 .sorted(Comparator.comparingDouble(Entry::score).reversed())
                 .flatMap(entry -> defect == Defect.SEARCH_DUPLICATE ? Stream.of(entry, entry) : Stream.of(entry))
                 .skip(defect == Defect.SEARCH_OMISSION ? 1 : 0)

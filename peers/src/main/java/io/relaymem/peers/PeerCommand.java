@@ -1,6 +1,9 @@
 package io.relaymem.peers;
 
+import io.relaymem.bench.BenchException;
 import io.relaymem.bench.BenchOptions;
+import io.relaymem.bench.spi.CpuAssignment;
+import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Workload;
 import io.relaymem.bench.workload.Workloads;
 import io.relaymem.cluster.FreePorts;
@@ -52,11 +55,15 @@ final class PeerCommand implements Callable<Integer> {
         if (restricted) {
             commandLine.getErr().println("Id-only variant: all recalls are by id, and memories have no vectors");
         }
-        return options.run(
-                (workload, cpus) -> PeerCluster.startCluster(
-                        peer, name, workload, cpus, Objects.requireNonNullElseGet(basePort, FreePorts::findBasePort)),
-                /* startsNodes= */ true,
-                commandLine);
+        return options.run((workload, cpus) -> startPeer(name, workload, cpus), /* startsNodes= */ true, commandLine);
+    }
+
+    private Target startPeer(String name, Workload workload, CpuAssignment cpus) {
+        if (workload.ttlFraction() > 0 || (workload.searchWeight() > 0 && workload.taggedSearchFraction() > 0)) {
+            throw new BenchException("ttl_fraction and tagged_search_fraction must be 0 for " + name);
+        }
+        return PeerCluster.startCluster(
+                peer, name, workload, cpus, Objects.requireNonNullElseGet(basePort, FreePorts::findBasePort));
     }
 
     /** Adds the {@code --set} values of the id-only variant. Returns false if the workload needs none. */

@@ -3,6 +3,9 @@ package io.relaymem.bench.check;
 import static io.relaymem.bench.spi.Completion.NO_INDEX;
 
 import io.relaymem.api.Limits;
+import io.relaymem.api.Operation;
+import io.relaymem.bench.check.HistoryEntry.Lifetime;
+import io.relaymem.bench.check.HistoryEntry.Observation;
 import io.relaymem.bench.check.HistoryEntry.Row;
 import io.relaymem.bench.check.HistoryEntry.Sample;
 import io.relaymem.bench.check.HistoryEntry.SupersededRead;
@@ -10,6 +13,7 @@ import io.relaymem.bench.check.HistoryEntry.Write;
 import io.relaymem.bench.check.Violations.Kind;
 import io.relaymem.bench.data.Contents;
 import io.relaymem.bench.data.Dataset;
+import io.relaymem.bench.data.ExpiryTimes;
 import io.relaymem.bench.data.GeneratedRequest;
 import io.relaymem.bench.data.KeySpace;
 import io.relaymem.bench.data.KeyStates;
@@ -19,7 +23,9 @@ import io.relaymem.client.core.RecallReply;
 import io.relaymem.client.core.RecallReply.Field;
 import io.relaymem.client.core.RecallReply.IntegerField;
 import java.lang.foreign.Arena;
+import java.lang.invoke.VarHandle;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
@@ -31,6 +37,8 @@ public final class AnswerChecker {
     private final KeySpace keys;
     private final Contents contents;
     private final KeyStates states;
+    private final ExpiryTimes expiryTimes;
+    private final boolean expiring;
     private final Violations violations;
     private final History history;
     private final int sampleInterval;
@@ -45,6 +53,8 @@ public final class AnswerChecker {
         keys = dataset.keys();
         contents = dataset.contents();
         states = dataset.states();
+        expiryTimes = dataset.expiryTimes();
+        expiring = workload.ttlFraction() > 0;
         this.violations = violations;
         history = new History(arena);
         sampleInterval = (int) (1 / workload.exactCheckFraction());
@@ -66,7 +76,8 @@ public final class AnswerChecker {
     public void checkWrite(GeneratedRequest write, long index, int count, long acknowledgedNanos) {
         answerCount++;
         int key = write.getKey();
-        if (index != NO_INDEX && (count != 1 || index <= write.minIndex())) {
+        boolean foundExpired = expiring && count == 0 && write.kind() == RequestKind.FORGET;
+        if (index != NO_INDEX && ((count != 1 && !foundExpired) || index <= write.minIndex())) {
             reportViolation(
                     Kind.ACKNOWLEDGEMENT,
                     write,
@@ -75,10 +86,29 @@ public final class AnswerChecker {
         long state = states.commitWrite(write.namespace(), key, index);
         history.appendWrite(
                 new Write(key, KeyStates.getRevision(state), KeyStates.isPresent(state), index, acknowledgedNanos));
+        if (expiring) {
+            recordExpiryOfWrite(write, KeyStates.getRevision(state), index, foundExpired, acknowledgedNanos);
+        }
+    }
+
+    private void recordExpiryOfWrite(
+            GeneratedRequest write, int revision, long index, boolean foundExpired, long acknowledgedNanos) {
+        int key = write.getKey();
+        if (write.kind() == RequestKind.FORGET) {
+            history.appendObservation(new Observation(
+                    key, revision - 1, !foundExpired, index, foundExpired ? acknowledgedNanos : write.createdNanos()));
+            return;
+        }
+        long ttlMs = contents.computeTtlMs(key, revision);
+        if (ttlMs != Operation.NO_TTL) {
+            long ttlNanos = TimeUnit.MILLISECONDS.toNanos(ttlMs);
+            history.appendLifetime(
+                    new Lifetime(key, revision, write.createdNanos() + ttlNanos, acknowledgedNanos + ttlNanos));
+        }
     }
 
     /** {@code sentNanos} is a time at or before the first transmission of {@code recall}. */
-    public void checkRecall(GeneratedRequest recall, RecallReply reply, long sentNanos) {
+    public void checkRecall(GeneratedRequest recall, RecallReply reply, long sentNanos, long answeredNanos) {
         answerCount++;
         if (!checkHeader(recall, reply) || !checkIds(recall, reply)) {
             return;
@@ -87,17 +117,25 @@ public final class AnswerChecker {
         for (int row = 0; row < reply.getMemoryCount(); row++) {
             rowStates[row] = states.getState(rowKeys[row]);
         }
+        long requiredTags = switch (recall.kind()) {
+            case LIST -> recall.argument();
+            case SEARCH -> contents.computeSearchTagMask(recall.argument());
+            default -> 0;
+        };
         for (int row = 0; row < reply.getMemoryCount(); row++) {
-            if (!checkContent(recall, reply, row) || !checkRevision(recall, reply, row, sentNanos)) {
+            if (!checkContent(recall, reply, row, requiredTags) || !checkRevision(recall, reply, row, sentNanos)) {
                 return;
             }
         }
+        if (expiring) {
+            recordExpiringRows(reply, sentNanos, answeredNanos);
+        }
         if (recall.kind() != RequestKind.GET) {
             if (rankedAnswerCount++ % sampleInterval == 0 && reply.getIndex() != NO_INDEX) {
-                recordSample(recall, reply);
+                recordSample(recall, reply, answeredNanos);
             }
         } else if (reply.getMemoryCount() == 0) {
-            checkAbsence(recall.getKey(), sentNanos);
+            checkAbsence(recall.getKey(), reply.getIndex(), sentNanos, answeredNanos);
         }
     }
 
@@ -134,7 +172,7 @@ public final class AnswerChecker {
         return true;
     }
 
-    private boolean checkContent(GeneratedRequest recall, RecallReply reply, int row) {
+    private boolean checkContent(GeneratedRequest recall, RecallReply reply, int row, long requiredTags) {
         byte[] bytes = reply.getBytes();
         int key = rowKeys[row];
         int revision =
@@ -143,8 +181,7 @@ public final class AnswerChecker {
             return reportViolation(Kind.CONTENT, recall, keys.formatKey(key) + " has a text that no write contained");
         }
         long tagMask = parseTagMask(reply, row);
-        if (tagMask != contents.computeTagMask(key, revision)
-                || (recall.kind() == RequestKind.LIST && (tagMask & recall.argument()) == 0)) {
+        if (tagMask != contents.computeTagMask(key, revision) || (tagMask & requiredTags) != requiredTags) {
             return reportViolation(
                     Kind.CONTENT, recall, keys.formatKey(key) + " has other tags than written or requested");
         }
@@ -193,14 +230,34 @@ public final class AnswerChecker {
                                 + "; its last acknowledged index is " + acknowledgedIndex);
     }
 
-    private void checkAbsence(int key, long sentNanos) {
+    /** Records the memories with a TTL, except those that no answer may yet have shown as absent. */
+    private void recordExpiringRows(RecallReply reply, long sentNanos, long answeredNanos) {
+        for (int row = 0; row < reply.getMemoryCount(); row++) {
+            int key = rowKeys[row];
+            int revision = rowRevisions[row];
+            if (contents.computeTtlMs(key, revision) == Operation.NO_TTL) {
+                continue;
+            }
+            // The time is read before the state, which shows whether a later revision may have replaced it.
+            long earliestEndNanos = expiryTimes.getEarliestNanos(key, revision);
+            VarHandle.loadLoadFence();
+            if (ExpiryChecker.mayHaveExpired(earliestEndNanos, answeredNanos)
+                    || revision < KeyStates.getRevision(states.getState(key))) {
+                history.appendObservation(new Observation(key, revision, true, reply.getIndex(), sentNanos));
+            }
+        }
+    }
+
+    private void checkAbsence(int key, long index, long sentNanos, long answeredNanos) {
         long state = states.getState(key);
-        if (KeyStates.isPresent(state) && !KeyStates.isForgetInFlight(state)) {
+        if (expiring) {
+            history.appendObservation(new Observation(key, Observation.REVISION_AT_INDEX, false, index, answeredNanos));
+        } else if (KeyStates.isPresent(state) && !KeyStates.isForgetInFlight(state)) {
             history.appendRead(new SupersededRead(key, KeyStates.getRevision(state), false, NO_INDEX, sentNanos));
         }
     }
 
-    private void recordSample(GeneratedRequest recall, RecallReply reply) {
+    private void recordSample(GeneratedRequest recall, RecallReply reply, long answeredNanos) {
         List<Row> rows = IntStream.range(0, reply.getMemoryCount())
                 .mapToObj(row -> new Row(rowKeys[row], rowRevisions[row], reply.getScore(row)))
                 .toList();
@@ -209,6 +266,7 @@ public final class AnswerChecker {
                 recall.kind() == RequestKind.SEARCH,
                 recall.argument(),
                 reply.getIndex(),
+                answeredNanos,
                 rows));
     }
 

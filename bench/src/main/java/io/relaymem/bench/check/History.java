@@ -1,5 +1,7 @@
 package io.relaymem.bench.check;
 
+import io.relaymem.bench.check.HistoryEntry.Lifetime;
+import io.relaymem.bench.check.HistoryEntry.Observation;
 import io.relaymem.bench.check.HistoryEntry.Row;
 import io.relaymem.bench.check.HistoryEntry.Sample;
 import io.relaymem.bench.check.HistoryEntry.SupersededRead;
@@ -10,16 +12,19 @@ import java.util.stream.IntStream;
 
 /**
  * The entries of one generator thread, off-heap. An entry is a header (key, revision or row count, flag, type) and two
- * longs; a sample adds two longs for each row.
+ * longs; a sample adds its time, and two longs for each row.
  */
 final class History {
     private static final int WRITE = 0;
     private static final int SUPERSEDED_READ = 1;
     private static final int SAMPLE = 2;
-    private static final int TYPE_MASK = 3;
-    private static final int FLAG = 4;
-    private static final int NUMBER_SHIFT = 3;
+    private static final int LIFETIME = 3;
+    private static final int OBSERVATION = 4;
+    private static final int TYPE_MASK = 7;
+    private static final int FLAG = 8;
+    private static final int NUMBER_SHIFT = 4;
     private static final int ENTRY_LENGTH = 3;
+    private static final int SAMPLE_LENGTH = ENTRY_LENGTH + 1;
     private static final int ROW_LENGTH = 2;
 
     private final LongLog log;
@@ -42,11 +47,26 @@ final class History {
                 read.sentNanos());
     }
 
+    void appendLifetime(Lifetime lifetime) {
+        appendEntry(
+                packHeader(lifetime.key(), lifetime.revision(), false) | LIFETIME,
+                lifetime.earliestEndNanos(),
+                lifetime.latestEndNanos());
+    }
+
+    void appendObservation(Observation observation) {
+        appendEntry(
+                packHeader(observation.key(), observation.revision(), observation.present()) | OBSERVATION,
+                observation.index(),
+                observation.nanos());
+    }
+
     void appendSample(Sample sample) {
         appendEntry(
                 packHeader(sample.key(), sample.rows().size(), sample.search()) | SAMPLE,
                 sample.argument(),
                 sample.index());
+        log.appendValue(sample.answeredNanos());
         for (Row row : sample.rows()) {
             log.appendValue(packHeader(row.key(), row.revision(), false));
             log.appendValue(Double.doubleToRawLongBits(row.score()));
@@ -77,10 +97,9 @@ final class History {
         while (offset < log.getLength()) {
             HistoryEntry entry = readEntry(offset);
             visitor.accept(entry, offset);
-            offset += ENTRY_LENGTH
-                    + (entry instanceof Sample sample
-                            ? ROW_LENGTH * sample.rows().size()
-                            : 0);
+            offset += entry instanceof Sample sample
+                    ? SAMPLE_LENGTH + ROW_LENGTH * sample.rows().size()
+                    : ENTRY_LENGTH;
         }
     }
 
@@ -92,14 +111,17 @@ final class History {
         return switch ((int) header & TYPE_MASK) {
             case WRITE -> new Write(unpackKey(header), unpackNumber(header), flag, first, second);
             case SUPERSEDED_READ -> new SupersededRead(unpackKey(header), unpackNumber(header), flag, first, second);
+            case LIFETIME -> new Lifetime(unpackKey(header), unpackNumber(header), first, second);
+            case OBSERVATION -> new Observation(unpackKey(header), unpackNumber(header), flag, first, second);
             default ->
                 new Sample(
                         unpackKey(header),
                         flag,
                         first,
                         second,
+                        log.getValue(offset + ENTRY_LENGTH),
                         IntStream.range(0, unpackNumber(header))
-                                .mapToObj(row -> readRow(offset + ENTRY_LENGTH + ROW_LENGTH * row))
+                                .mapToObj(row -> readRow(offset + SAMPLE_LENGTH + ROW_LENGTH * row))
                                 .toList());
         };
     }

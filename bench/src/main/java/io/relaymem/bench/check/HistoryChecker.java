@@ -2,6 +2,8 @@ package io.relaymem.bench.check;
 
 import static io.relaymem.bench.spi.Completion.NO_INDEX;
 
+import io.relaymem.bench.check.HistoryEntry.Lifetime;
+import io.relaymem.bench.check.HistoryEntry.Observation;
 import io.relaymem.bench.check.HistoryEntry.Sample;
 import io.relaymem.bench.check.HistoryEntry.SupersededRead;
 import io.relaymem.bench.check.HistoryEntry.Write;
@@ -51,20 +53,26 @@ public final class HistoryChecker {
         List<Write> writes = new ArrayList<>();
         List<SupersededRead> reads = new ArrayList<>();
         List<Sample> samples = new ArrayList<>();
+        List<Observation> observations = new ArrayList<>();
+        ExpiryChecker expiries = new ExpiryChecker(dataset.keys(), violations);
         for (long location : locations.toLongArray()) {
             switch (histories.get((int) (location >> Integer.SIZE)).readEntry((int) location)) {
                 case Write write -> writes.add(write);
                 case SupersededRead read -> reads.add(read);
                 case Sample sample -> samples.add(sample);
+                case Lifetime lifetime -> expiries.addLifetime(lifetime);
+                case Observation observation -> observations.add(observation);
             }
         }
         Map<Integer, List<Write>> writesByKey =
                 writes.stream().collect(Collectors.groupingBy(Write::key, Collectors.toCollection(ArrayList::new)));
         writesByKey.values().forEach(keyWrites -> keyWrites.sort(Comparator.comparingInt(Write::revision)));
         reads.forEach(read -> checkRead(read, Objects.requireNonNull(writesByKey.get(read.key()))));
+        observations.forEach(observation ->
+                expiries.checkObservation(observation, writesByKey.getOrDefault(observation.key(), List.of())));
         writes.sort(Comparator.comparingLong(Write::index));
         checkDistinctIndexes(writes);
-        checkSamples(samples, writes);
+        checkSamples(samples, writes, expiries);
         return samples.size();
     }
 
@@ -107,9 +115,9 @@ public final class HistoryChecker {
         }
     }
 
-    private void checkSamples(List<Sample> samples, List<Write> sortedWrites) {
+    private void checkSamples(List<Sample> samples, List<Write> sortedWrites, ExpiryChecker expiries) {
         samples.sort(Comparator.comparingLong(Sample::index));
-        ReferenceNamespace reference = new ReferenceNamespace(dataset);
+        ReferenceNamespace reference = new ReferenceNamespace(dataset, expiries);
         int appliedCount = 0;
         for (Sample sample : samples) {
             while (appliedCount < sortedWrites.size()

@@ -18,8 +18,22 @@ sealed interface HistoryEntry {
     record SupersededRead(int key, int revision, boolean present, long version, long sentNanos)
             implements HistoryEntry {}
 
+    /** The write of {@code revision} had a TTL, which ends between the two times. */
+    record Lifetime(int key, int revision, long earliestEndNanos, long latestEndNanos) implements HistoryEntry {}
+
+    /**
+     * An answer showed that a memory which may have a TTL was present or absent at {@code index}.
+     *
+     * @param revision the revision concerned, or {@link #REVISION_AT_INDEX}
+     * @param nanos if {@code present}, a time before the request; otherwise the time of the answer
+     */
+    record Observation(int key, int revision, boolean present, long index, long nanos) implements HistoryEntry {
+        static final int REVISION_AT_INDEX = 0;
+    }
+
     /** The whole answer to a list or search; {@code argument} is that of {@link GeneratedRequest}. */
-    record Sample(int key, boolean search, long argument, long index, List<Row> rows) implements HistoryEntry {}
+    record Sample(int key, boolean search, long argument, long index, long answeredNanos, List<Row> rows)
+            implements HistoryEntry {}
 
     /** One memory of a sample. */
     record Row(int key, int revision, double score) {}

@@ -1,17 +1,18 @@
 package io.relaymem.bench.check;
 
+import com.google.common.collect.Comparators;
+import io.relaymem.bench.check.ExpiryChecker.ExpiringMemory;
 import io.relaymem.bench.check.HistoryEntry.Row;
 import io.relaymem.bench.check.HistoryEntry.Sample;
 import io.relaymem.bench.check.HistoryEntry.Write;
-import io.relaymem.bench.data.Contents;
 import io.relaymem.bench.data.Dataset;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.PriorityQueue;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One namespace as a plain map, with list and search as full scans in double precision. It shares no code with the engine. */
 final class ReferenceNamespace {
@@ -19,25 +20,39 @@ final class ReferenceNamespace {
     private static final Comparator<Row> BY_RANK =
             Comparator.comparingDouble(Row::score).reversed().thenComparingInt(Row::key);
 
-    /** A memory that is present. */
-    private record StoredMemory(Write write, long tagMask, float[] vector) {}
+    /** A memory that was written and not forgotten. Most are replaced before a search needs their vector. */
+    private final class StoredMemory {
+        private final Write write;
+        private final long tagMask;
+        private final @Nullable ExpiringMemory expiry;
+        private @Nullable ReferenceVector vector;
+
+        StoredMemory(Write write) {
+            this.write = write;
+            tagMask = dataset.contents().computeTagMask(write.key(), write.revision());
+            expiry = expiries.findMemory(write);
+        }
+
+        Row computeScore(ReferenceVector query) {
+            if (vector == null) {
+                vector = new ReferenceVector(dataset.contents().createMemoryVector(write.key(), write.revision()));
+            }
+            return new Row(write.key(), write.revision(), vector.computeCosine(query));
+        }
+    }
 
     private final Dataset dataset;
+    private final ExpiryChecker expiries;
     private final Map<Integer, StoredMemory> memories = new HashMap<>();
 
-    ReferenceNamespace(Dataset dataset) {
+    ReferenceNamespace(Dataset dataset, ExpiryChecker expiries) {
         this.dataset = dataset;
+        this.expiries = expiries;
     }
 
     void applyWrite(Write write) {
-        Contents contents = dataset.contents();
         if (write.present()) {
-            memories.put(
-                    write.key(),
-                    new StoredMemory(
-                            write,
-                            contents.computeTagMask(write.key(), write.revision()),
-                            contents.createMemoryVector(write.key(), write.revision())));
+            memories.put(write.key(), new StoredMemory(write));
         } else {
             memories.remove(write.key());
         }
@@ -45,49 +60,57 @@ final class ReferenceNamespace {
 
     /** Describes how {@code sample} differs from the right answer in the current state. */
     Optional<String> findDifference(Sample sample) {
-        List<Row> expected = sample.search() ? searchMemories(sample.argument()) : listMemories(sample.argument());
-        boolean right = sample.search()
-                ? isEquivalentRanking(sample, expected)
-                : sample.rows().equals(expected);
+        List<Row> expected;
+        boolean right;
+        if (sample.search()) {
+            ReferenceVector query = new ReferenceVector(dataset.contents().createVector(sample.argument()));
+            expected = searchMemories(sample, query);
+            right = isEquivalentRanking(sample, expected, query);
+        } else {
+            expected = listMemories(sample);
+            right = sample.rows().equals(expected);
+        }
         return right ? Optional.empty() : Optional.of("received " + sample.rows() + ", expected " + expected);
     }
 
-    private List<Row> listMemories(long tagMask) {
+    /** A memory that {@code sample} contains is never among those that it may omit: it was observed at that index. */
+    private Stream<StoredMemory> selectMemories(Sample sample, long tagMask) {
         return memories.values().stream()
-                .filter(memory -> (memory.tagMask() & tagMask) == tagMask)
-                .map(StoredMemory::write)
+                .filter(memory -> (memory.tagMask & tagMask) == tagMask
+                        && (memory.expiry == null || !memory.expiry.mayBeAbsentIn(sample)));
+    }
+
+    private List<Row> listMemories(Sample sample) {
+        return selectMemories(sample, sample.argument())
+                .map(memory -> memory.write)
                 .sorted(Comparator.comparingLong(Write::index).reversed())
                 .limit(dataset.workload().listLimit())
                 .map(write -> new Row(write.key(), write.revision(), Double.NaN))
                 .toList();
     }
 
-    private List<Row> searchMemories(long vectorSeed) {
-        float[] query = dataset.contents().createVector(vectorSeed);
-        PriorityQueue<Row> ranking = new PriorityQueue<>(BY_RANK);
-        memories.values().forEach(memory -> ranking.add(scoreMemory(memory, query)));
-        return Stream.generate(ranking::remove)
-                .limit(Math.min(dataset.workload().searchK(), ranking.size()))
-                .toList();
+    private List<Row> searchMemories(Sample sample, ReferenceVector query) {
+        return selectMemories(sample, dataset.contents().computeSearchTagMask(sample.argument()))
+                .map(memory -> memory.computeScore(query))
+                .collect(Comparators.least(dataset.workload().searchK(), BY_RANK));
     }
 
     /**
      * Scores are accurate only to the tolerance, so a position may hold another memory than expected if their exact
      * scores are that close. Memories with equal exact scores must still be in the order of their ids.
      */
-    private boolean isEquivalentRanking(Sample sample, List<Row> expected) {
+    private boolean isEquivalentRanking(Sample sample, List<Row> expected, ReferenceVector query) {
         if (sample.rows().size() != expected.size()) {
             return false;
         }
-        float[] query = dataset.contents().createVector(sample.argument());
         Map<Double, Integer> lastKeysByScore = new HashMap<>();
         for (int i = 0; i < expected.size(); i++) {
             Row received = sample.rows().get(i);
             StoredMemory memory = memories.get(received.key());
-            if (memory == null || memory.write().revision() != received.revision()) {
+            if (memory == null || memory.write.revision() != received.revision()) {
                 return false;
             }
-            double exactScore = scoreMemory(memory, query).score();
+            double exactScore = memory.computeScore(query).score();
             Integer tiedKey = lastKeysByScore.put(exactScore, received.key());
             boolean accurate = Math.abs(received.score() - exactScore) <= SCORE_TOLERANCE
                     && Math.abs(expected.get(i).score() - exactScore) <= 2 * SCORE_TOLERANCE;
@@ -96,19 +119,5 @@ final class ReferenceNamespace {
             }
         }
         return true;
-    }
-
-    private static Row scoreMemory(StoredMemory memory, float[] query) {
-        float[] vector = memory.vector();
-        double dotProduct = 0;
-        double vectorSquares = 0;
-        double querySquares = 0;
-        for (int i = 0; i < query.length; i++) {
-            dotProduct += (double) vector[i] * query[i];
-            vectorSquares += (double) vector[i] * vector[i];
-            querySquares += (double) query[i] * query[i];
-        }
-        return new Row(
-                memory.write().key(), memory.write().revision(), dotProduct / Math.sqrt(vectorSquares * querySquares));
     }
 }

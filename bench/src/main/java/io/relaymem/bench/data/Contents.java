@@ -2,6 +2,7 @@ package io.relaymem.bench.data;
 
 import static io.relaymem.bench.workload.Workload.TEXT_HEADER_BYTES;
 
+import io.relaymem.api.Operation;
 import io.relaymem.bench.workload.Workload;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
@@ -111,6 +112,27 @@ public final class Contents {
             mask |= 1L << reduceHash(hash, tagNames.length);
         }
         return mask;
+    }
+
+    /** Returns the tag that the search with {@code vectorSeed} requires as a bit set, or 0. */
+    public long computeSearchTagMask(long vectorSeed) {
+        long hash = vectorSeed * GOLDEN_RATIO;
+        return isBelowFraction(hash, workload.taggedSearchFraction())
+                ? 1L << reduceHash(hash * GOLDEN_RATIO, tagNames.length)
+                : 0;
+    }
+
+    /** Returns the memory's TTL, or {@link Operation#NO_TTL}. The initially loaded memories, of even keys, have none. */
+    public long computeTtlMs(int key, int revision) {
+        long hash = HashCommon.murmurHash3(~computeHash(key, revision));
+        boolean initial = revision == 1 && key % 2 == 0;
+        return initial || !isBelowFraction(hash, workload.ttlFraction())
+                ? Operation.NO_TTL
+                : workload.minTtlMs() + reduceHash(hash << Integer.SIZE, workload.maxTtlMs() - workload.minTtlMs() + 1);
+    }
+
+    private static boolean isBelowFraction(long hash, double fraction) {
+        return (double) (hash >>> Integer.SIZE) < fraction * 0x1p32;
     }
 
     public List<byte[]> createTags(long tagMask) {

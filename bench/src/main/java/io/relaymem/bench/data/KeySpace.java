@@ -33,10 +33,11 @@ public final class KeySpace {
                     .mapToDouble(rank -> Math.pow(rank, -workload.zipfExponent()))
                     .toArray();
             double scale = group.trafficWeight() / Arrays.stream(zipfWeights).sum();
-            for (double weight : zipfWeights) {
+            int[] sizes = NamespaceSizes.computeSizes(group);
+            for (int rank = 0; rank < sizes.length; rank++) {
                 names[namespace] = (namePrefix + namespace).getBytes(US_ASCII);
-                trafficWeights[namespace] = weight * scale;
-                firstKeys[namespace + 1] = firstKeys[namespace] + 2 * group.memories();
+                trafficWeights[namespace] = zipfWeights[rank] * scale;
+                firstKeys[namespace + 1] = firstKeys[namespace] + 2 * sizes[rank];
                 namespace++;
             }
         }

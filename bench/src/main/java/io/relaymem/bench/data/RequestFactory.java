@@ -10,6 +10,7 @@ import io.relaymem.api.WriteRequest;
 import io.relaymem.bench.workload.Workload;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import org.apache.commons.rng.sampling.distribution.AliasMethodDiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ public final class RequestFactory {
     private final KeySpace keys;
     private final Contents contents;
     private final KeyStates states;
+    private final ExpiryTimes expiryTimes;
     private final SplittableRandom random;
     private final DiscreteSampler namespaceSampler;
     private final double recallWeight;
@@ -38,6 +40,7 @@ public final class RequestFactory {
         keys = dataset.keys();
         contents = dataset.contents();
         states = dataset.states();
+        expiryTimes = dataset.expiryTimes();
         this.random = random;
         recallWeight = workload.getWeight() + workload.listWeight() + workload.searchWeight();
         namespaceSampler = AliasMethodDiscreteSampler.of(random::nextLong, keys.getTrafficWeights());
@@ -102,37 +105,44 @@ public final class RequestFactory {
             return null;
         }
         byte[] id = keys.createId(namespace, key);
+        long createdNanos = System.nanoTime();
         Operation operation = kind == RequestKind.FORGET
                 ? new Operation.Forget(id, Operation.ANY_VERSION)
-                : createRemember(id, key, KeyStates.getRevision(state) + 1);
-        return wrapRequest(
+                : createRemember(id, key, KeyStates.getRevision(state) + 1, createdNanos);
+        return new GeneratedRequest(
                 new WriteRequest(keys.getName(namespace), RequestIds.generateIdBytes(), List.of(operation)),
                 kind,
                 namespace,
-                key);
+                key,
+                states.getAcknowledgedIndex(namespace),
+                createdNanos);
     }
 
-    private Operation createRemember(byte[] id, int key, int revision) {
+    private Operation createRemember(byte[] id, int key, int revision, long createdNanos) {
+        long ttlMs = contents.computeTtlMs(key, revision);
+        if (ttlMs != Operation.NO_TTL) {
+            expiryTimes.setEarliestNanos(key, revision, createdNanos + TimeUnit.MILLISECONDS.toNanos(ttlMs));
+        }
         return new Operation.Remember(
                 id,
                 contents.createText(key, revision),
                 contents.createTags(contents.computeTagMask(key, revision)),
                 workload.dimension() == 0 ? null : contents.createMemoryVector(key, revision),
                 null,
-                Operation.NO_TTL,
+                ttlMs,
                 Operation.ANY_VERSION);
     }
 
     public GeneratedRequest createGet(int namespace, int key) {
         Request get =
                 new RecallRequest.Get(keys.getName(namespace), keys.createId(namespace, key), LINEARIZABLE, false);
-        return wrapRequest(get, RequestKind.GET, namespace, key);
+        return wrapRecall(get, RequestKind.GET, namespace, key);
     }
 
     public GeneratedRequest createList(int namespace, long tagMask) {
         Request list = new RecallRequest.ListByTags(
                 keys.getName(namespace), contents.createTags(tagMask), workload.listLimit(), null, LINEARIZABLE, false);
-        return wrapRequest(list, RequestKind.LIST, namespace, tagMask);
+        return wrapRecall(list, RequestKind.LIST, namespace, tagMask);
     }
 
     public GeneratedRequest createSearch(int namespace, long vectorSeed) {
@@ -140,14 +150,14 @@ public final class RequestFactory {
                 keys.getName(namespace),
                 contents.createVector(vectorSeed),
                 workload.searchK(),
-                List.of(),
+                contents.createTags(contents.computeSearchTagMask(vectorSeed)),
                 Double.NEGATIVE_INFINITY,
                 LINEARIZABLE,
                 false);
-        return wrapRequest(search, RequestKind.SEARCH, namespace, vectorSeed);
+        return wrapRecall(search, RequestKind.SEARCH, namespace, vectorSeed);
     }
 
-    private GeneratedRequest wrapRequest(Request request, RequestKind kind, int namespace, long argument) {
-        return new GeneratedRequest(request, kind, namespace, argument, states.getAcknowledgedIndex(namespace));
+    private GeneratedRequest wrapRecall(Request request, RequestKind kind, int namespace, long argument) {
+        return new GeneratedRequest(request, kind, namespace, argument, states.getAcknowledgedIndex(namespace), 0);
     }
 }

@@ -104,7 +104,7 @@ abstract class Stage {
             inFlightCount--;
             try {
                 path = reply.getPath();
-                thread.checker().checkRecall(request, reply, sentNanos);
+                thread.checker().checkRecall(request, reply, sentNanos, nowNanos);
                 onSuccess(this, nowNanos);
             } catch (RuntimeException e) {
                 abortStage(e);

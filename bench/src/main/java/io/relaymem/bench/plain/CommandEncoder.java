@@ -40,6 +40,9 @@ final class CommandEncoder {
                 addPair("TEXT", remember.text());
                 remember.tags().forEach(tag -> addPair("TAG", tag));
                 addVector(remember.vector());
+                if (remember.ttlMs() != Operation.NO_TTL) {
+                    addPair("TTL", encodeDecimal(remember.ttlMs()));
+                }
             }
             case WriteRequest write
             when write.operations().getFirst() instanceof Operation.Forget forget ->
@@ -56,6 +59,7 @@ final class CommandEncoder {
             case RecallRequest.Search search -> {
                 addPair("MEM.SEARCH", search.namespace());
                 addPair("K", encodeDecimal(search.k()));
+                search.tags().forEach(tag -> addPair("TAG", tag));
                 addVector(search.vector());
             }
             default -> throw new IllegalArgumentException("the plain client cannot encode " + request);
@@ -85,7 +89,7 @@ final class CommandEncoder {
         output.writeByte(type).writeBytes(encodeDecimal(count)).writeShort(LINE_END);
     }
 
-    private static byte[] encodeDecimal(int value) {
-        return Integer.toString(value).getBytes(US_ASCII);
+    private static byte[] encodeDecimal(long value) {
+        return Long.toString(value).getBytes(US_ASCII);
     }
 }

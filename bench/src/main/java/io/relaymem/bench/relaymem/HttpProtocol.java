@@ -102,6 +102,9 @@ final class HttpProtocol implements Protocol {
             }
             case RecallRequest.Search search -> {
                 json.put("k", search.k()).putPOJO("vector", search.vector());
+                if (!search.tags().isEmpty()) {
+                    json.set("tags", OperationJson.encodeTags(search.tags()));
+                }
                 putFilter(json, search.filter());
                 yield "search";
             }

@@ -81,7 +81,10 @@ public final class Benchmark implements AutoCloseable {
     private void loadMemories() {
         settings.progress()
                 .accept(String.format(
-                        Locale.ROOT, "Loading %,d memories into %s", workload.getMemoryCount(), target.getName()));
+                        Locale.ROOT,
+                        "Loading %,d memories into %s",
+                        dataset.keys().getTotalKeyCount() / 2,
+                        target.getName()));
         generator = new LoadGenerator(target, dataset, settings.threadCount(), settings.seed());
         getGenerator().loadMemories();
     }

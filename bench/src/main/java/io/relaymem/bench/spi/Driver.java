@@ -5,7 +5,7 @@ import io.relaymem.api.Request;
 /** Sends the requests of one generator thread. Every method is called on that thread's event loop and must not block. */
 public interface Driver {
     /**
-     * Starts a write with one remember or forget operation, a get, a list with one tag, or a search without tags. The
+     * Starts a write with one remember or forget operation, a get, a list with one tag, or a search with at most one. The
      * driver follows redirects and retries by itself.
      */
     void submit(Request request, Completion completion);

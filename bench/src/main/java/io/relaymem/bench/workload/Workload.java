@@ -1,6 +1,5 @@
 package io.relaymem.bench.workload;
 
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.relaymem.api.Limits;
 import java.util.List;
 
@@ -17,8 +16,12 @@ public record Workload(
         double listWeight,
         double searchWeight,
         double replaceFraction,
+        double ttlFraction,
+        int minTtlMs,
+        int maxTtlMs,
         int listLimit,
         int searchK,
+        double taggedSearchFraction,
         int minTextBytes,
         int maxTextBytes,
         int tagCount,
@@ -49,12 +52,20 @@ public record Workload(
     private static final int TAG_BYTES = 8;
     private static final int NOISY_USER_BYTES = 400 << 20;
     private static final int MAX_WEIGHT = 1_000_000;
+    private static final int MAX_TTL_MS = 86_400_000;
 
-    /** {@code count} namespaces of about {@code memories} memories, which together get {@code trafficWeight}. */
-    public record NamespaceGroup(int count, int memories, double trafficWeight) {
+    /**
+     * {@code count} namespaces of about {@code memories} memories, which together get {@code trafficWeight}.
+     *
+     * @param sizeSigma the standard deviation of the logarithm of the sizes, whose mean is {@code memories}
+     */
+    public record NamespaceGroup(int count, int memories, double trafficWeight, double sizeSigma) {
+        public static final int MAX_NAMESPACE_SIZE = 5_000_000;
+
         public NamespaceGroup {
+            requireRange("namespaces.size_sigma", sizeSigma, 0, 3);
             requireRange("namespaces.count", count, 1, 10_000_000);
-            requireRange("namespaces.memories", memories, 1, 5_000_000);
+            requireRange("namespaces.memories", memories, 1, MAX_NAMESPACE_SIZE);
             requireRange("namespaces.traffic_weight", trafficWeight, 1e-6, MAX_WEIGHT);
         }
     }
@@ -89,6 +100,10 @@ public record Workload(
                 1e-6,
                 4 * MAX_WEIGHT);
         requireRange("replace_fraction", replaceFraction, 0, 1);
+        requireRange("ttl_fraction", ttlFraction, 0, 1);
+        requireRange("min_ttl_ms", minTtlMs, 1, MAX_TTL_MS);
+        requireRange("max_ttl_ms", maxTtlMs, minTtlMs, MAX_TTL_MS);
+        requireRange("tagged_search_fraction", taggedSearchFraction, 0, 1);
         requireRange("list_limit", listLimit, 1, Limits.MAX_RESULT_COUNT);
         requireRange("search_k", searchK, 1, Limits.MAX_RESULT_COUNT);
         requireRange("min_text_bytes", minTextBytes, 2 * TEXT_HEADER_BYTES, Limits.MAX_TEXT_BYTES);
@@ -127,17 +142,12 @@ public record Workload(
                 .sum();
     }
 
-    @JsonIgnore
-    public long getMemoryCount() {
-        return countMemories(namespaces);
-    }
-
     /** Returns the approximate logical size of all memories. */
     public long estimateDataBytes() {
         int memoryBytes = (minTextBytes + maxTextBytes) / 2
                 + dimension * Float.BYTES
                 + maxTagsPerMemory * TAG_BYTES
                 + MEMORY_OVERHEAD_BYTES;
-        return getMemoryCount() * memoryBytes + (long) (noisyUserScale * NOISY_USER_BYTES);
+        return countMemories(namespaces) * memoryBytes + (long) (noisyUserScale * NOISY_USER_BYTES);
     }
 }

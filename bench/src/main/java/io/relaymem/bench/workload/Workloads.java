@@ -33,7 +33,9 @@ public final class Workloads {
             "storm",
             "plain-clients",
             "heavy-writes",
-            "noisy-user");
+            "noisy-user",
+            "embeddings",
+            "expiring");
 
     private static final ObjectMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -63,6 +65,11 @@ public final class Workloads {
                 fields.set(
                         override.getKey(),
                         value.matches("[a-z][\\w-]*") ? fields.textNode(value) : JSON.readTree(value));
+            }
+            for (JsonNode group : fields.path("namespaces")) {
+                if (group instanceof ObjectNode groupFields) {
+                    groupFields.putIfAbsent("size_sigma", fields.numberNode(0));
+                }
             }
             Workload workload = JSON.treeToValue(fields, Workload.class);
             if (durationSeconds == null) {
