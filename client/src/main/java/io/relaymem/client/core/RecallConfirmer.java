@@ -24,7 +24,7 @@ final class RecallConfirmer {
     void onResult(Attempt attempt, Node node, RecallReply reply) {
         ProbeRound round = attempt.round();
         if (round == null) {
-            deliverResult(attempt, reply);
+            deliverResult(attempt, node, reply);
             return;
         }
         policy.recordResult(node, reply.getReportHeader(), core.getNowNanos() - attempt.sentNanos());
@@ -74,7 +74,7 @@ final class RecallConfirmer {
         }
         if (round.confirmsResult(reply, attempt.namespaceIndex(), quorum)) {
             policy.recordConfirmation(/* confirmed= */ true, core.getNowNanos());
-            deliverResult(attempt, reply);
+            deliverResult(attempt, node, reply);
             return true;
         }
         if (round.expectsReports()) {
@@ -91,11 +91,12 @@ final class RecallConfirmer {
         return true;
     }
 
-    private void deliverResult(Attempt attempt, RecallReply reply) {
+    private void deliverResult(Attempt attempt, Node node, RecallReply reply) {
         Call call = attempt.call();
         if (core.finishCall(call)) {
             hedgePolicy.recordLatency(core.getNowNanos() - attempt.sentNanos());
             reply.setPath(call.path);
+            reply.setSource(node.getAddress());
             call.callback.onRecalled(reply);
         }
     }

@@ -3,6 +3,7 @@ package io.relaymem.client.core;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.relaymem.api.probe.ReportHeader;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -53,6 +54,7 @@ public final class RecallReply {
     private long index;
     private @Nullable String cursor;
     private RecallPath path = RecallPath.NONE;
+    private @Nullable InetSocketAddress source;
     private @Nullable ReportHeader reportHeader;
     private long reportedIndex;
 
@@ -148,6 +150,15 @@ public final class RecallReply {
 
     void setPath(RecallPath path) {
         this.path = path;
+    }
+
+    void setSource(InetSocketAddress source) {
+        this.source = source;
+    }
+
+    /** Returns the address of the node that produced this answer, or null if no {@link ClientCore} delivered it. */
+    public @Nullable InetSocketAddress getSource() {
+        return source;
     }
 
     public RecallPath getPath() {
