@@ -11,6 +11,15 @@ public final class Limits {
     public static final int MAX_METADATA_DEPTH = 128;
     public static final int MAX_METADATA_CONDITIONS = 16;
 
+    /** The limit on the nesting of {@code and}, {@code or} and {@code not}. */
+    public static final int MAX_FILTER_DEPTH = 8;
+
+    /** The limit on a whole filter's nested filters, lists of tags, time ranges and other comparisons together. */
+    public static final int MAX_FILTER_TERMS = 256;
+
+    /** The limit on a whole filter's tags and operands, other than the bounds of time ranges. */
+    public static final int MAX_FILTER_VALUES = 1_024;
+
     /** The limit for {@code k} and {@code limit}. */
     public static final int MAX_RESULT_COUNT = 1_000;
 

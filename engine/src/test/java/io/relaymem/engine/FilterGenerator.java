@@ -1,11 +1,14 @@
 package io.relaymem.engine;
 
-import io.relaymem.api.filter.Comparison;
+import static java.util.stream.Collectors.joining;
+
 import io.relaymem.api.filter.Filter;
 import io.relaymem.api.parse.JsonRequestParser;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Draws metadata and filters from the same few keys and values, so that conditions often hold. */
 record FilterGenerator(RandomGenerator random) {
@@ -38,17 +41,33 @@ record FilterGenerator(RandomGenerator random) {
     }
 
     Filter nextFilter() {
+        return JsonRequestParser.parseFilter(Requests.toBytes(nextFilterJson(2)));
+    }
+
+    private String nextFilterJson(int maxDepth) {
+        return switch (random.nextInt(maxDepth == 0 ? 4 : 0, 10)) {
+            case 0 -> "{\"or\":%s}".formatted(nextList(1, () -> nextFilterJson(maxDepth - 1)));
+            case 1 -> "{\"and\":%s}".formatted(nextList(0, () -> nextFilterJson(maxDepth - 1)));
+            case 2 -> "{\"not\":{\"or\":[%s]}}".formatted(nextFilterJson(maxDepth - 1));
+            case 3 ->
+                "{\"or\":%s,\"not\":{\"id\":%s},\"and\":[%s]}"
+                        .formatted(nextList(1, this::nextConditions), nextComparison(this::nextId), nextConditions());
+            default -> nextConditions();
+        };
+    }
+
+    private String nextConditions() {
         StringJoiner json = new StringJoiner(",", "{", "}");
         if (random.nextInt(3) == 0) {
             json.add("\"tags\":{\"%s\":[\"t%d\",\"t%d\"]}"
                     .formatted(drawElement(List.of("all", "any", "none")), random.nextInt(2), random.nextInt(4)));
         }
         if (random.nextInt(3) == 0) {
-            json.add("\"%s_at_ms\":{\"%s\":%d}"
-                    .formatted(
-                            drawElement(List.of("created", "updated")),
-                            nextOperator(),
-                            EngineDriver.START_MS + 5L * random.nextInt(1 << random.nextInt(10))));
+            json.add("\"%s_at_ms\":%s"
+                    .formatted(drawElement(List.of("created", "updated")), nextComparison(this::nextTime)));
+        }
+        if (random.nextInt(8) == 0) {
+            json.add("\"id\":" + (random.nextInt(4) == 0 ? nextId() : nextComparison(this::nextId)));
         }
         if (random.nextInt(3) != 0) {
             StringJoiner conditions = new StringJoiner(",", "\"metadata\":{", "}");
@@ -59,19 +78,37 @@ record FilterGenerator(RandomGenerator random) {
             }
             json.add(conditions.toString());
         }
-        return JsonRequestParser.parseFilter(Requests.toBytes(json.toString()));
+        return json.toString();
     }
 
     private String nextCondition() {
-        return switch (random.nextInt(4)) {
-            case 0 -> nextValue(0);
-            case 1 -> "{\"gte\":%s,\"lt\":%s}".formatted(drawElement(NUMBERS), drawElement(NUMBERS));
-            default -> "{\"%s\":%s}".formatted(nextOperator(), nextOrderedValue());
+        return switch (random.nextInt(8)) {
+            case 0, 1 -> nextValue(0);
+            case 2 -> "{\"gte\":%s,\"lt\":%s}".formatted(drawElement(NUMBERS), drawElement(NUMBERS));
+            case 3 -> "{\"%s\":%s}".formatted(drawElement(List.of("ne", "contains")), nextValue(0));
+            case 4 ->
+                random.nextBoolean()
+                        ? "{\"exists\":" + random.nextBoolean() + "}"
+                        : "{\"%s\":%s}".formatted(drawElement(List.of("in", "nin")), nextList(0, () -> nextValue(0)));
+            default -> nextComparison(this::nextOrderedValue);
         };
     }
 
-    private String nextOperator() {
-        return drawElement(List.of(Comparison.values())).getJsonName();
+    private String nextComparison(Supplier<String> operands) {
+        String operator = drawElement(List.of("eq", "gt", "gte", "lt", "lte", "ne", "in", "nin"));
+        return "{\"%s\":%s}".formatted(operator, operator.endsWith("in") ? nextList(0, operands) : operands.get());
+    }
+
+    private String nextList(int minLength, Supplier<String> elements) {
+        return Stream.generate(elements).limit(random.nextInt(minLength, 5)).collect(joining(",", "[", "]"));
+    }
+
+    private String nextTime() {
+        return Long.toString(EngineDriver.START_MS + 5L * random.nextInt(1 << random.nextInt(10)));
+    }
+
+    private String nextId() {
+        return "\"" + drawElement(List.of("m", "é")) + random.nextInt(1 << random.nextInt(8)) + "\"";
     }
 
     private String nextObject(int maxDepth) {

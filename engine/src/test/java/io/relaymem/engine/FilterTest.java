@@ -1,19 +1,25 @@
 package io.relaymem.engine;
 
 import static io.relaymem.engine.Requests.toBytes;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
+import io.relaymem.api.filter.Filter;
+import io.relaymem.api.filter.FilterJson;
 import io.relaymem.api.parse.JsonRequestParser;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the operators, which {@link ReferenceFilter} shares with the engine, and numbers beyond its range. */
 final class FilterTest {
@@ -58,6 +64,39 @@ final class FilterTest {
 
         assertThat(findMatchingOperators(operator -> "{\"" + field + "\":{\"" + operator + "\":" + operand + "}}"))
                 .isEqualTo(expectedOperators);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void randomFiltersAgreeWithTheReferenceAlsoAfterEncoding(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        FilterGenerator generator = new FilterGenerator(random);
+        for (int i = 0; i < 100; i++, driver.nowMs += 5) {
+            rememberMetadata("m" + i, generator.nextMetadata());
+        }
+        Map<String, StoredMemory> memories =
+                driver.listAll("n", 1000).stream().collect(toMap(StoredMemory::id, memory -> memory));
+        int partialMatchCount = 0;
+
+        for (int i = 0; i < 1_000; i++) {
+            Filter filter = generator.nextFilter();
+            String json = Requests.toText(FilterJson.encodeFilter(filter));
+            int expectedCount = ReferenceFilter.applyFilter(memories, filter).size();
+            assertThat(driver.recall(createCount(json)).matchCount).as(json).isEqualTo(expectedCount);
+            partialMatchCount += expectedCount % memories.size() == 0 ? 0 : 1;
+        }
+
+        assertThat(partialMatchCount).isGreaterThan(150);
+    }
+
+    @Test
+    void loggedFilterWithATimeInMicrosecondsStillApplies() {
+        rememberMetadata("m", "{}");
+        byte[] json = toBytes("{\"created_at_ms\":{\"lt\":1796986102373560}}");
+
+        driver.applyOperations("n", new Operation.ForgetMatching(JsonRequestParser.parseLoggedFilter(json)));
+
+        assertThat(driver.listAll("n", 10)).isEmpty();
     }
 
     @Test

@@ -4,10 +4,15 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.LongNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.relaymem.api.filter.Comparison;
+import io.relaymem.api.filter.Condition;
 import io.relaymem.api.filter.Filter;
-import io.relaymem.api.filter.MetadataCondition;
+import io.relaymem.api.filter.Operand;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 
@@ -26,30 +31,57 @@ final class ReferenceFilter {
 
     private static boolean matchesMemory(StoredMemory memory, Filter filter) {
         Predicate<byte[]> hasTag = tag -> memory.tags().contains(Requests.toText(tag));
+        Predicate<Filter> isSatisfied = nested -> matchesMemory(memory, nested);
         return filter.allTags().stream().allMatch(hasTag)
                 && (filter.anyTags().isEmpty() || filter.anyTags().stream().anyMatch(hasTag))
                 && filter.excludedTags().stream().noneMatch(hasTag)
                 && filter.createdAt().containsTime(memory.createdAtMs())
                 && filter.updatedAt().containsTime(memory.updatedAtMs())
-                && filter.metadata().stream()
-                        .allMatch(condition -> matchesMetadata(parseJson(memory.metadata()), condition));
+                && filter.conditions().stream()
+                        .allMatch(condition -> matchesValue(findValue(memory, condition), condition))
+                && filter.allOf().stream().allMatch(isSatisfied)
+                && (filter.anyOf().isEmpty() || filter.anyOf().stream().anyMatch(isSatisfied))
+                && (filter.negated() == null || !isSatisfied.test(filter.negated()));
     }
 
-    private static boolean matchesMetadata(JsonNode metadata, MetadataCondition condition) {
-        JsonNode value =
-                condition.key().startsWith("/") ? metadata.at(condition.key()) : metadata.path(condition.key());
-        String operand = condition.operand();
-        return switch (condition.operandType()) {
-            case LITERAL -> value.toString().equals(operand);
+    private static JsonNode findValue(StoredMemory memory, Condition condition) {
+        String key = condition.key();
+        return switch (condition.subject()) {
+            case ID -> new TextNode(memory.id());
+            case CREATED_AT -> new LongNode(memory.createdAtMs());
+            case UPDATED_AT -> new LongNode(memory.updatedAtMs());
+            case METADATA ->
+                key.startsWith("/")
+                        ? parseJson(memory.metadata()).at(key)
+                        : parseJson(memory.metadata()).path(key);
+        };
+    }
+
+    private static boolean matchesValue(JsonNode value, Condition condition) {
+        List<Operand> operands = condition.operands();
+        Predicate<JsonNode> isOperand =
+                node -> operands.stream().anyMatch(operand -> compareScalar(node, Comparison.EQUAL, operand));
+        return switch (condition.comparison()) {
+            case EQUAL, IN -> isOperand.test(value);
+            case NOT_EQUAL, NOT_IN -> !isOperand.test(value);
+            case CONTAINS -> value.isArray() && value.valueStream().anyMatch(isOperand);
+            case EXISTS ->
+                value.isMissingNode()
+                        != Boolean.parseBoolean(operands.getFirst().text());
+            default -> compareScalar(value, condition.comparison(), operands.getFirst());
+        };
+    }
+
+    private static boolean compareScalar(JsonNode value, Comparison comparison, Operand operand) {
+        String text = operand.text();
+        return switch (operand.type()) {
+            case LITERAL -> value.toString().equals(text);
             case STRING ->
-                value.isTextual()
-                        && condition.comparison().acceptsOrder(StoredMemory.BYTEWISE.compare(value.asText(), operand));
+                value.isTextual() && comparison.acceptsOrder(StoredMemory.BYTEWISE.compare(value.asText(), text));
             case NUMBER ->
                 value.isNumber()
-                        && condition
-                                .comparison()
-                                .acceptsOrder(value.decimalValue()
-                                        .compareTo(parseJson(operand).decimalValue()));
+                        && comparison.acceptsOrder(
+                                value.decimalValue().compareTo(parseJson(text).decimalValue()));
         };
     }
 

@@ -45,6 +45,21 @@ class QueryProtocolTest extends SingleNodeTestBase {
             {'metadata':{'n':{'gt':1e15,'lt':9007199254740993}}}     | m2
             {'metadata':{'s':'é\\u000a','x':null}}                   | m2
             {'metadata':{'/o/p/0':true}}                             | m1
+            {'metadata':{'n':{'ne':9007199254740993}}}               | m2 m3
+            {'metadata':{'s':{'in':[1,null,'é\\n']}}}                | m2
+            {'metadata':{'x':{'nin':[null]}}}                        | m1 m3
+            {'metadata':{'x':{'in':[]}}}                             | ``
+            {'metadata':{'/o/p':{'contains':true}}}                  | m1
+            {'metadata':{'s':{'contains':'é'}}}                      | ``
+            {'metadata':{'x':{'exists':true}}}                       | m2
+            {'metadata':{'n':{'exists':false}}}                      | m3
+            {'id':'m2'}                                              | m2
+            {'id':{'in':['m3','m1','m9']}}                           | m1 m3
+            {'id':{'gt':'m1','ne':'m3'}}                             | m2
+            {'created_at_ms':{'nin':[0,1]},'and':[],'not':null}      | m1 m2 m3
+            {'or':[{'id':'m3'},{'tags':{'all':['a']}}]}              | m1 m3
+            {'and':[{'tags':{'all':['b']}},{'not':{'id':'m1'}}]}     | m2
+            {'not':{'or':[{'id':'m1'},{'metadata':{'x':null}}]}}     | m3
             """)
     void filterSelectsTheSameMemoriesInEveryOperation(String filter, String ids) throws IOException {
         List<String> expected = ids.isEmpty() ? List.of() : List.of(ids.split(" "));
@@ -61,6 +76,21 @@ class QueryProtocolTest extends SingleNodeTestBase {
                 .isEqualTo(expected);
         assertThat(getElement(resp.callCommand("MEM.COUNT", "u", "FILTER", json), 1))
                 .isEqualTo((long) expected.size());
+    }
+
+    @Test
+    void forgetWithATimeInMicrosecondsIsRefusedAndDeletesNothing() throws IOException {
+        String filter = "{\"created_at_ms\":{\"lt\":1796986102373560}}";
+        String message =
+                "must be in milliseconds since the Unix epoch, got 1796986102373560, which looks like microseconds";
+
+        assertThat(http.postJson("/v1/forget-all", "{'namespace':'u','request_id':'f','filter':" + filter + "}")
+                        .body())
+                .contains("INVALID_ARGUMENT", message);
+        assertThat(resp.callCommand("MEM.FORGETALL", "u", "REQID", "f", "FILTER", filter))
+                .asString()
+                .contains("INVALID_ARGUMENT", message);
+        assertThat(postFields("count", "'namespace':'u'").get("count").asInt()).isEqualTo(3);
     }
 
     @Test

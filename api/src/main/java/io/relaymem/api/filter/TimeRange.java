@@ -17,6 +17,7 @@ public record TimeRange(long minMs, long maxMs) {
             case AT_MOST -> intersectWith(Long.MIN_VALUE, operandMs);
             case GREATER -> operandMs == Long.MAX_VALUE ? EMPTY : intersectWith(operandMs + 1, Long.MAX_VALUE);
             case LESS -> operandMs == Long.MIN_VALUE ? EMPTY : intersectWith(Long.MIN_VALUE, operandMs - 1);
+            default -> throw new IllegalArgumentException("comparison must be a range, got " + comparison);
         };
     }
 

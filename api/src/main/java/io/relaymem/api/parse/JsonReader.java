@@ -99,10 +99,15 @@ final class JsonReader {
     }
 
     long readInteger(String name) throws IOException {
+        return readInteger(name, "a 64-bit integer");
+    }
+
+    /** {@code expected} describes the value in the error message. */
+    long readInteger(String name, String expected) throws IOException {
         boolean isLong = parser.hasToken(JsonToken.VALUE_NUMBER_INT)
                 && parser.getTextLength() <= MAX_NUMBER_LENGTH
                 && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER;
-        requireType(isLong, name, "a 64-bit integer");
+        requireType(isLong, name, expected);
         return parser.getLongValue();
     }
 

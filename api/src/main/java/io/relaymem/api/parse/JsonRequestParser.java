@@ -47,7 +47,10 @@ public final class JsonRequestParser {
     }
 
     public static Filter parseFilter(byte[] json) {
-        return JsonReader.readDocument("filter", json, reader -> new FilterParser(reader, _ -> {}).readFilter());
+        return JsonReader.readDocument(
+                "filter",
+                json,
+                reader -> FilterParser.createForRequest(reader, _ -> {}).readFilter());
     }
 
     /** Like {@link #parseFilter}, but refuses a filter or condition that is null or empty, as a forget-all does. */
@@ -56,7 +59,15 @@ public final class JsonRequestParser {
             throw RequestBuilder.createEmptyConditionError(name);
         };
         return JsonReader.readDocument(
-                "filter", json, reader -> new FilterParser(reader, rejectCondition).readFilter());
+                "filter",
+                json,
+                reader -> FilterParser.createForRequest(reader, rejectCondition).readFilter());
+    }
+
+    /** Parses the filter of a log entry, which the release that accepted it has validated by its own rules. */
+    public static Filter parseLoggedFilter(byte[] json) {
+        return JsonReader.readDocument(
+                "filter", json, reader -> FilterParser.createForLog(reader).readFilter());
     }
 
     private RequestBuilder readRequest(int dimension) throws IOException {
@@ -90,7 +101,9 @@ public final class JsonRequestParser {
             case TAGS -> readTags(builder);
             case VECTOR -> readVector(builder);
             case OPERATIONS -> readOperations(builder);
-            case FILTER -> builder.setFilter(new FilterParser(reader, builder::recordEmptyCondition).readFilter());
+            case FILTER ->
+                builder.setFilter(FilterParser.createForRequest(reader, builder::recordEmptyCondition)
+                        .readFilter());
             case MIN_SCORE -> {
                 reader.requireNumber(name);
                 builder.setMinScore(parser.getDoubleValue());

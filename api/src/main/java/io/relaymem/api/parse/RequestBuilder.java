@@ -72,12 +72,15 @@ public final class RequestBuilder {
     public void setInteger(Field field, long value) {
         markGiven(field);
         switch (field) {
-            case TTL_MS -> ttlMs = checkRange(field, value, 1, Limits.MAX_TTL_MS);
+            case TTL_MS -> ttlMs = TimeChecks.checkTtl(value);
             case IF_VERSION -> ifVersion = checkRange(field, value, 0, Long.MAX_VALUE);
-            case CREATED_AT_MS -> times = times.withCreatedAtMs(checkRange(field, value, 0, Limits.MAX_TIME_MS));
-            case UPDATED_AT_MS -> times = times.withUpdatedAtMs(checkRange(field, value, 0, Limits.MAX_TIME_MS));
+            case CREATED_AT_MS ->
+                times = times.withCreatedAtMs(TimeChecks.checkStoredTime(field.getJsonName(), value, 0));
+            case UPDATED_AT_MS ->
+                times = times.withUpdatedAtMs(TimeChecks.checkStoredTime(field.getJsonName(), value, 0));
             case EXPIRES_AT_MS ->
-                times = times.withExpiresAtMs(checkRange(field, value, Limits.MIN_EXPIRY_TIME_MS, Limits.MAX_TIME_MS));
+                times = times.withExpiresAtMs(
+                        TimeChecks.checkStoredTime(field.getJsonName(), value, Limits.MIN_EXPIRY_TIME_MS));
             case MIN_INDEX -> minIndex = checkRange(field, value, 0, Long.MAX_VALUE);
             case LIMIT, K -> resultCount = (int) checkRange(field, value, 1, Limits.MAX_RESULT_COUNT);
             default -> throw new IllegalArgumentException(field + " is not an integer field");
@@ -229,6 +232,10 @@ public final class RequestBuilder {
     private Operation createForgetAll() {
         if (emptyConditionName != null) {
             throw createEmptyConditionError(emptyConditionName);
+        }
+        if (filter != null && filter.requiresClusterVersion2()) {
+            throw RequestErrors.createInvalid("a forget-all does not yet accept a filter with id, and, or, not, ne, in,"
+                    + " nin, contains or exists; list the memories, and forget them in a batch");
         }
         if (tags != null) {
             return new Operation.ForgetMatching(

@@ -28,6 +28,11 @@ class WriteFieldsTest {
             FORGET_ALL | "filter":{"metadata":{}}                       | filter.metadata must not be null or empty
             FORGET_ALL | "filter":{"updated_at_ms":null}                | filter.updated_at_ms must not be null or empty
             FORGET_ALL | "filter":{"created_at_ms":{"gt":1,"lt":null}}  | filter.created_at_ms.lt must not be null
+            FORGET_ALL | "filter":{"id":null}                           | filter.id must not be null or empty
+            FORGET_ALL | "filter":{"id":{"nin":[]}}                     | filter.id.nin must not be null or empty
+            FORGET_ALL | "filter":{"and":[]}                            | filter.and must not be null or empty
+            FORGET_ALL | "filter":{"not":null}                          | filter.not must not be null or empty
+            FORGET_ALL | "filter":{"or":[{"id":"m"},{}]}                | filter.or[1] must not be null or empty
             FORGET_ALL | "filter":{"source":"chat"}                     | each key of filter must be
             FORGET_ALL | "filter":""                                    | filter must be a JSON object
             FORGET_ALL | "filtre":{"tags":{"all":["a"]}}                | unknown field 'filtre'

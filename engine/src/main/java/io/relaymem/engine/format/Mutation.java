@@ -88,7 +88,7 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, Mem
 
     /** Returns the filter of a {@link Kind#FORGET_MATCHING}. */
     public Filter decodeFilter() {
-        return JsonRequestParser.parseFilter(Buffers.copyRange(body, 0, body.capacity()));
+        return JsonRequestParser.parseLoggedFilter(Buffers.copyRange(body, 0, body.capacity()));
     }
 
     public boolean isForgetAll() {

@@ -41,7 +41,7 @@ public final class CountScan implements Scan {
         tags = request.tags();
         signature = Tags.computeSignature(tags);
         filter = RecordFilter.compile(request.filter());
-        readsPerStep = RecordFilter.limitStepSize(request.filter(), MAX_READS_PER_STEP);
+        readsPerStep = RecordFilter.limitStepSize(filter, MAX_READS_PER_STEP);
     }
 
     /** Returns a rough upper estimate of the time to count by a tag that every memory has. */

@@ -89,7 +89,7 @@ public final class FilteredDeletion {
             }
             costBytes += TEST_COST_BYTES + MemoryRecord.getLogicalBytes(record) / RECORD_BYTES_PER_COST_BYTE;
         }
-        return costBytes;
+        return costBytes * filter.getCostFactor();
     }
 
     private boolean deleteMatches(int budgetBytes) {

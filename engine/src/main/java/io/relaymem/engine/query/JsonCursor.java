@@ -2,7 +2,6 @@ package io.relaymem.engine.query;
 
 import io.relaymem.engine.offheap.NativeMemory;
 import io.relaymem.engine.store.MemoryRecord;
-import java.util.Arrays;
 import java.util.HexFormat;
 
 /**
@@ -31,6 +30,10 @@ final class JsonCursor {
 
     int getPosition() {
         return position;
+    }
+
+    void setPosition(int index) {
+        position = index;
     }
 
     byte peekByte() {
@@ -86,14 +89,17 @@ final class JsonCursor {
         return json[index] == '"' ? 0 : 1;
     }
 
-    /** Returns the number from {@code start} to the current position. */
-    JsonNumber parseNumber(int start) {
-        return JsonNumber.parse(json, start, position);
+    boolean isAtNumber() {
+        return json[position] == '-' || (json[position] >= '0' && json[position] <= '9');
     }
 
-    /** Returns whether the text from {@code start} to the current position is {@code expected}. */
-    boolean equalsText(int start, byte[] expected) {
-        return Arrays.equals(json, start, position, expected, 0, expected.length);
+    /** Returns the number at the current position. */
+    JsonNumber peekNumber() {
+        int end = position;
+        while (json[end] != ',' && json[end] != '}' && json[end] != ']') {
+            end++;
+        }
+        return JsonNumber.parse(json, position, end);
     }
 
     private int findClosingQuote(int quoteIndex) {

@@ -71,7 +71,7 @@ public final class ListScan implements Scan {
         tags = request.tags();
         signature = Tags.computeSignature(tags);
         filter = RecordFilter.compile(request.filter());
-        readsPerStep = RecordFilter.limitStepSize(request.filter(), MAX_READS_PER_STEP);
+        readsPerStep = RecordFilter.limitStepSize(filter, MAX_READS_PER_STEP);
         limit = request.limit();
         resumeRecord = NULL;
         rewrittenRecords = null;
@@ -104,7 +104,7 @@ public final class ListScan implements Scan {
                     cursor, listVersions, cursor.selectBaseIndex(minListVersion), limit, this::matchesRecord);
         }
         boolean isComplete = rewrittenRecords.collectCandidates(namespace, index, readsPerStep, candidates);
-        if (!readsMetadata()) {
+        if (!hasSlowFilter()) {
             testDeferredRecords();
         }
         return isComplete;
@@ -126,8 +126,8 @@ public final class ListScan implements Scan {
         candidates.clear();
     }
 
-    private boolean readsMetadata() {
-        return filter != null && filter.readsMetadata();
+    private boolean hasSlowFilter() {
+        return filter != null && filter.isSlow();
     }
 
     private boolean scanUnchangedRecords(long namespace) {
@@ -138,10 +138,10 @@ public final class ListScan implements Scan {
                 resumeRecord = VersionIndex.getRecord(namespace, position);
                 return false;
             }
-            int batchSize = readsMetadata() ? readsPerStep : Math.min(readsPerStep, limit + 1 - results.size());
+            int batchSize = hasSlowFilter() ? readsPerStep : Math.min(readsPerStep, limit + 1 - results.size());
             position = collectCandidates(namespace, position, batchSize);
             readCount += candidates.size();
-            if (!readsMetadata()) {
+            if (!hasSlowFilter()) {
                 testDeferredRecords();
             }
         }

@@ -68,7 +68,7 @@ public final class SearchScan implements Scan {
         signature = Tags.computeSignature(tags);
         filter = RecordFilter.compile(request.filter());
         minScore = request.minScore();
-        int maxSlotCount = RecordFilter.limitStepSize(request.filter(), MAX_SLOTS_PER_STEP);
+        int maxSlotCount = RecordFilter.limitStepSize(filter, MAX_SLOTS_PER_STEP);
         slotsPerStep = roundUpToBlock(Math.min(maxSlotCount, MAX_COMPONENTS_PER_STEP / request.vector().length));
         endSlot = Integer.MAX_VALUE;
         mayRepeat = false;
@@ -179,7 +179,7 @@ public final class SearchScan implements Scan {
                     && !Expiry.isRecordExpired(record, expiryTimeMs)
                     && MemoryRecord.hasVector(record)
                     && Tags.containsAll(record, tags)) {
-                if (filter != null && filter.readsMetadata()) {
+                if (filter != null && filter.isSlow()) {
                     deferredRecords.add(record);
                 } else if (filter == null || filter.matchesRecord(record)) {
                     offerRecord(record, query.computeScore(MemoryRecord.getVectorAddress(record)));
