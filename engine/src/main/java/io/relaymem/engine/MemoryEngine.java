@@ -2,6 +2,7 @@ package io.relaymem.engine;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import io.relaymem.api.HashSlots;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Settings;
@@ -266,14 +267,22 @@ public final class MemoryEngine implements AutoCloseable {
      *     applied, a restore is in progress, a long forget by filter is changing the namespace, or an expiry is overdue
      */
     public void recall(RecallRequest request, RecallSink sink) {
-        LongSupplier overdueTimeMs =
-                request.minIndex() == RecallRequest.LINEARIZABLE ? overdueTimeSource : () -> Long.MIN_VALUE;
-        RecallExecutor.getForCurrentThread().executeRecall(partitions, request, overdueTimeMs, sink);
+        var _ = executeRecall(request, HashSlots.computeSlot(request.namespace()), /* isInline= */ false, sink);
     }
 
-    /** Returns whether the recall may scan for so long that it should not run on a thread that serves other requests. */
-    public boolean isExpensive(RecallRequest request) {
-        return RecallExecutor.isExpensive(getState(), request);
+    /**
+     * Like {@link #recall}, for a thread that serves other requests. Returns false, without a call to {@code sink}, if the
+     * recall may scan or wait for too long. {@code slot} must be the hash slot of the request's namespace.
+     */
+    public boolean tryRecallInline(RecallRequest request, int slot, RecallSink sink) {
+        return executeRecall(request, slot, /* isInline= */ true, sink);
+    }
+
+    private boolean executeRecall(RecallRequest request, int slot, boolean isInline, RecallSink sink) {
+        LongSupplier overdueTimeMs =
+                request.minIndex() == RecallRequest.LINEARIZABLE ? overdueTimeSource : () -> Long.MIN_VALUE;
+        return RecallExecutor.getForCurrentThread()
+                .executeRecall(partitions, request, slot, isInline, overdueTimeMs, sink);
     }
 
     /** Captures the state of an idle engine without copying it. One snapshot can be open at a time. */

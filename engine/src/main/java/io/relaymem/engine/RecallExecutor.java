@@ -3,9 +3,9 @@ package io.relaymem.engine;
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
 import io.relaymem.api.ErrorCode;
-import io.relaymem.api.HashSlots;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.RequestException;
+import io.relaymem.engine.offheap.NativeChecksum;
 import io.relaymem.engine.query.CountScan;
 import io.relaymem.engine.query.GetScan;
 import io.relaymem.engine.query.ListCursor;
@@ -17,7 +17,6 @@ import io.relaymem.engine.store.DamagedStateException;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.MemoryStore;
-import io.relaymem.engine.store.NamespaceTable;
 import io.relaymem.engine.store.Pin;
 import io.relaymem.engine.store.Shard;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -49,43 +48,10 @@ final class RecallExecutor {
     private final SearchScan searchScan = new SearchScan();
 
     private final MemoryView view = new MemoryView();
+    private final NativeChecksum checksum = NativeChecksum.getForCurrentThread();
 
     static RecallExecutor getForCurrentThread() {
         return CURRENT.get();
-    }
-
-    static boolean isExpensive(EngineState state, RecallRequest request) {
-        if (request instanceof RecallRequest.ListNamespaces) {
-            return true;
-        }
-        MemoryStore memories = state.findStore(request.namespace());
-        NamespaceTable namespaces = memories.getNamespaces();
-        Shard largeWriteShard = memories.getLargeWriteShard();
-        if (largeWriteShard != null
-                && largeWriteShard.equals(namespaces.getShardByHash(namespaces.hashName(request.namespace())))) {
-            return true;
-        }
-        if (request instanceof RecallRequest.Get
-                || (request instanceof RecallRequest.ListByTags list
-                        && list.cursor() == null
-                        && isUnfilteredList(list)
-                        && NANOS_PER_EXPIRED_RECORD * memories.getExpiredRecordCount() <= MAX_INLINE_NANOS)) {
-            return false;
-        }
-        long nameHash = namespaces.hashName(request.namespace());
-        Shard shard = namespaces.getShardByHash(nameHash);
-        shard.lockRead();
-        try {
-            long namespace =
-                    memories.isClosed() ? NULL : memories.findUnexpiredNamespace(request.namespace(), nameHash);
-            if (namespace == NULL) {
-                return false;
-            }
-            double skipNanos = NANOS_PER_EXPIRED_RECORD * memories.countExpiredRecords(namespace);
-            return skipNanos + estimateNanos(namespace, request) > MAX_INLINE_NANOS;
-        } finally {
-            shard.unlockRead();
-        }
     }
 
     static boolean mayHaveDueMemory(EngineState state, byte[] name, long timeMs) {
@@ -105,30 +71,57 @@ final class RecallExecutor {
         }
     }
 
-    /** Refuses {@code request} if its result could include a memory that expires at or before {@code overdueTimeMs}. */
-    void executeRecall(Partitions partitions, RecallRequest request, LongSupplier overdueTimeMs, RecallSink sink) {
+    /**
+     * Refuses {@code request} if its result could include a memory that expires at or before {@code overdueTimeMs}. If
+     * {@code isInline}, returns false for an expensive recall, without a call to {@code sink}.
+     */
+    boolean executeRecall(
+            Partitions partitions,
+            RecallRequest request,
+            int slot,
+            boolean isInline,
+            LongSupplier overdueTimeMs,
+            RecallSink sink) {
         if (request instanceof RecallRequest.ListNamespaces listing) {
-            listNamespaces(partitions.getState(), listing, overdueTimeMs, sink);
-            return;
+            if (!isInline) {
+                listNamespaces(partitions.getState(), listing, overdueTimeMs, sink);
+            }
+            return !isInline;
         }
-        for (int waitCount = 0; !tryScanNamespace(partitions, request, overdueTimeMs, sink); waitCount++) {
+        for (int waitCount = 0;
+                !tryScanNamespace(partitions, request, slot, isInline, overdueTimeMs, sink);
+                waitCount++) {
+            if (isInline) {
+                return false;
+            }
             if (waitCount == MAX_WAIT_COUNT) {
                 throw new RequestException(
                         ErrorCode.REPLICA_BEHIND, "this node is applying a forget by filter to the namespace");
             }
             LockSupport.parkNanos(WAIT_NANOS);
         }
+        return true;
     }
 
-    /** Returns false, without a call to {@code sink}, if a write has changed the namespace only in part. */
+    /**
+     * Returns false, without a call to {@code sink}, if a write has changed the namespace only in part, or if {@code
+     * isInline} and the recall is expensive.
+     */
     private boolean tryScanNamespace(
-            Partitions partitions, RecallRequest request, LongSupplier overdueTimeMs, RecallSink sink) {
+            Partitions partitions,
+            RecallRequest request,
+            int slot,
+            boolean isInline,
+            LongSupplier overdueTimeMs,
+            RecallSink sink) {
         EngineState state = partitions.getState();
-        int slot = HashSlots.computeSlot(request.namespace());
         MemoryStore memories = state.getStores().get(EngineState.getPartition(slot));
         Scan scan = beginScan(state, memories, request);
         long nameHash = memories.getNamespaces().hashName(request.namespace());
         Shard shard = memories.getNamespaces().getShardByHash(nameHash);
+        if (isInline && shard.equals(memories.getLargeWriteShard())) {
+            return false;
+        }
         boolean isComplete;
         Pin pin;
         shard.lockRead();
@@ -138,7 +131,7 @@ final class RecallExecutor {
             long index = partitions.getApplier(memories.getPartition()).getAppliedIndex(slot);
             requireMinIndex(index, ListCursor.computeMinIndex(request));
             long namespace = memories.findUnexpiredNamespace(request.namespace(), nameHash);
-            if (shard.isIncomplete(namespace)) {
+            if (shard.isIncomplete(namespace) || (isInline && isExpensive(memories, namespace, request))) {
                 return false;
             }
             if (memories.getExpirer().hasDueMemory(namespace, overdueTimeMs)) {
@@ -220,11 +213,11 @@ final class RecallExecutor {
         }
     }
 
-    private static void verifyResults(EngineState state, Scan scan) {
+    private void verifyResults(EngineState state, Scan scan) {
         LongArrayList records = scan.getResults();
         try {
             for (int rank = 0; rank < records.size(); rank++) {
-                var _ = MemoryRecord.verifyImage(records.getLong(rank));
+                MemoryRecord.verifyChecksum(records.getLong(rank), checksum);
             }
         } catch (DamagedStateException error) {
             state.getSignals().reportDamage(error);
@@ -274,6 +267,15 @@ final class RecallExecutor {
             byteCount += MemoryRecord.getLogicalBytes(records.getLong(i));
         }
         return byteCount <= MAX_LOCKED_RESULT_BYTES;
+    }
+
+    /** Requires the read lock. */
+    private static boolean isExpensive(MemoryStore memories, long namespace, RecallRequest request) {
+        if (namespace == NULL || request instanceof RecallRequest.Get) {
+            return false;
+        }
+        double skipNanos = NANOS_PER_EXPIRED_RECORD * memories.countExpiredRecords(namespace);
+        return skipNanos + estimateNanos(namespace, request) > MAX_INLINE_NANOS;
     }
 
     private static boolean isUnfilteredList(RecallRequest.ListByTags list) {

@@ -2,6 +2,7 @@ package io.relaymem.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.api.HashSlots;
 import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.WriteRequest;
@@ -65,6 +66,11 @@ final class EngineDriver implements AutoCloseable {
 
     RecallResult recall(RecallRequest request) {
         return RecallResult.recall(engine, request);
+    }
+
+    /** Returns whether the engine refuses to execute {@code request} inline. */
+    boolean isExpensive(RecallRequest request) {
+        return !engine.tryRecallInline(request, HashSlots.computeSlot(request.namespace()), new RecallResult());
     }
 
     /** Follows the cursors, and checks that every page but the last is full. */

@@ -118,7 +118,7 @@ final class FilterTest {
     void longScanIsExpensiveAndEndsAtItsDeadline() {
         RecallRequest request = createCount("{\"metadata\":{\"n\":1}}");
         rememberMetadata("m", "{\"n\":1}");
-        assertThat(driver.engine.isExpensive(request)).isFalse();
+        assertThat(driver.isExpensive(request)).isFalse();
         for (int i = 0; i < 5_000; i++) {
             rememberMetadata("m" + i, "{\"n\":1}");
         }
@@ -129,7 +129,7 @@ final class FilterTest {
             }
         };
 
-        assertThat(driver.engine.isExpensive(request)).isTrue();
+        assertThat(driver.isExpensive(request)).isTrue();
         assertThatIllegalStateException()
                 .isThrownBy(() -> driver.engine.recall(request, expiredSink))
                 .withMessage("expired");

@@ -140,14 +140,14 @@ final class InterleavingTest {
                     .isEqualTo(2);
             assertThat(driver.recall(Requests.createGet(neighbor, "b")).memories)
                     .hasSize(1);
-            assertThat(engine.isExpensive(Requests.createGet("large", "m1"))).isTrue();
+            assertThat(driver.isExpensive(Requests.createGet("large", "m1"))).isTrue();
             assertThatThrownBy(() -> driver.recall(Requests.createGet("large", "m1")))
                     .hasMessageContaining("forget by filter");
 
             engine.applyPendingEntries();
             assertThat(results).extracting(ApplyResult::count).containsExactly(1, 1, 500, 0);
             assertThat(driver.listAll("large", 1_000)).hasSize(500);
-            assertThat(engine.isExpensive(Requests.createGet("large", "m1"))).isFalse();
+            assertThat(driver.isExpensive(Requests.createGet("large", "m1"))).isFalse();
         }
     }
 

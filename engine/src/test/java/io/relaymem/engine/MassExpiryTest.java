@@ -97,13 +97,10 @@ final class MassExpiryTest {
         loadMemories("n", 1);
         expireAllMemories();
 
-        assertThat(driver.engine.isExpensive(Requests.createList("n0", 10, null)))
-                .isTrue();
-        assertThat(driver.engine.isExpensive(Requests.createList("other", 10, null)))
-                .isFalse();
+        assertThat(driver.isExpensive(Requests.createList("n0", 10, null))).isTrue();
+        assertThat(driver.isExpensive(Requests.createList("other", 10, null))).isFalse();
         driver.freeAllGarbage();
-        assertThat(driver.engine.isExpensive(Requests.createList("n0", 10, null)))
-                .isFalse();
+        assertThat(driver.isExpensive(Requests.createList("n0", 10, null))).isFalse();
     }
 
     @Test

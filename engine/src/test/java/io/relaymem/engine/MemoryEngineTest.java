@@ -132,11 +132,10 @@ final class MemoryEngineTest {
             driver.applyOperations(id < 1_000 ? "small" : "large", createRemember("m" + id, "", vector));
         }
 
-        assertThat(driver.engine.isExpensive(createSearch("large", vector, 10))).isTrue();
-        assertThat(driver.engine.isExpensive(createList("large", 10, null))).isFalse();
-        assertThat(driver.engine.isExpensive(createSearch("small", vector, 10))).isFalse();
-        assertThat(driver.engine.isExpensive(createSearch("absent", vector, 10)))
-                .isFalse();
+        assertThat(driver.isExpensive(createSearch("large", vector, 10))).isTrue();
+        assertThat(driver.isExpensive(createList("large", 10, null))).isFalse();
+        assertThat(driver.isExpensive(createSearch("small", vector, 10))).isFalse();
+        assertThat(driver.isExpensive(createSearch("absent", vector, 10))).isFalse();
     }
 
     @Test

@@ -183,13 +183,13 @@ final class PagingTest {
     void pageIsExpensiveOnlyIfItMustReadManyRewrittenMemories() {
         rememberAll(5);
         byte[] cursor = driver.recall(createList("n", 1, null)).cursor;
-        assertThat(driver.engine.isExpensive(createList("n", 1, cursor))).isFalse();
+        assertThat(driver.isExpensive(createList("n", 1, cursor))).isFalse();
 
         IntStream.range(0, 10_000).forEach(i -> rememberMemory("new" + i));
-        assertThat(driver.engine.isExpensive(createList("n", 1, cursor))).isTrue();
+        assertThat(driver.isExpensive(createList("n", 1, cursor))).isTrue();
 
         cursor = driver.recall(createList("n", 1, cursor)).cursor;
-        assertThat(driver.engine.isExpensive(createList("n", 1, cursor))).isFalse();
+        assertThat(driver.isExpensive(createList("n", 1, cursor))).isFalse();
     }
 
     static byte[] allowDuplicates(byte[] cursor) {

@@ -20,6 +20,7 @@ import static io.relaymem.engine.offheap.NativeMemory.readBytes;
 import io.relaymem.engine.format.MemoryBody;
 import io.relaymem.engine.format.StableHash;
 import io.relaymem.engine.offheap.Allocator;
+import io.relaymem.engine.offheap.NativeChecksum;
 import io.relaymem.engine.offheap.Prefetcher;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
@@ -35,7 +36,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * </pre>
  *
  * <p>The six high bits of the flags extend the version to 54 bits. Only a rewritten memory has a {@link VersionHistory}.
- * The checksum is the low half of the image's hash when the record entered its namespace. No file holds it.
+ * The checksum is the CRC-32C of the image when the record entered its namespace. No file holds it.
  */
 public final class MemoryRecord {
     /** The expiry time of a memory that does not expire. */
@@ -201,21 +202,26 @@ public final class MemoryRecord {
         return (int) (getImageEnd(record) - getImageAddress(record));
     }
 
-    /** Returns the hash of the image, or throws {@link DamagedStateException} if it does not match the checksum. */
-    public static long verifyImage(long record) {
-        long imageHash = hashImage(record);
-        if ((int) imageHash != getInt(record + CHECKSUM)) {
+    /** Throws {@link DamagedStateException} if the image does not match the checksum. */
+    public static void verifyChecksum(long record, NativeChecksum checksum) {
+        if (checksumImage(record, checksum) != getInt(record + CHECKSUM)) {
             throw new DamagedStateException(
                     "the memory with version " + getVersion(record) + " does not match its checksum");
         }
+    }
+
+    /** Returns the hash of the image, or throws {@link DamagedStateException} if it does not match the checksum. */
+    public static long verifyImage(long record) {
+        long imageHash = hashImage(record);
+        // Second, so that it also detects a bit that flips before the hash has read it.
+        verifyChecksum(record, NativeChecksum.getForCurrentThread());
         return imageHash;
     }
 
     /** Sets the checksum of a new record, and returns the hash of its image. */
     static long initializeChecksum(long record) {
-        long imageHash = hashImage(record);
-        putInt(record + CHECKSUM, (int) imageHash);
-        return imageHash;
+        putInt(record + CHECKSUM, checksumImage(record, NativeChecksum.getForCurrentThread()));
+        return hashImage(record);
     }
 
     public static int compareIds(long left, long right) {
@@ -337,6 +343,10 @@ public final class MemoryRecord {
                         ? historyStart == end
                         : VersionHistory.isWellFormed(bytes, historyStart, end))
                 && MemoryBody.isWellFormed(new UnsafeBuffer(bytes, bodyStart, bodyLength), dimension);
+    }
+
+    private static int checksumImage(long record, NativeChecksum checksum) {
+        return checksum.computeChecksum(getImageAddress(record), getImageLength(record));
     }
 
     private static long hashImage(long record) {

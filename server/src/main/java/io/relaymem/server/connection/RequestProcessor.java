@@ -8,9 +8,10 @@ import io.relaymem.api.parse.RequestKind;
 import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.probe.NodeReports;
+import io.relaymem.server.probe.ProbedRecall;
 import io.relaymem.server.reply.ReplyFormat;
+import io.relaymem.server.request.BarrierKeys;
 import io.relaymem.server.request.ClientBudget;
-import io.relaymem.server.request.RecallGate;
 import io.relaymem.server.request.RequestContext;
 import io.relaymem.server.request.RequestCounters;
 import io.relaymem.server.request.RequestGateway;
@@ -64,6 +65,11 @@ public final class RequestProcessor {
         return probeReports;
     }
 
+    /** See {@link RequestScheduler#getNowNanos}. */
+    public long getNowNanos() {
+        return scheduler.getNowNanos();
+    }
+
     public RequestCounters getCounters() {
         return scheduler.getCounters();
     }
@@ -78,7 +84,9 @@ public final class RequestProcessor {
             ClientConnection connection, RequestKind kind, Request request, ReplyFormat format, int wireBytes) {
         BackgroundParse parse = connection.finishedParse;
         scheduler.acceptRequest(
-                createContext(connection, kind, format, wireBytes), request, parse == null ? null : parse.getCommand());
+                createContext(connection, kind, BarrierKeys.computeNamespaceHash(request), format, wireBytes),
+                request,
+                parse == null ? null : parse.getCommand());
     }
 
     /** See {@link RequestScheduler#acceptLocalRecall}. */
@@ -88,8 +96,9 @@ public final class RequestProcessor {
             RecallRequest recall,
             ReplyFormat format,
             int wireBytes,
-            RecallGate gate) {
-        scheduler.acceptLocalRecall(createContext(connection, kind, format, wireBytes), recall, gate);
+            ProbedRecall gate) {
+        scheduler.acceptLocalRecall(
+                createContext(connection, kind, gate.getNamespaceHash(), format, wireBytes), recall, gate);
     }
 
     /** Accepts a request of {@code wireBytes}, or answers it with the result of {@link #findRefusal}. */
@@ -154,11 +163,17 @@ public final class RequestProcessor {
     }
 
     private RequestContext createContext(
-            ClientConnection connection, RequestKind kind, ReplyFormat format, int wireBytes) {
+            ClientConnection connection, RequestKind kind, long namespaceHash, ReplyFormat format, int wireBytes) {
         BackgroundParse parse = connection.finishedParse;
         long receivedNanos = parse == null ? scheduler.getNowNanos() : parse.receivedNanos;
         return new RequestContext(
-                connection.requests, kind, format, wireBytes, receivedNanos, connection.identity.captureAccessCheck());
+                connection.requests,
+                kind,
+                namespaceHash,
+                format,
+                wireBytes,
+                receivedNanos,
+                connection.identity.captureAccessCheck());
     }
 
     /** A task from the target's own thread runs at once, so a request crosses no queue on the replica's loop. */

@@ -63,6 +63,10 @@ public final class ProbedRecall implements RecallGate {
         return provisional ? header.toProvisional() : header;
     }
 
+    public long getNamespaceHash() {
+        return namespaceHash;
+    }
+
     public long getReportedIndex() {
         return reportedIndex;
     }

@@ -1,5 +1,6 @@
 package io.relaymem.server.request;
 
+import io.relaymem.consensus.request.NamespaceHashes;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.engine.MemoryView;
 import io.relaymem.engine.RecallSink;
@@ -52,7 +53,11 @@ final class BoundedRecall implements RecallSink {
     }
 
     private boolean tryExecute(MemoryEngine engine) {
-        engine.recall(recall.request, this);
+        if (reservation != null) {
+            engine.recall(recall.request, this);
+        } else if (!engine.tryRecallInline(recall.request, NamespaceHashes.getSlot(recall.namespaceHash), this)) {
+            return false;
+        }
         if (exceedsLimit()) {
             buffer.clear();
             throw Refusals.REPLY_TOO_LARGE;

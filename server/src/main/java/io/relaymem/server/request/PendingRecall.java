@@ -26,7 +26,7 @@ final class PendingRecall extends PendingRequest implements ReadSubmission, Reca
     private long minIndex;
 
     PendingRecall(RequestContext context, RecallRequest request, @Nullable RecallGate gate) {
-        super(context, request, 2 * context.wireBytes());
+        super(context, 2 * context.wireBytes());
         this.gate = gate;
         this.request = request;
         this.minIndex = ListCursor.computeMinIndex(request);

@@ -1,6 +1,5 @@
 package io.relaymem.server.request;
 
-import io.relaymem.api.Request;
 import io.relaymem.api.parse.RequestKind;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.server.reply.ReplyFormat;
@@ -42,14 +41,14 @@ abstract sealed class PendingRequest implements ClientSubmission permits Pending
     private long deadlineNanos;
 
     /** {@code contentBytes} estimates the heap of the parsed request and of its encoding. */
-    PendingRequest(RequestContext context, Request request, int contentBytes) {
+    PendingRequest(RequestContext context, int contentBytes) {
         session = context.session();
         kind = context.kind();
         format = context.format();
         accessCheck = context.accessCheck();
         ordered = format.isOrdered();
         slot = session.replies.reserveSlot(ordered);
-        namespaceHash = BarrierKeys.computeNamespaceHash(request);
+        namespaceHash = context.namespaceHash();
         receivedNanos = context.receivedNanos();
         heapBytes = 384 + contentBytes;
         if (ordered) {

@@ -26,10 +26,7 @@ final class PendingWrite extends PendingRequest implements WriteSubmission {
     private final byte[] command;
 
     PendingWrite(RequestContext context, WriteRequest request, byte[] command) {
-        super(
-                context,
-                request,
-                2 * Math.max(context.wireBytes(), command.length) + TAG_OVERHEAD_BYTES * countTags(request));
+        super(context, 2 * Math.max(context.wireBytes(), command.length) + TAG_OVERHEAD_BYTES * countTags(request));
         this.request = request;
         this.command = command;
     }

@@ -106,8 +106,7 @@ final class RecallScheduler {
         scheduler.admission.recordDelay(recall.kind, delayNanos, nowNanos);
         MemoryEngine engine = scheduler.replica.getEngine();
         try {
-            if (engine.isExpensive(recall.request)
-                    || !BoundedRecall.tryExecuteOnLoop(engine, recall, scheduler.beginReply(), nowNanos)) {
+            if (!BoundedRecall.tryExecuteOnLoop(engine, recall, scheduler.beginReply(), nowNanos)) {
                 workers.addRecall(recall);
                 return;
             }

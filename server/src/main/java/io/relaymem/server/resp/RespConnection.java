@@ -8,7 +8,6 @@ import io.relaymem.api.Request;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.parse.RequestErrors;
 import io.relaymem.api.parse.RequestKind;
-import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.connection.ClientConnection;
 import io.relaymem.server.connection.RequestProcessor;
 import io.relaymem.server.fleet.FleetRouter;
@@ -175,8 +174,8 @@ public final class RespConnection extends ClientConnection {
 
     private void acceptRequest(RequestKind kind, Mode mode, Request request, RespFormat format, int wireBytes) {
         if (mode != Mode.NOT_PROBED && request instanceof RecallRequest recall) {
-            ProbedRecall probed = new ProbedRecall(
-                    processor.getProbeReports(), recall, mode == Mode.REPEAT, MonotonicClock.getNanos());
+            ProbedRecall probed =
+                    new ProbedRecall(processor.getProbeReports(), recall, mode == Mode.REPEAT, processor.getNowNanos());
             processor.acceptLocalRecall(this, kind, recall, new ProbedFormat(format, probed), wireBytes, probed);
         } else {
             processor.acceptRequest(this, kind, request, format, wireBytes);

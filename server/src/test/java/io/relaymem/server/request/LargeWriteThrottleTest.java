@@ -90,6 +90,7 @@ class LargeWriteThrottleTest {
                 new RequestContext(
                         sender,
                         RequestKind.BATCH,
+                        BarrierKeys.computeNamespaceHash(new byte[] {(byte) namespaceId}),
                         orderedFormat,
                         byteCount,
                         scheduler.refreshTime(),

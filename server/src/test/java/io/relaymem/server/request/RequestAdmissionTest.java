@@ -47,7 +47,14 @@ class RequestAdmissionTest {
         assertThat(scheduler.findRefusal(session, RequestKind.BATCH, NAME)).isNull();
 
         scheduler.acceptRequest(
-                new RequestContext(session, RequestKind.BATCH, format, 180_000, 0, AccessCheck.UNRESTRICTED),
+                new RequestContext(
+                        session,
+                        RequestKind.BATCH,
+                        BarrierKeys.computeNamespaceHash(NAME),
+                        format,
+                        180_000,
+                        0,
+                        AccessCheck.UNRESTRICTED),
                 new WriteRequest(NAME, NAME, Collections.nCopies(400, remember)),
                 null);
 

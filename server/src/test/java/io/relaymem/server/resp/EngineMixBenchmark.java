@@ -1,5 +1,6 @@
 package io.relaymem.server.resp;
 
+import io.relaymem.api.HashSlots;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.engine.EngineOptions;
@@ -114,8 +115,11 @@ final class EngineMixBenchmark {
 
     private void executeRecall(MemoryEngine engine, RecallRequest recall) {
         long startNanos = System.nanoTime();
-        boolean isExpensive = engine.isExpensive(recall);
-        engine.recall(recall, new RespRecallEncoder(new RespWriter(reply, false), false));
+        RespRecallEncoder encoder = new RespRecallEncoder(new RespWriter(reply, false), false);
+        boolean isExpensive = !engine.tryRecallInline(recall, HashSlots.computeSlot(recall.namespace()), encoder);
+        if (isExpensive) {
+            engine.recall(recall, encoder);
+        }
         long elapsedNanos = System.nanoTime() - startNanos;
         recordSample(isExpensive ? "Expensive" : recall.getClass().getSimpleName(), elapsedNanos, 1);
         reply.clear();

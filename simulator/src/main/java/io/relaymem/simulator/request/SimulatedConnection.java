@@ -7,6 +7,7 @@ import io.relaymem.api.RequestException;
 import io.relaymem.server.reply.ReplyBuffer;
 import io.relaymem.server.reply.ReplyOutput;
 import io.relaymem.server.request.AccessCheck;
+import io.relaymem.server.request.BarrierKeys;
 import io.relaymem.server.request.ClientSession;
 import io.relaymem.server.request.RequestContext;
 import io.relaymem.server.request.RequestScheduler;
@@ -139,7 +140,13 @@ public final class SimulatedConnection implements ClientSession.Transport, Reply
         CallFormat format = new CallFormat(this, call);
         RequestException refusal = scheduler.findRefusal(session, call.getKind(), call.request.namespace());
         RequestContext context = new RequestContext(
-                session, call.getKind(), format, WIRE_BYTES, scheduler.getNowNanos(), AccessCheck.UNRESTRICTED);
+                session,
+                call.getKind(),
+                BarrierKeys.computeNamespaceHash(call.request),
+                format,
+                WIRE_BYTES,
+                scheduler.getNowNanos(),
+                AccessCheck.UNRESTRICTED);
         if (refusal != null) {
             session.completeWithError(session.reserveReply(format), format, refusal);
         } else if (call.gate != null) {
