@@ -12,6 +12,7 @@ public enum ErrorCode {
     REQUEST_ID_EXPIRED(409, false),
     INDEX_LOST(409, false),
     MIGRATION_BLOCKED(409, false),
+    UPGRADE_REQUIRED(409, false),
     WRONG_CLUSTER(421, false),
     OVERLOADED(429, true),
     NO_LEADER(503, true),

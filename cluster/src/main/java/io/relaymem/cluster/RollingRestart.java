@@ -2,6 +2,7 @@ package io.relaymem.cluster;
 
 import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.support.Polling;
+import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.consensus.message.MessageCodec;
 import java.time.Duration;
 import java.util.Comparator;
@@ -42,7 +43,9 @@ public final class RollingRestart {
     /** Refuses before any node has converted its files, because a restarted node could not rejoin the others. */
     static void requireOwnMessageFormat(List<NodeStatus> statuses) {
         for (NodeStatus status : statuses) {
-            if (status.json().path("message_format_version").asInt() != MessageCodec.VERSION) {
+            int version = status.json().path("message_format_version").asInt();
+            if (version < MessageCodec.VERSION
+                    || version > MessageCodec.getFormatVersion(NodeVersions.NEWEST_VERSION)) {
                 throw new ClusterException(
                         ("node %d runs a build with another message format version than this build's %d;"
                                         + " upgrade with `cluster down` and `cluster up`")

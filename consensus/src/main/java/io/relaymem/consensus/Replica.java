@@ -49,6 +49,7 @@ import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.status.ProgressReports;
 import io.relaymem.consensus.status.ViewPublisher;
 import io.relaymem.consensus.time.TimeConfirmation;
+import io.relaymem.consensus.upgrade.ClusterUpgrade;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.Phase;
 import io.relaymem.consensus.view.ReplicaProgress;
@@ -82,6 +83,7 @@ public final class Replica {
     private final ControlRequests controlRequests;
     private final MigrationRequests migrationRequests;
     private final SettingsRequests settingsRequests;
+    private final ClusterUpgrade upgrade;
     private final Rejoin rejoin;
     private final Applier applier;
     private final SlotReads slotReads;
@@ -122,6 +124,7 @@ public final class Replica {
         digests = new DigestTable(state, controlRequests);
         settingsRequests = new SettingsRequests(context, controlRequests);
         migrationRequests = new MigrationRequests(state, peers, controlRequests, digests);
+        upgrade = new ClusterUpgrade(state, peers, controlRequests);
         freeing = new BackgroundFreeing(context);
         reads = new ReadBarrier(state, peers, snapshots::isLoading);
         diskGenerations = new DiskGenerationTracker(state, this::discardReplies, reads::refuseWaitingReads);
@@ -151,10 +154,12 @@ public final class Replica {
      * @throws io.relaymem.consensus.recovery.DivergedException if a majority contradicts the applied entries
      */
     public void receive(Envelope envelope) {
-        if (replacements.admitMessage(envelope)
+        if (upgrade.admitMessage(envelope)
+                && replacements.admitMessage(envelope)
                 && state.getOrigins().admitMessage(envelope)
                 && forks.admitMessage(envelope)
                 && diskGenerations.admitMessage(envelope)) {
+            upgrade.onMessage(envelope);
             try {
                 dispatchMessage(envelope);
             } catch (CommittedEntryConflictException conflict) {
@@ -307,6 +312,11 @@ public final class Replica {
         settingsRequests.submitChange(change, callback);
     }
 
+    /** Raises the cluster version to the newest. From then on, no node can return to an earlier release. */
+    public void finalizeUpgrade(Consumer<MaintenanceOutcome> callback) {
+        upgrade.finalizeUpgrade(callback);
+    }
+
     public StorageCommands getStorageCommands() {
         return snapshots;
     }
@@ -415,7 +425,7 @@ public final class Replica {
     }
 
     public ReplicaProgress getProgress() {
-        return ProgressReports.createReport(state, peers, snapshots, digests, views);
+        return ProgressReports.createReport(state, peers, snapshots, digests, views, upgrade);
     }
 
     /** Returns the internal state, for inspection by the simulator. */
@@ -431,7 +441,8 @@ public final class Replica {
                 diskGenerations.getAnnouncedGenerations(),
                 state.getOrigins().getOwnOrigin(),
                 state.getApplied().getHistoryEnd(),
-                message);
+                message,
+                state.getVersions());
     }
 
     private void onPeerReplaced(int nodeId) {
@@ -478,6 +489,7 @@ public final class Replica {
         digests.notifyDifferingNodes();
         migrationRequests.requestEntries();
         settingsRequests.requestEntries(nowNanos);
+        upgrade.runTimers(nowNanos);
         transfers.requestTransfers(views.getView());
         snapshots.runTimers(nowNanos);
         writes.expireWrites(views.getView(), nowNanos);

@@ -2,6 +2,7 @@ package io.relaymem.server;
 
 import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.config.Generations;
+import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.request.MaintenanceOutcome;
@@ -69,6 +70,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
                     ClusterView.NO_NODE, false, DiskStatus.UNVERIFIED, ClusterView.NO_NODE, DiskStatus.UNVERIFIED),
             0,
             null,
+            NodeVersions.FIRST_VERSION,
             0);
 
     private final IoLoop loop;
@@ -307,6 +309,11 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     }
 
     @Override
+    public void finalizeUpgrade(Consumer<MaintenanceOutcome> callback) {
+        getReplica().finalizeUpgrade(callback);
+    }
+
+    @Override
     public void requestTransfer(int targetId, Consumer<MaintenanceOutcome> callback) {
         getReplica().requestTransfer(targetId, callback);
     }
@@ -355,7 +362,25 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
             return new NodeReport(
                     config,
                     LOADING_VIEW,
-                    new ReplicaProgress(0, 0, 0, 0, 0, 0, 0, false, 0, ClockStatus.INITIAL, 0, null, null, List.of()),
+                    new ReplicaProgress(
+                            0,
+                            0,
+                            0,
+                            0,
+                            0,
+                            0,
+                            0,
+                            false,
+                            0,
+                            ClockStatus.INITIAL,
+                            0,
+                            null,
+                            null,
+                            new NodeVersions(
+                                    NodeVersions.NEWEST_VERSION,
+                                    NodeVersions.FIRST_VERSION,
+                                    NodeVersions.FIRST_VERSION),
+                            List.of()),
                     new EngineStatistics(0, 0, 0, config.settings().maxMemoryBytes(), 0, 0, 0, 0, 0, 0),
                     EngineOptions.of(
                                     config.settings().dimension(),

@@ -72,6 +72,6 @@ class IdleDetectorTest {
     private static ClusterView createView(long version, int leaseHolderId) {
         ClusterView.Layers layers =
                 new ClusterView.Layers(leaseHolderId, false, DiskStatus.CURRENT, 3, DiskStatus.CURRENT);
-        return new ClusterView(version, Phase.SHADOW, 1, leaseHolderId, false, true, null, layers, 0, null, 0);
+        return new ClusterView(version, Phase.SHADOW, 1, leaseHolderId, false, true, null, layers, 0, null, 1, 0);
     }
 }

@@ -95,7 +95,7 @@ public final class NodeStorage implements AutoCloseable {
      * @throws StorageException if the node has data or a witness already, or on an I/O error
      */
     public static void format(Disk disk, StorageConfig config) {
-        formatDirectory(disk, config, HardState.INITIAL, _ -> {});
+        formatDirectory(disk, config, HardState.FORMATTED, _ -> {});
     }
 
     /**

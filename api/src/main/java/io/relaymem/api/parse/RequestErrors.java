@@ -22,6 +22,16 @@ public final class RequestErrors {
         return new RequestException(ErrorCode.TOO_LARGE, field + " exceeds the limit of " + limit + " " + unit);
     }
 
+    /** Throws unless {@code clusterVersion} is at least the {@code requiredVersion} of {@code feature}. */
+    public static void requireClusterVersion(int clusterVersion, int requiredVersion, String feature) {
+        if (clusterVersion < requiredVersion) {
+            throw new RequestException(
+                    ErrorCode.UPGRADE_REQUIRED,
+                    "%s needs cluster version %d, but this cluster has version %d; once all nodes run this release, run `cluster finalize-upgrade`"
+                            .formatted(feature, requiredVersion, clusterVersion));
+        }
+    }
+
     /** Quotes the start of a client's {@code value} for an error message. */
     public static String quoteValue(String value) {
         if (value.codePointCount(0, value.length()) <= MAX_QUOTED_LENGTH) {

@@ -40,7 +40,7 @@ public final class NodeInitializer {
         });
         // Below three nodes, no quorum could verify a disk.
         DiskStatus status = config.nodes().size() < 3 ? DiskStatus.CURRENT : DiskStatus.UNVERIFIED;
-        HardState hardState = HardState.INITIAL
+        HardState hardState = HardState.FORMATTED
                 .withStatusAtMost(status)
                 .withGenerations(NodeAddress.collectGenerations(config.nodes()));
         if (backup == null) {

@@ -136,10 +136,9 @@ public final class Applier {
                         writes.onWriteCommitted(applied.getPosition()));
             case EXPIRE -> stateMachine.submitExpiry(index, applied.getTimestampMs(), ExpirySlots.decodeSlots(entry));
             case WALL_OFFSET -> stateMachine.applyWallOffset(index, applied.getTimestampMs(), entry.getKey());
-            case LEADER_START ->
-                stateMachine.applySettings(index, entry.buffer(), entry.getPayloadOffset(), entry.getPayloadLength());
+            case LEADER_START -> applySettings(index, entry);
             case SETTINGS_CHANGE -> {
-                stateMachine.applySettings(index, entry.buffer(), entry.getPayloadOffset(), entry.getPayloadLength());
+                applySettings(index, entry);
                 settingsRequests.onEntryApplied(entry.getKey());
             }
             default -> {
@@ -148,6 +147,11 @@ public final class Applier {
             }
         }
         return true;
+    }
+
+    private void applySettings(long index, Entry entry) {
+        stateMachine.applySettings(index, entry.buffer(), entry.getPayloadOffset(), entry.getPayloadLength());
+        applied.setClusterVersion(stateMachine.getClusterVersion());
     }
 
     private boolean canSubmit(Entry entry) {

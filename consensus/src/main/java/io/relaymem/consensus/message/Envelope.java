@@ -2,6 +2,7 @@ package io.relaymem.consensus.message;
 
 import io.relaymem.consensus.config.DiskGenerations;
 import io.relaymem.consensus.config.Generations;
+import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.consensus.log.HistoryEnd;
 import io.relaymem.consensus.numbering.HistoryOrigin;
 
@@ -13,4 +14,5 @@ public record Envelope(
         DiskGenerations diskGenerations,
         HistoryOrigin origin,
         HistoryEnd historyEnd,
-        Message message) {}
+        Message message,
+        NodeVersions versions) {}

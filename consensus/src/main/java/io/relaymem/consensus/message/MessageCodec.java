@@ -2,6 +2,7 @@ package io.relaymem.consensus.message;
 
 import io.relaymem.consensus.config.DiskGenerations;
 import io.relaymem.consensus.config.Generations;
+import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.HistoryEnd;
 import io.relaymem.consensus.numbering.HistoryOrigin;
@@ -13,7 +14,7 @@ import java.nio.ByteBuffer;
 
 /** The binary form of an {@link Envelope}. Buffers must be little-endian; both directions advance their position. */
 public final class MessageCodec {
-    /** The version of this encoding and of the entry format. Peers compare it when they connect. */
+    /** The version of this encoding and of the entry format at cluster version 1. Each later one adds 1. */
     public static final int VERSION = 5;
 
     static final int POSITION_BYTES = 1 + 2 * Long.BYTES;
@@ -60,12 +61,18 @@ public final class MessageCodec {
 
     private MessageCodec() {}
 
+    /** Returns the version that a node with the mark {@code diskVersion} announces, and that an earlier release refuses. */
+    public static int getFormatVersion(int diskVersion) {
+        return VERSION + diskVersion - NodeVersions.FIRST_VERSION;
+    }
+
     public static int getMaxEncodedSize(Envelope envelope) {
         return MAX_FIXED_BYTES
                 + envelope.generations().getEncodedSize()
                 + envelope.diskGenerations().getEncodedSize()
                 + HistoryOrigin.MAX_ENCODED_BYTES
                 + HistoryEnd.ENCODED_BYTES
+                + NodeVersions.MAX_ENCODED_BYTES
                 + switch (envelope.message()) {
                     case Message.Barrier request -> request.namespaceHashes().length * Long.BYTES;
                     case Message.BarrierReply reply -> reply.lastWrites().size() * POSITION_BYTES;
@@ -91,6 +98,7 @@ public final class MessageCodec {
         envelope.origin().encode(output);
         envelope.historyEnd().encode(output);
         encodeMessage(envelope.message(), new MessageWriter(output));
+        envelope.versions().encode(output);
     }
 
     /** Decodes one envelope, whose entries borrow {@code input}. Throws {@link IllegalArgumentException} if malformed. */
@@ -103,7 +111,8 @@ public final class MessageCodec {
                     DiskGenerations.decode(input),
                     HistoryOrigin.decode(input),
                     HistoryEnd.decode(input),
-                    decodeMessage(new MessageReader(input)));
+                    decodeMessage(new MessageReader(input)),
+                    NodeVersions.decode(input));
         } catch (BufferUnderflowException | IndexOutOfBoundsException exception) {
             throw new IllegalArgumentException("malformed peer message at offset " + input.position(), exception);
         }

@@ -2,6 +2,7 @@ package io.relaymem.consensus.port;
 
 import io.relaymem.consensus.config.DiskGenerations;
 import io.relaymem.consensus.config.Generations;
+import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.view.DiskStatus;
 import java.nio.ByteBuffer;
@@ -12,6 +13,7 @@ import java.util.function.Consumer;
  *
  * @param votedFor 0 if the node has not voted in the term
  * @param knownVerdicts the encoded verdicts on all nodes' digests; empty until a difference is known after the handoff began
+ * @param diskVersion the highest cluster version whose data the disk may hold; see {@link NodeVersions}
  */
 public record HardState(
         long legacyEpoch,
@@ -24,8 +26,9 @@ public record HardState(
         Generations generations,
         DiskGenerations diskGenerations,
         DigestVerdict digestVerdict,
-        ByteBuffer knownVerdicts) {
-    /** The state of a newly formatted disk. */
+        ByteBuffer knownVerdicts,
+        int diskVersion) {
+    /** The state before the first record of a WAL. */
     public static final HardState INITIAL = new HardState(
             0,
             0,
@@ -37,7 +40,11 @@ public record HardState(
             Generations.INITIAL,
             DiskGenerations.INITIAL,
             DigestVerdict.NONE,
-            ByteBuffer.allocate(0));
+            ByteBuffer.allocate(0),
+            NodeVersions.FIRST_VERSION);
+
+    /** The state of a newly formatted disk. */
+    public static final HardState FORMATTED = INITIAL.withDiskVersion(NodeVersions.NEWEST_VERSION);
 
     public long getEpoch(Layer layer) {
         return layer == Layer.LEGACY ? legacyEpoch : raftTerm;
@@ -104,6 +111,10 @@ public record HardState(
         return copyWith(copy -> copy.knownVerdicts = value);
     }
 
+    public HardState withDiskVersion(int value) {
+        return copyWith(copy -> copy.diskVersion = value);
+    }
+
     private HardState copyWith(Consumer<Builder> change) {
         Builder copy = new Builder();
         change.accept(copy);
@@ -123,6 +134,7 @@ public record HardState(
         DiskGenerations diskGenerations = diskGenerations();
         DigestVerdict digestVerdict = digestVerdict();
         ByteBuffer knownVerdicts = knownVerdicts();
+        int diskVersion = diskVersion();
 
         HardState build() {
             return new HardState(
@@ -136,7 +148,8 @@ public record HardState(
                     generations,
                     diskGenerations,
                     digestVerdict,
-                    knownVerdicts);
+                    knownVerdicts,
+                    diskVersion);
         }
     }
 }

@@ -34,6 +34,7 @@ public interface ReplicaListener {
         CLOCK_ANCHORED,
         WALL_CLOCK_STEPPED,
         ORIGIN_CONFLICT,
-        FILES_COMPACTED
+        FILES_COMPACTED,
+        DISK_MARKED
     }
 }

@@ -1,5 +1,6 @@
 package io.relaymem.consensus.port;
 
+import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.LeaderHistory;
@@ -25,20 +26,33 @@ public record SnapshotMetadata(
         boolean finalized,
         long wallOffsetMs,
         ClientNumbering numbering,
+        int clusterVersion,
         LeaderHistory history) {
     private static final int VERSION_1_BYTES = 8 * Long.BYTES + 2;
 
     /** Starts version 2, which adds the wall offset and the numbering. Version 1 starts with a Raft term, which is never negative. */
     private static final long VERSION_2_TAG = Long.MIN_VALUE + 2;
 
+    /** Precedes a cluster version above the first. Version 1 or 2 follows that. */
+    private static final long CLUSTER_VERSION_TAG = Long.MIN_VALUE + 3;
+
     public SnapshotMetadata(
             Position position, long timestampMs, boolean raftEnabled, @Nullable Fence fence, boolean finalized) {
-        this(position, timestampMs, raftEnabled, fence, finalized, 0, ClientNumbering.INITIAL, LeaderHistory.INITIAL);
+        this(
+                position,
+                timestampMs,
+                raftEnabled,
+                fence,
+                finalized,
+                0,
+                ClientNumbering.INITIAL,
+                NodeVersions.FIRST_VERSION,
+                LeaderHistory.INITIAL);
     }
 
     public SnapshotMetadata withHistory(LeaderHistory value) {
         return new SnapshotMetadata(
-                position, timestampMs, raftEnabled, fence, finalized, wallOffsetMs, numbering, value);
+                position, timestampMs, raftEnabled, fence, finalized, wallOffsetMs, numbering, clusterVersion, value);
     }
 
     /**
@@ -48,7 +62,15 @@ public record SnapshotMetadata(
     public SnapshotMetadata toRestored(long backupId) {
         ClientNumbering restored = numbering.withOrigin(new HistoryOrigin(getClientIndex(), backupId));
         return new SnapshotMetadata(
-                position, timestampMs, fence != null, fence, finalized, wallOffsetMs, restored, LeaderHistory.INITIAL);
+                position,
+                timestampMs,
+                fence != null,
+                fence,
+                finalized,
+                wallOffsetMs,
+                restored,
+                clusterVersion,
+                LeaderHistory.INITIAL);
     }
 
     /** Returns the time of the last entry on the cluster's wall clock. */
@@ -75,11 +97,16 @@ public record SnapshotMetadata(
     }
 
     public int getEncodedSize() {
-        return VERSION_1_BYTES + (fitsVersion1() ? 0 : 2 * Long.BYTES + numbering.getEncodedSize());
+        return VERSION_1_BYTES
+                + (clusterVersion == NodeVersions.FIRST_VERSION ? 0 : Long.BYTES + 1)
+                + (fitsVersion1() ? 0 : 2 * Long.BYTES + numbering.getEncodedSize());
     }
 
     /** Writes {@link #getEncodedSize} bytes at the position of {@code output}. A fence epoch of 0 means no fence. */
     public void encode(ByteBuffer output) {
+        if (clusterVersion != NodeVersions.FIRST_VERSION) {
+            output.putLong(CLUSTER_VERSION_TAG).put((byte) clusterVersion);
+        }
         if (!fitsVersion1()) {
             numbering.encode(output.putLong(VERSION_2_TAG).putLong(wallOffsetMs));
         }
@@ -94,13 +121,12 @@ public record SnapshotMetadata(
     }
 
     public static SnapshotMetadata decode(ByteBuffer input) {
+        int clusterVersion = skipTag(input, CLUSTER_VERSION_TAG) ? input.get() : NodeVersions.FIRST_VERSION;
         long wallOffsetMs = 0;
         ClientNumbering numbering = ClientNumbering.INITIAL;
-        if (input.mark().getLong() == VERSION_2_TAG) {
+        if (skipTag(input, VERSION_2_TAG)) {
             wallOffsetMs = input.getLong();
             numbering = ClientNumbering.decode(input);
-        } else {
-            input.reset();
         }
         Fence fence = new Fence(
                 new Position(Layer.RAFT, input.getLong(), input.getLong()),
@@ -116,11 +142,20 @@ public record SnapshotMetadata(
                 input.get() != 0,
                 wallOffsetMs,
                 numbering,
+                clusterVersion,
                 LeaderHistory.INITIAL);
     }
 
     /** Version 1 is written whenever it suffices, because a snapshot's id is a hash of the encoded form. */
     private boolean fitsVersion1() {
         return wallOffsetMs == 0 && numbering.equals(ClientNumbering.INITIAL);
+    }
+
+    private static boolean skipTag(ByteBuffer input, long tag) {
+        boolean isPresent = input.mark().getLong() == tag;
+        if (!isPresent) {
+            input.reset();
+        }
+        return isPresent;
     }
 }

@@ -53,7 +53,7 @@ public interface StateMachine {
     /** Returns an index at or above the last pending entry that can change a namespace in {@code slot}. */
     long getLastChangeIndex(int slot);
 
-    /** Applies an operator's change, or a new leader's {@link #encodeSettings}, which count only in the first entry. */
+    /** Applies an operator's change, or a result of {@link #encodeSettings}, of which only the cluster version counts after the first entry. */
     void applySettings(long index, ByteBuffer buffer, int offset, int length);
 
     /** Sets the wall offset: what is added to a timestamp to obtain the time that clients see. */
@@ -67,8 +67,11 @@ public interface StateMachine {
     /** Advances over a control entry. It requires no idle state machine. */
     void applyControl(long index);
 
-    /** Returns this node's configured settings that affect applying, such as {@code max-memory}. */
-    byte[] encodeSettings();
+    /** Returns this node's configured settings that affect applying, such as {@code max-memory}, with {@code clusterVersion}. */
+    byte[] encodeSettings(int clusterVersion);
+
+    /** Returns the highest cluster version of the applied settings. */
+    int getClusterVersion();
 
     /** Returns whether {@code command} may set an expiry time. */
     boolean hasTtl(byte[] command);

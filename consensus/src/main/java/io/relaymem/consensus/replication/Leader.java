@@ -70,7 +70,9 @@ public final class Leader {
         appendControlEntry(
                 EntryType.LEADER_START,
                 context.incarnation(),
-                context.ports().stateMachine().encodeSettings());
+                context.ports()
+                        .stateMachine()
+                        .encodeSettings(state.getHardState().diskVersion()));
         context.reportEvent(ReplicaListener.Event.BECAME_LEADER, "layer=" + layer + " epoch=" + state.getEpoch(layer));
     }
 

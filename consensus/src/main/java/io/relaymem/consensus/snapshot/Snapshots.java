@@ -243,6 +243,7 @@ public final class Snapshots implements StorageCommands {
                 applied.getPhase() == Phase.FINALIZED,
                 state.getContext().ports().stateMachine().getWallOffsetMs(),
                 applied.getNumbering(),
+                applied.getClusterVersion(),
                 applied.getHistory());
         Consumer<CompactionOutcome> backup = backupCallback;
         backupCallback = null;

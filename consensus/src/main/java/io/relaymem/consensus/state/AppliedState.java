@@ -1,5 +1,6 @@
 package io.relaymem.consensus.state;
 
+import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.consensus.log.Entry;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Fence;
@@ -23,6 +24,7 @@ public final class AppliedState {
     private long clientEpoch;
     private long lastWriteIndex;
     private long timestampMs;
+    private int clusterVersion = NodeVersions.FIRST_VERSION;
     private boolean raftEnabled;
     private Phase phase = Phase.LEGACY;
     private LeaderHistory history = LeaderHistory.INITIAL;
@@ -72,6 +74,14 @@ public final class AppliedState {
     /** Returns the highest timestamp of any applied entry. */
     public long getTimestampMs() {
         return timestampMs;
+    }
+
+    public int getClusterVersion() {
+        return clusterVersion;
+    }
+
+    public void setClusterVersion(int value) {
+        clusterVersion = value;
     }
 
     public boolean isRaftEnabled() {
@@ -159,6 +169,7 @@ public final class AppliedState {
         numbering = snapshot.numbering();
         advance(snapshot.position(), snapshot.fence(), snapshot.timestampMs());
         lastWriteIndex = clientIndex;
+        clusterVersion = snapshot.clusterVersion();
         raftEnabled = snapshot.raftEnabled();
         if (snapshot.fence() != null) {
             phase = snapshot.finalized() ? Phase.FINALIZED : Phase.RAFT;

@@ -1,5 +1,6 @@
 package io.relaymem.consensus.state;
 
+import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.consensus.log.Entry;
 import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.EntryFormat;
@@ -33,6 +34,7 @@ public final class ReplicaState {
     private @Nullable Fence fence;
     private Position durableEnd;
     private DiskStatus durableLegacyStatus;
+    private NodeVersions versions;
 
     /** Until this time, an unverified node acts and reports as stale. */
     private long actStaleUntilNanos;
@@ -65,6 +67,8 @@ public final class ReplicaState {
             adoptSnapshot(snapshot);
         }
         this.durableEnd = getEnd();
+        this.versions = new NodeVersions(
+                context.config().maxClusterVersion(), hardState.diskVersion(), hardState.diskVersion());
         this.durableLegacyStatus = hardState.legacyStatus();
         reports.coverRecoveredState();
     }
@@ -267,6 +271,21 @@ public final class ReplicaState {
             context.reportEvent(
                     ReplicaListener.Event.SEALED,
                     "legacyIndex=" + legacy.getLog().getLastIndex());
+        }
+    }
+
+    public NodeVersions getVersions() {
+        return versions;
+    }
+
+    /** Raises the disk's mark. The WAL keeps its order, so the mark is durable no later than any data that needs it. */
+    public void markDisk(int version) {
+        if (version > hardState.diskVersion()) {
+            recordHardState(hardState.withDiskVersion(version));
+            versions = new NodeVersions(versions.maxVersion(), version, versions.durableDiskVersion());
+            syncQueue.runWhenDurable(
+                    () -> versions = new NodeVersions(versions.maxVersion(), versions.diskVersion(), version));
+            context.reportEvent(ReplicaListener.Event.DISK_MARKED, "version=" + version);
         }
     }
 

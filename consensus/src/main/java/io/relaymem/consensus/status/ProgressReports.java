@@ -11,6 +11,7 @@ import io.relaymem.consensus.state.AppliedState;
 import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.upgrade.ClusterUpgrade;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.consensus.view.RestoreStatus;
@@ -24,7 +25,12 @@ public final class ProgressReports {
     private ProgressReports() {}
 
     public static ReplicaProgress createReport(
-            ReplicaState state, PeerTable peers, Snapshots snapshots, DigestTable digests, ViewPublisher views) {
+            ReplicaState state,
+            PeerTable peers,
+            Snapshots snapshots,
+            DigestTable digests,
+            ViewPublisher views,
+            ClusterUpgrade upgrade) {
         ReplicaContext context = state.getContext();
         AppliedState applied = state.getApplied();
         long committedCount = IntStream.rangeClosed(1, context.getNodeCount())
@@ -39,7 +45,8 @@ public final class ProgressReports {
                         peers.isReachable(nodeId, context.getNowNanos()),
                         DiskStatus.min(report.legacyStatus(), report.raftStatus()),
                         report.appliedIndex(),
-                        committedCount - report.historyIndex() + report.pendingEntryCount()));
+                        committedCount - report.historyIndex() + report.pendingEntryCount(),
+                        upgrade.getVersions(nodeId)));
             }
         }
         long logBytes = 0;
@@ -63,6 +70,7 @@ public final class ProgressReports {
                 Math.max(0, committedCount - applied.getHistoryIndex()) + pendingEntryCount,
                 createRestoreStatus(applied),
                 state.getOrigins().findConflict(),
+                state.getVersions(),
                 peerProgress);
     }
 

@@ -113,6 +113,7 @@ public final class ViewPublisher {
                 deriveLayers(),
                 findUnavailableNodes(nowNanos),
                 findQuorumProblem(layer, nowNanos),
+                applied.getClusterVersion(),
                 deadlineNanos);
     }
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param fence null until the node has applied the fence
  * @param unavailableNodeMask has bit {@code id} set for each node to which clients should not be sent
  * @param quorumProblem why no quorum qualifies, or null if one does
+ * @param clusterVersion the applied one, which is 1 until the node has applied an entry
  * @param deadlineNanos the monotonic time at which the view expires
  */
 public record ClusterView(
@@ -24,6 +25,7 @@ public record ClusterView(
         Layers layers,
         int unavailableNodeMask,
         @Nullable String quorumProblem,
+        int clusterVersion,
         long deadlineNanos) {
     public static final int NO_NODE = 0;
 
@@ -54,6 +56,7 @@ public record ClusterView(
                 layers,
                 unavailableNodeMask,
                 quorumProblem,
+                clusterVersion,
                 deadlineNanos);
     }
 
@@ -70,6 +73,7 @@ public record ClusterView(
                 layers,
                 unavailableNodeMask,
                 quorumProblem,
+                clusterVersion,
                 newDeadlineNanos);
     }
 

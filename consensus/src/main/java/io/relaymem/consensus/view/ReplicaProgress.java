@@ -1,5 +1,6 @@
 package io.relaymem.consensus.view;
 
+import io.relaymem.consensus.config.NodeVersions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,14 @@ public record ReplicaProgress(
         long lagEntries,
         @Nullable RestoreStatus restore,
         @Nullable String originConflict,
+        NodeVersions versions,
         List<Peer> peers) {
     /** The last report of another node. */
-    public record Peer(int nodeId, boolean reachable, DiskStatus status, long appliedIndex, long lagEntries) {}
+    public record Peer(
+            int nodeId,
+            boolean reachable,
+            DiskStatus status,
+            long appliedIndex,
+            long lagEntries,
+            NodeVersions versions) {}
 }

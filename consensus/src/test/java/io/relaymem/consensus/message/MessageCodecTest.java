@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.relaymem.consensus.config.DiskGenerations;
 import io.relaymem.consensus.config.Generation;
 import io.relaymem.consensus.config.Generations;
+import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.consensus.log.ChunkPool;
 import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.EntryFormat;
@@ -59,10 +60,26 @@ class MessageCodecTest {
         for (Message message : createSamples()) {
             assertThat(MessageCodec.decode(encode(message)))
                     .usingRecursiveComparison()
-                    .isEqualTo(new Envelope(3, -17, GENERATIONS, DISK_GENERATIONS, ORIGIN, HISTORY_END, message));
+                    .isEqualTo(new Envelope(
+                            3, -17, GENERATIONS, DISK_GENERATIONS, ORIGIN, HISTORY_END, message, NodeVersions.FIRST));
             coveredTypes.add(message.getClass());
         }
         assertThat(coveredTypes).containsExactlyInAnyOrder(Message.class.getPermittedSubclasses());
+    }
+
+    @Test
+    void versionsFollowTheBytesThatTheFirstVersionReads() {
+        NodeVersions versions = new NodeVersions(3, 2, 1);
+        for (Message message : createSamples()) {
+            Envelope envelope =
+                    new Envelope(3, -17, GENERATIONS, DISK_GENERATIONS, ORIGIN, HISTORY_END, message, versions);
+            ByteBuffer bytes = ByteBuffer.allocate(MessageCodec.getMaxEncodedSize(envelope))
+                    .order(ByteOrder.LITTLE_ENDIAN);
+            MessageCodec.encode(envelope, bytes);
+            assertThat(bytes.slice(0, bytes.position() - NodeVersions.MAX_ENCODED_BYTES))
+                    .isEqualTo(encode(message));
+            assertThat(MessageCodec.decode(bytes.flip()).versions()).isEqualTo(versions);
+        }
     }
 
     @Test
@@ -93,7 +110,8 @@ class MessageCodecTest {
     }
 
     private static ByteBuffer encode(Message message) {
-        Envelope envelope = new Envelope(3, -17, GENERATIONS, DISK_GENERATIONS, ORIGIN, HISTORY_END, message);
+        Envelope envelope =
+                new Envelope(3, -17, GENERATIONS, DISK_GENERATIONS, ORIGIN, HISTORY_END, message, NodeVersions.FIRST);
         ByteBuffer output =
                 ByteBuffer.allocate(MessageCodec.getMaxEncodedSize(envelope)).order(ByteOrder.LITTLE_ENDIAN);
         MessageCodec.encode(envelope, output);
@@ -128,7 +146,7 @@ class MessageCodecTest {
                         Layer.RAFT,
                         1,
                         new SnapshotDescriptor(
-                                2, 3, new SnapshotMetadata(raft, 7, true, fence, true, -8, NUMBERING, HISTORY))),
+                                2, 3, new SnapshotMetadata(raft, 7, true, fence, true, -8, NUMBERING, 2, HISTORY))),
                 new Message.HistoryConflict(9),
                 new Message.TimeRequest(3),
                 new Message.TimeReply(9, 3, 1_800_000_000_000L),

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fingerprintRetentionMs how long the fingerprint of an evicted request id is kept, or {@link #UNLIMITED_RETENTION}
  * @param revision the number of changes since the cluster was created
+ * @param clusterVersion selects the formats and the rules of applying; it never decreases
  */
 public record Settings(
         long maxMemoryBytes,
@@ -17,21 +18,43 @@ public record Settings(
         int maxRequestIdCount,
         int maxExpiriesPerEntry,
         long fingerprintRetentionMs,
-        long revision) {
+        long revision,
+        int clusterVersion) {
     public static final long UNLIMITED_RETENTION = Long.MAX_VALUE;
 
     private static final int VERSION_1_BYTES = 1 + 2 * Long.BYTES + 2 * Integer.BYTES;
-    public static final int ENCODED_BYTES = VERSION_1_BYTES + 2 * Long.BYTES;
+    private static final int VERSION_2_BYTES = VERSION_1_BYTES + 2 * Long.BYTES;
 
     private static final long UNCHANGED = -1;
     private static final byte VERSION_1 = 1;
-    private static final byte FORMAT_VERSION = 2;
+    private static final byte VERSION_2 = 2;
+
+    /** Adds the cluster version, and is written only if that is above 1. */
+    private static final byte FORMAT_VERSION = 3;
+
+    /** Creates settings of cluster version 1. */
+    public Settings(
+            long maxMemoryBytes,
+            long requestIdRetentionMs,
+            int maxRequestIdCount,
+            int maxExpiriesPerEntry,
+            long fingerprintRetentionMs,
+            long revision) {
+        this(
+                maxMemoryBytes,
+                requestIdRetentionMs,
+                maxRequestIdCount,
+                maxExpiriesPerEntry,
+                fingerprintRetentionMs,
+                revision,
+                1);
+    }
 
     public static Settings decode(ByteBuffer input) {
         byte version = input.get();
-        if (version != VERSION_1 && version != FORMAT_VERSION) {
+        if (version < VERSION_1 || version > FORMAT_VERSION) {
             throw new IllegalArgumentException(
-                    "settings format version is " + version + ", expected 1 or " + FORMAT_VERSION);
+                    "settings format version is " + version + ", expected 1 to " + FORMAT_VERSION);
         }
         return new Settings(
                 input.getLong(),
@@ -39,19 +62,31 @@ public record Settings(
                 input.getInt(),
                 input.getInt(),
                 version == VERSION_1 ? UNLIMITED_RETENTION : input.getLong(),
-                version == VERSION_1 ? 0 : input.getLong());
+                version == VERSION_1 ? 0 : input.getLong(),
+                version == FORMAT_VERSION ? input.get() : 1);
     }
 
     public byte[] encode() {
-        return Buffers.allocate(ENCODED_BYTES)
-                .put(FORMAT_VERSION)
+        ByteBuffer output = Buffers.allocate(VERSION_2_BYTES + (clusterVersion == 1 ? 0 : 1))
+                .put(clusterVersion == 1 ? VERSION_2 : FORMAT_VERSION)
                 .putLong(maxMemoryBytes)
                 .putLong(requestIdRetentionMs)
                 .putInt(maxRequestIdCount)
                 .putInt(maxExpiriesPerEntry)
                 .putLong(fingerprintRetentionMs)
-                .putLong(revision)
-                .array();
+                .putLong(revision);
+        return (clusterVersion == 1 ? output : output.put((byte) clusterVersion)).array();
+    }
+
+    public Settings withClusterVersion(int value) {
+        return new Settings(
+                maxMemoryBytes,
+                requestIdRetentionMs,
+                maxRequestIdCount,
+                maxExpiriesPerEntry,
+                fingerprintRetentionMs,
+                revision,
+                value);
     }
 
     /** Returns the payload of an entry that creates the next revision. A null argument keeps the value in force. */
@@ -65,14 +100,16 @@ public record Settings(
     /**
      * Returns the settings after an entry with {@code payload}. The history's first entry sets them. After that, only the
      * next revision does, so neither a new leader's start entry nor a delayed change has an effect. An entry of format
-     * version 1 always replaces them, as it did when it was written.
+     * version 1 always replaces them, as it did when it was written. Any entry can raise the cluster version.
      */
     public Settings applyEntry(ByteBuffer payload, boolean isFirstEntry) {
         boolean isUnconditional = isFirstEntry || payload.get(payload.position()) == VERSION_1;
         Settings proposed = decode(payload);
-        if (isUnconditional) {
-            return proposed;
-        }
+        return (isUnconditional ? proposed : applyChange(proposed))
+                .withClusterVersion(Math.max(clusterVersion, proposed.clusterVersion));
+    }
+
+    private Settings applyChange(Settings proposed) {
         if (proposed.revision != revision + 1) {
             return this;
         }
@@ -86,7 +123,7 @@ public record Settings(
     /** Settings that format version 1 can express keep its hash, which the digests in its snapshots include. */
     public long computeHash() {
         byte[] encoded = encode();
-        if (fingerprintRetentionMs == UNLIMITED_RETENTION && revision == 0) {
+        if (fingerprintRetentionMs == UNLIMITED_RETENTION && revision == 0 && clusterVersion == 1) {
             encoded = Arrays.copyOf(encoded, VERSION_1_BYTES);
             encoded[0] = VERSION_1;
         }
@@ -100,6 +137,7 @@ public record Settings(
                 maxRequestIdCount,
                 maxExpiriesPerEntry,
                 newFingerprintRetentionMs,
-                revision + 1);
+                revision + 1,
+                clusterVersion);
     }
 }

@@ -7,7 +7,9 @@ import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.engine.ApplyResult;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.engine.WriteStatus;
+import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.format.Command;
+import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.storage.MetadataCodec;
 import java.nio.ByteBuffer;
@@ -128,8 +130,15 @@ public final class EngineStateMachine implements StateMachine {
     }
 
     @Override
-    public byte[] encodeSettings() {
-        return engine.encodeSettings();
+    public byte[] encodeSettings(int clusterVersion) {
+        return Settings.decode(Buffers.wrap(engine.encodeSettings()))
+                .withClusterVersion(clusterVersion)
+                .encode();
+    }
+
+    @Override
+    public int getClusterVersion() {
+        return engine.getSettings().clusterVersion();
     }
 
     @Override

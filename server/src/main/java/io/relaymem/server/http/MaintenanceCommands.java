@@ -52,6 +52,12 @@ final class MaintenanceCommands {
         runCommand(exchange, callback -> replica.changeSettings(change, callback));
     }
 
+    void finalizeUpgrade(HttpExchange exchange, byte[] body) {
+        var _ = CommandParameters.parseBody(body, Map.of());
+        LOGGER.info("An operator requested to finalize the upgrade");
+        runCommand(exchange, replica::finalizeUpgrade);
+    }
+
     void transferLeadership(HttpExchange exchange, byte[] body) {
         CommandParameters parameters = CommandParameters.parseBody(body, TRANSFER_PARAMETERS);
         int targetId = parameters.isPresent("to") ? requireNodeId(parameters, "to") : ClusterView.NO_NODE;

@@ -53,6 +53,7 @@ public final class OperatorEndpoints {
         postHandlers.putAll(new StorageEndpoints(statusSource, replica, tokens).getPostHandlers());
         MaintenanceCommands maintenance = new MaintenanceCommands(replica, this::sendStatus);
         postHandlers.put("/v1/settings", maintenance::changeSettings);
+        postHandlers.put("/v1/upgrade/finalize", maintenance::finalizeUpgrade);
         postHandlers.put("/v1/leader/transfer", maintenance::transferLeadership);
         postHandlers.put("/v1/recovery/replace-node", maintenance::replaceMachine);
         postHandlers.put("/v1/tokens/revoke", new TokenEndpoint(statusSource, tokens)::revokeToken);

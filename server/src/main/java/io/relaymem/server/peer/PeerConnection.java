@@ -41,6 +41,7 @@ final class PeerConnection extends ByteToMessageDecoder {
     private @Nullable PeerLink link;
     private byte[] localHello = new byte[0];
     private byte @Nullable [] remoteHello;
+    private int remoteMaxVersion;
     private boolean authenticated;
     private boolean flushNeeded;
     private boolean hasPartialFrame;
@@ -64,6 +65,11 @@ final class PeerConnection extends ByteToMessageDecoder {
 
     /** Queues {@code envelope}, or drops it if the queue is full. The replica retransmits what it needs. */
     void sendMessage(Envelope envelope) {
+        if (envelope.versions().diskVersion() > remoteMaxVersion) {
+            // The mark is newer than this connection. The next handshake tells both nodes why they are separated.
+            close();
+            return;
+        }
         if (output.getQueuedBytes() > MAX_QUEUED_BYTES) {
             return;
         }
@@ -215,12 +221,18 @@ final class PeerConnection extends ByteToMessageDecoder {
             sendHello(helloLink);
         }
         helloLink.getHello().checkCounterpart(hello);
+        remoteMaxVersion = PeerHello.readMaxClusterVersion(frame);
+        if (remoteMaxVersion < transport.getDiskVersion()) {
+            throw new IllegalArgumentException(
+                    "node %d runs a release without cluster version %d; restart it with this one"
+                            .formatted(hello.sender(), transport.getDiskVersion()));
+        }
         remoteHello = frame;
         sendHandshakeFrame(transport.getSecrets().computeProofs(localHello, frame));
     }
 
     private void sendHello(PeerLink helloLink) {
-        localHello = helloLink.getHello().encodeWithNonce(transport.getRandom());
+        localHello = helloLink.getHello().encodeWithNonce(transport.getRandom(), transport.getDiskVersion());
         sendHandshakeFrame(localHello);
     }
 

@@ -1,12 +1,14 @@
 package io.relaymem.server.peer;
 
+import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.consensus.message.MessageCodec;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.UUID;
 
 /**
- * The first frame in each direction of a peer connection. A random nonce follows these fields.
+ * The first frame in each direction of a peer connection. A random nonce follows these fields, and then the highest
+ * cluster version of the build, which release 1da26b19 omits and ignores.
  *
  * @param receiverGeneration the highest generation number of the receiver's node id that the sender knows
  */
@@ -36,14 +38,14 @@ record PeerHello(
                 trafficClass);
     }
 
-    byte[] encodeWithNonce(SecureRandom random) {
+    byte[] encodeWithNonce(SecureRandom random, int diskVersion) {
         byte[] nonce = new byte[NONCE_BYTES];
         random.nextBytes(nonce);
-        byte[] frame = new byte[ENCODED_BYTES];
+        byte[] frame = new byte[ENCODED_BYTES + Integer.BYTES];
         ByteBuffer.wrap(frame)
                 .putInt(MAGIC)
                 .putInt(TRANSPORT_VERSION)
-                .putInt(MessageCodec.VERSION)
+                .putInt(MessageCodec.getFormatVersion(diskVersion))
                 .putLong(clusterId.getMostSignificantBits())
                 .putLong(clusterId.getLeastSignificantBits())
                 .putInt(nodeCount)
@@ -53,7 +55,8 @@ record PeerHello(
                 .putInt(receiver)
                 .putInt(receiverGeneration)
                 .putInt(trafficClass.ordinal())
-                .put(nonce);
+                .put(nonce)
+                .putInt(NodeVersions.NEWEST_VERSION);
         return frame;
     }
 
@@ -64,7 +67,12 @@ record PeerHello(
             throw new IllegalArgumentException("the remote end does not use the peer protocol");
         }
         requireEqual("transport version", TRANSPORT_VERSION, input.getInt());
-        requireEqual("message format version", MessageCodec.VERSION, input.getInt());
+        int formatVersion = input.getInt();
+        int maxFormatVersion = MessageCodec.getFormatVersion(NodeVersions.NEWEST_VERSION);
+        if (formatVersion < MessageCodec.VERSION || formatVersion > maxFormatVersion) {
+            throw new IllegalArgumentException("the peer's message format version is %d, expected %d to %d"
+                    .formatted(formatVersion, MessageCodec.VERSION, maxFormatVersion));
+        }
         return new PeerHello(
                 new UUID(input.getLong(), input.getLong()),
                 input.getInt(),
@@ -74,6 +82,13 @@ record PeerHello(
                 input.getInt(),
                 input.getInt(),
                 input.getInt() == 0 ? TrafficClass.CONTROL : TrafficClass.BULK);
+    }
+
+    /** Returns the highest cluster version that the sender of the well-formed {@code frame} supports. */
+    static int readMaxClusterVersion(byte[] frame) {
+        return frame.length < ENCODED_BYTES + Integer.BYTES
+                ? NodeVersions.FIRST_VERSION
+                : ByteBuffer.wrap(frame).getInt(ENCODED_BYTES);
     }
 
     /** Throws {@link IllegalArgumentException} unless {@code remote} is the counterpart of this hello. */

@@ -3,6 +3,7 @@ package io.relaymem.server.peer;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.ClientAuth;
+import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.port.Transport;
 import io.relaymem.server.clock.MonotonicClock;
@@ -36,6 +37,9 @@ public final class PeerTransport implements Transport {
     private final InetSocketAddress listenAddress;
     private final List<PeerLink> links = new ArrayList<>();
     private final PendingHandshakes pendingHandshakes = new PendingHandshakes();
+    /** The mark in the last message that this node sent. */
+    private int diskVersion = NodeVersions.FIRST_VERSION;
+
     private long nextRejectionLogNanos = MonotonicClock.getNanos();
 
     public PeerTransport(NodeConfig config, IoLoop loop, PeerListener listener) {
@@ -62,6 +66,7 @@ public final class PeerTransport implements Transport {
 
     @Override
     public void send(int nodeId, Envelope envelope) {
+        diskVersion = envelope.versions().diskVersion();
         getLink(nodeId, TrafficClass.classifyMessage(envelope.message())).sendMessage(envelope);
     }
 
@@ -125,6 +130,10 @@ public final class PeerTransport implements Transport {
 
     void onAuthenticated(PeerConnection connection) {
         pendingHandshakes.removeConnection(connection);
+    }
+
+    int getDiskVersion() {
+        return diskVersion;
     }
 
     IoLoop getLoop() {

@@ -30,4 +30,6 @@ public interface ReplicaGateway extends RequestGateway {
     void replaceMachine(ReplacementRequest request, Consumer<MaintenanceOutcome> callback);
 
     void changeSettings(SettingsChange change, Consumer<MaintenanceOutcome> callback);
+
+    void finalizeUpgrade(Consumer<MaintenanceOutcome> callback);
 }

@@ -4,6 +4,7 @@ import io.relaymem.api.HashSlots;
 import io.relaymem.api.Limits;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.parse.RequestErrors;
+import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.server.fleet.FleetRouter;
 import io.relaymem.server.status.StatusSource;
 import java.nio.charset.StandardCharsets;
@@ -84,13 +85,17 @@ record ConnectionCommands(
         session.identity.checkToken();
         session.resp3 = resp3;
         return writer -> {
-            writer.writeMapHeader(7);
+            writer.writeMapHeader(9);
             writer.writeStrings("server", "relaymem", "version", REDIS_VERSION, "proto");
             writer.writeInteger(session.resp3 ? 3 : 2);
             writer.writeStrings("id");
             writer.writeInteger(session.clientId);
             writer.writeStrings("mode", "cluster", "role", readTopology().isMaster() ? "master" : "replica", "modules");
             writer.writeArrayHeader(0);
+            writer.writeStrings("cluster_version");
+            writer.writeInteger(statusSource.getView().clusterVersion());
+            writer.writeStrings("max_cluster_version");
+            writer.writeInteger(NodeVersions.NEWEST_VERSION);
         };
     }
 

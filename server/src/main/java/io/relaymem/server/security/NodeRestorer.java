@@ -12,7 +12,7 @@ public final class NodeRestorer {
     private NodeRestorer() {}
 
     public static void restoreBackup(StorageConfig config, BackupFile backup) {
-        restoreBackup(config, HardState.INITIAL, backup);
+        restoreBackup(config, HardState.FORMATTED, backup);
     }
 
     public static void restoreBackup(StorageConfig config, HardState hardState, BackupFile backup) {

@@ -16,10 +16,14 @@ import io.relaymem.server.config.SlotRange;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Renders the JSON documents of status, health and the digest check. */
 public final class StatusJson {
+    private static final String BUILD =
+            Objects.requireNonNullElse(StatusJson.class.getPackage().getImplementationVersion(), "unpackaged");
+
     private StatusJson() {}
 
     public static String renderHealth(ClusterView view) {
@@ -38,7 +42,14 @@ public final class StatusJson {
         putFenceAndLayers(status, report.view());
         status.put("cluster_id", report.config().clusterId().toString())
                 .put("slots", SlotRange.formatSlots(report.config().listSlots()))
-                .put("message_format_version", MessageCodec.VERSION)
+                .put(
+                        "message_format_version",
+                        MessageCodec.getFormatVersion(
+                                report.progress().versions().diskVersion()))
+                .put("build", BUILD)
+                .put("cluster_version", report.view().clusterVersion())
+                .put("max_cluster_version", report.progress().versions().maxVersion())
+                .put("disk_version", report.progress().versions().durableDiskVersion())
                 .put("snapshot_index", report.progress().snapshotIndex())
                 .put("lag_entries", report.progress().lagEntries())
                 .put("log_bytes", report.progress().logBytes());
@@ -65,7 +76,9 @@ public final class StatusJson {
                     .put("reachable", peer.reachable())
                     .put("disk", formatName(peer.status()))
                     .put("applied_index", peer.appliedIndex())
-                    .put("lag_entries", peer.lagEntries());
+                    .put("lag_entries", peer.lagEntries())
+                    .put("max_cluster_version", peer.versions().maxVersion())
+                    .put("disk_version", peer.versions().durableDiskVersion());
         }
         putEngineStatistics(status, report.engine());
         status.putObject("settings")

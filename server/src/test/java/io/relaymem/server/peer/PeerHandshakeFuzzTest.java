@@ -62,7 +62,7 @@ class PeerHandshakeFuzzTest implements PeerListener {
                         1,
                         generation,
                         TrafficClass.CONTROL)
-                .encodeWithNonce(new SecureRandom());
+                .encodeWithNonce(new SecureRandom(), 1);
         int proofBytes = 32;
         return Unpooled.buffer()
                 .writeIntLE(hello.length)

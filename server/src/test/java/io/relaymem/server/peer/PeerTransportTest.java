@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.consensus.config.DiskGenerations;
 import io.relaymem.consensus.config.Generations;
+import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.consensus.log.HistoryEnd;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
@@ -91,7 +92,8 @@ class PeerTransportTest {
                                 DiskGenerations.INITIAL,
                                 HistoryOrigin.EMPTY,
                                 new HistoryEnd(0, 0, 0, 0),
-                                new Message.DigestReport(1, 2)));
+                                new Message.DigestReport(1, 2),
+                                NodeVersions.FIRST));
                 second.transport.flush();
                 LockSupport.parkNanos(20_000_000);
             }
@@ -161,6 +163,25 @@ class PeerTransportTest {
     }
 
     @Test
+    void markedAndUnmarkedNodesExchangeMessagesUntilAMarkIsUnsupported() throws Exception {
+        Endpoint first = new Endpoint(configs.get(0));
+        first.versions = new NodeVersions(2, 2, 2);
+        first.sendAs(1, 2, new Message.DigestReport(1, 2));
+        Endpoint second = new Endpoint(configs.get(1));
+        assertDelivery(first, second);
+        assertDelivery(second, first);
+
+        first.versions = new NodeVersions(3, 3, 2);
+        first.sendAs(1, 2, new Message.HistoryConflict(1));
+        assertThat(takeNext(second.disconnections)).isEqualTo(1);
+        waitUntil(
+                "both nodes have logged the cause",
+                () -> log.hasMessage("node 2 runs a release without cluster version 3")
+                        && log.hasMessage("message format version is 7, expected 5 to 6"));
+        assertThat(second.messages).noneMatch(Message.HistoryConflict.class::isInstance);
+    }
+
+    @Test
     void rejectsAMessageUnderAnotherSenderId() throws Exception {
         Endpoint first = new Endpoint(configs.get(0));
         Endpoint second = new Endpoint(configs.get(1));
@@ -194,6 +215,7 @@ class PeerTransportTest {
         private final List<Runnable> stepActions = new ArrayList<>();
         private final PeerTransport transport;
         private final int nodeId;
+        private volatile NodeVersions versions = NodeVersions.FIRST;
 
         Endpoint(NodeConfig config) {
             nodeId = config.nodeId();
@@ -231,7 +253,8 @@ class PeerTransportTest {
                             DiskGenerations.INITIAL,
                             HistoryOrigin.EMPTY,
                             new HistoryEnd(0, 0, 0, 0),
-                            message)));
+                            message,
+                            versions)));
         }
 
         @Override

@@ -1,6 +1,7 @@
 package io.relaymem.simulator.cluster;
 
 import io.relaymem.consensus.config.LogLimits;
+import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.config.SnapshotLimits;
 import io.relaymem.consensus.config.Timeouts;
@@ -14,6 +15,7 @@ import io.relaymem.simulator.event.EventQueue;
  * @param walLatencyNanos the mean duration of a WAL write with its fsync
  * @param backgroundLatencyNanos the mean duration of one step of snapshot or housekeeping work
  * @param inputDelayNanos the mean time for which a replica collects inputs into one batch; 0 handles each at once
+ * @param initialVersion the cluster version for which the disks are formatted
  */
 public record ClusterSettings(
         int nodeCount,
@@ -23,7 +25,8 @@ public record ClusterSettings(
         long requestTimeoutNanos,
         long walLatencyNanos,
         long backgroundLatencyNanos,
-        long inputDelayNanos) {
+        long inputDelayNanos,
+        int initialVersion) {
     public static final int DIMENSION = 3;
 
     /** Five nodes with the production timeouts, and limits under which a short scenario takes no snapshot. */
@@ -36,6 +39,40 @@ public record ClusterSettings(
             500 * EventQueue.MICROSECOND,
             200 * EventQueue.MICROSECOND,
             0);
+
+    public ClusterSettings(
+            int nodeCount,
+            Timeouts timeouts,
+            LogLimits logLimits,
+            EngineOptions engine,
+            long requestTimeoutNanos,
+            long walLatencyNanos,
+            long backgroundLatencyNanos,
+            long inputDelayNanos) {
+        this(
+                nodeCount,
+                timeouts,
+                logLimits,
+                engine,
+                requestTimeoutNanos,
+                walLatencyNanos,
+                backgroundLatencyNanos,
+                inputDelayNanos,
+                NodeVersions.NEWEST_VERSION);
+    }
+
+    public ClusterSettings withInitialVersion(int value) {
+        return new ClusterSettings(
+                nodeCount,
+                timeouts,
+                logLimits,
+                engine,
+                requestTimeoutNanos,
+                walLatencyNanos,
+                backgroundLatencyNanos,
+                inputDelayNanos,
+                value);
+    }
 
     public ClusterSettings withTimeouts(Timeouts value) {
         return withReplica(value, logLimits, engine);
@@ -54,7 +91,11 @@ public record ClusterSettings(
     }
 
     public ReplicaConfig createReplicaConfig(int nodeId) {
-        return new ReplicaConfig(nodeId, nodeCount, timeouts, logLimits);
+        return createReplicaConfig(nodeId, NodeVersions.NEWEST_VERSION);
+    }
+
+    public ReplicaConfig createReplicaConfig(int nodeId, int maxClusterVersion) {
+        return new ReplicaConfig(nodeId, nodeCount, timeouts, logLimits, maxClusterVersion);
     }
 
     public int getMajority() {
@@ -70,6 +111,7 @@ public record ClusterSettings(
                 requestTimeoutNanos,
                 walLatencyNanos,
                 backgroundLatencyNanos,
-                inputDelayNanos);
+                inputDelayNanos,
+                initialVersion);
     }
 }

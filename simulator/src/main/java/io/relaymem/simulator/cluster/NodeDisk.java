@@ -103,15 +103,23 @@ public final class NodeDisk {
     public void reformat(@Nullable SimulatedBackup backup) {
         device.wipe();
         device.removeWitness();
-        NodeStorage.formatDirectory(device, node.getStorageConfig(), HardState.INITIAL, directory -> {
-            if (backup != null) {
-                BackupInstaller.installSnapshot(directory, backup.snapshot(), sink -> {
-                    for (byte[] chunk : backup.chunks()) {
-                        sink.writeChunk(ByteBuffer.wrap(chunk));
+        format(backup);
+    }
+
+    void format(@Nullable SimulatedBackup backup) {
+        int version = Math.max(
+                node.getCluster().getSettings().initialVersion(),
+                backup == null ? 0 : backup.snapshot().metadata().clusterVersion());
+        NodeStorage.formatDirectory(
+                device, node.getStorageConfig(), HardState.INITIAL.withDiskVersion(version), directory -> {
+                    if (backup != null) {
+                        BackupInstaller.installSnapshot(directory, backup.snapshot(), sink -> {
+                            for (byte[] chunk : backup.chunks()) {
+                                sink.writeChunk(ByteBuffer.wrap(chunk));
+                            }
+                        });
                     }
                 });
-            }
-        });
     }
 
     /** Flips one durable bit, also under a running process. */

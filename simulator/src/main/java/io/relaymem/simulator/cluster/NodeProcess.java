@@ -99,7 +99,7 @@ final class NodeProcess implements StateMachineHook {
     void openCore() {
         ClusterSettings settings = cluster.getSettings();
         NodeCoreConfig config = new NodeCoreConfig(
-                settings.createReplicaConfig(node.getNodeId()),
+                settings.createReplicaConfig(node.getNodeId(), node.getMaxClusterVersion()),
                 cluster.getConfiguredGenerations(node),
                 node.getStorageConfig(),
                 settings.engine().withHashSeed(cluster.getRandom().nextLong()));

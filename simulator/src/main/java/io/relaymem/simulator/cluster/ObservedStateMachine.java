@@ -127,8 +127,13 @@ record ObservedStateMachine(
     }
 
     @Override
-    public byte[] encodeSettings() {
-        return engine.encodeSettings();
+    public byte[] encodeSettings(int clusterVersion) {
+        return engine.encodeSettings(clusterVersion);
+    }
+
+    @Override
+    public int getClusterVersion() {
+        return engine.getClusterVersion();
     }
 
     @Override

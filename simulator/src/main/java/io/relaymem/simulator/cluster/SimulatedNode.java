@@ -2,6 +2,7 @@ package io.relaymem.simulator.cluster;
 
 import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.config.Generation;
+import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.recovery.DivergedException;
@@ -17,7 +18,6 @@ import io.relaymem.simulator.disk.SimulatedCrash;
 import io.relaymem.simulator.disk.SimulatedDisk;
 import io.relaymem.simulator.event.EventQueue;
 import io.relaymem.simulator.network.Packet;
-import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.StorageConfig;
 import io.relaymem.storage.StorageException;
 import java.util.ArrayList;
@@ -39,6 +39,7 @@ public final class SimulatedNode {
     private @Nullable NodeProcess process;
     private CrashKind scheduledCrashKind = CrashKind.PROCESS;
     private long highestSentDiskGeneration;
+    private int maxClusterVersion = NodeVersions.NEWEST_VERSION;
     private boolean paused;
     private boolean digestDiverged;
     private boolean diskStalled;
@@ -56,7 +57,7 @@ public final class SimulatedNode {
         this.disk = new NodeDisk(this, cluster.getRandom().nextLong());
         this.storageConfig = SimulatedDisk.createConfig(id, SimulatedDisk.TINY_LIMITS);
         if (generation.equals(Generation.INITIAL)) {
-            NodeStorage.format(disk.getDevice(), storageConfig);
+            disk.format(null);
         } else {
             disk.markUnformatted();
         }
@@ -109,6 +110,21 @@ public final class SimulatedNode {
 
     public boolean isDigestDiverged() {
         return digestDiverged;
+    }
+
+    /**
+     * Restarts the node with a build that supports up to {@code version}. If that build refuses the disk, now or at a later
+     * start, the newest one starts instead.
+     */
+    public void restartWithBuild(int version) {
+        crashProcess(CrashKind.PROCESS);
+        reportAction("build for cluster version " + version);
+        maxClusterVersion = version;
+        startProcess();
+    }
+
+    public int getMaxClusterVersion() {
+        return maxClusterVersion;
     }
 
     /** While {@code unloadable}, no snapshot that this machine begins to load matches its digest. */
@@ -192,6 +208,9 @@ public final class SimulatedNode {
                     observer -> observer.onStarted(this, getCore().getDiagnosis()));
             disk.onRecovered();
         });
+        if (process != null && getState().getHardState().diskVersion() > maxClusterVersion) {
+            restartWithBuild(NodeVersions.NEWEST_VERSION);
+        }
     }
 
     /** Ends the process, if any, and applies {@code kind} to the disk. The peers are not told. */

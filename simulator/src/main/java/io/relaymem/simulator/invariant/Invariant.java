@@ -33,6 +33,7 @@ public abstract class Invariant implements ClusterObserver {
                         new AnswersByDeadline(cluster),
                         new OneWrongClockIsHarmless(cluster),
                         new TimestampsCountElapsedTime(cluster),
+                        new MarkPrecedesVersion(),
                         new CorrectDiskDiagnosis())
                 .forEach(cluster::addObserver);
         SimulatedRestore restore = cluster.getRestore();

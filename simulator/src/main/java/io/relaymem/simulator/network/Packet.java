@@ -20,7 +20,8 @@ public record Packet(int sender, int receiver, Envelope envelope, int checksum) 
                 envelope.diskGenerations(),
                 envelope.origin(),
                 envelope.historyEnd(),
-                replacement);
+                replacement,
+                envelope.versions());
         return withEnvelope(replaced);
     }
 

@@ -86,6 +86,14 @@ final class Faults implements ClusterObserver {
         addWithRandomWeights(allFaults, List.of(maintenance::stopGracefully, maintenance::requestTransfer), 6);
     }
 
+    void addUpgradeFaults(UpgradeFaults upgrade) {
+        for (List<Consumer<SimulatedNode>> target : List.of(storageFaults, allFaults)) {
+            int weight = target.size() / 4 + 1;
+            target.addAll(Collections.nCopies(weight, upgrade::requestFinalization));
+            target.addAll(Collections.nCopies(random.drawChoice(0, weight / 3, weight), upgrade::changeBuild));
+        }
+    }
+
     void addHostFaults(HostFaults hosts) {
         storageFaults.addAll(Collections.nCopies(2 * storageFaults.size(), hosts::injectFault));
         allFaults.addAll(Collections.nCopies(allFaults.size(), hosts::injectFault));

@@ -23,6 +23,7 @@ public final class RandomActivity {
     private final CoarseSteps coarseSteps;
     private @Nullable DigestDifference digestDifference;
     private @Nullable HostFaults hostFaults;
+    private @Nullable UpgradeFaults upgradeFaults;
     private Runnable lateRetries = () -> {};
 
     public RandomActivity(Script script) {
@@ -59,6 +60,12 @@ public final class RandomActivity {
         RequestIdFaults requestIdFaults = new RequestIdFaults(script, seed);
         workload.getRequests().setRequestIdMapper(requestIdFaults::drawRequestId);
         lateRetries = requestIdFaults::retryEarlierWrites;
+    }
+
+    /** Adds the {@link UpgradeFaults} to the faults that this run can draw. The run then ends with a finalization. */
+    void enableUpgradeFaults() {
+        upgradeFaults = new UpgradeFaults(script);
+        faults.addUpgradeFaults(upgradeFaults);
     }
 
     /** Adds the {@link HostFaults} to the faults that this run can draw. */
@@ -113,6 +120,9 @@ public final class RandomActivity {
         if (hostFaults != null) {
             hostFaults.mountVolumes();
         }
+        if (upgradeFaults != null) {
+            upgradeFaults.upgradeSeparatedNodes();
+        }
         schedule.cancelActions();
         LivenessCheck check = new LivenessCheck(script).endFaults();
         if (!check.hasQualifiedQuorum(cluster.getNodes())) {
@@ -132,6 +142,9 @@ public final class RandomActivity {
         }
         check.endFaults().requireProgress();
         lateRetries.run();
+        if (upgradeFaults != null) {
+            upgradeFaults.requireFinalization();
+        }
         return true;
     }
 

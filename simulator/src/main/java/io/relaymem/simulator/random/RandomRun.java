@@ -1,5 +1,7 @@
 package io.relaymem.simulator.random;
 
+import io.relaymem.consensus.config.NodeVersions;
+import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.cluster.SimulatedCluster;
 import io.relaymem.simulator.coverage.Coverage;
 import io.relaymem.simulator.coverage.CoverageRecorder;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class RandomRun {
     /** Prime, so that the seeds with restores include those of every other kind. */
     private static final int RESTORE_SEED_INTERVAL = 23;
+
+    /** Of this many seeds, four start at cluster version 1, and three of those are upgraded under faults. */
+    private static final int VERSION_SEED_INTERVAL = 11;
 
     private static final int CONNECTION_SEED_INTERVAL = 199;
 
@@ -39,7 +44,12 @@ public final class RandomRun {
     /** Runs {@code seed}. {@code traceOutput}, if given, receives each line of the trace and does not change the run. */
     public static Result runSeed(long seed, @Nullable Consumer<String> traceOutput) {
         SeededRandom random = new SeededRandom(seed);
-        try (SimulatedCluster cluster = new SimulatedCluster(RandomSettings.drawSettings(random), random)) {
+        ClusterSettings settings = RandomSettings.drawSettings(random)
+                .withInitialVersion(
+                        Math.floorMod(seed, VERSION_SEED_INTERVAL) < 4
+                                ? NodeVersions.FIRST_VERSION
+                                : NodeVersions.NEWEST_VERSION);
+        try (SimulatedCluster cluster = new SimulatedCluster(settings, random)) {
             if (traceOutput != null) {
                 traceOutput.accept(cluster.getSettings().toString());
                 cluster.addObserver(new TracePrinter(cluster, traceOutput));
@@ -108,6 +118,9 @@ public final class RandomRun {
         script.getCluster().addObserver(new RandomProbes(script.getCluster(), seed));
         if (hasMaintenanceFaults(seed)) {
             activity.enableMaintenanceFaults();
+        }
+        if (Math.floorMod(seed, VERSION_SEED_INTERVAL) < 3) {
+            activity.enableUpgradeFaults();
         }
         if (Math.floorMod(seed, 3) == 1) {
             activity.enableRequestIdFaults(seed);

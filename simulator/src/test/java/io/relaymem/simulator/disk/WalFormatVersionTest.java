@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.StorageConfig;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,7 +18,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The releases f513f7e and c1a6d1b write WAL batches of version 1, and refuse a WAL that has any other. */
+/** The releases f513f7e and c1a6d1b write WAL batches of version 1, and 1da26b19 of version 2. Each refuses a later one. */
 class WalFormatVersionTest {
     private static final int PREVIOUS_HASH_OFFSET = 24;
     private static final int BYTE_COUNT_OFFSET = 32;
@@ -27,6 +29,9 @@ class WalFormatVersionTest {
 
     @BeforeEach
     void appendBatches() {
+        fixture.disk.wipe();
+        fixture.disk.removeWitness();
+        NodeStorage.formatDirectory(fixture.disk, StorageProcess.CONFIG, HardState.INITIAL, _ -> {});
         fixture.workload.appendBatches(fixture.restartProcess(), 5);
     }
 
@@ -36,11 +41,22 @@ class WalFormatVersionTest {
     }
 
     @Test
+    void batchesFromTheMarkOnHaveAVersionThatTheLastReleaseRefuses() throws IOException {
+        StorageProcess process = fixture.restartProcess();
+        int unmarkedCount = readVersions().size();
+        process.storage.getWal().appendHardState(HardState.FORMATTED);
+        process.syncWal();
+        assertThat(fixture.restartProcess().hardState.diskVersion()).isEqualTo(2);
+
+        assertThat(readVersions().subList(unmarkedCount - 1, unmarkedCount + 2)).containsExactly(2, 3, 3);
+    }
+
+    @Test
     void laterVersionStopsTheNodeAndChangesNoFile() throws IOException {
-        rewriteVersions(3);
+        rewriteVersions(4);
         DiskImage expected = fixture.disk.copyImage();
 
-        assertThatThrownBy(fixture::restartProcess).hasMessageContaining("has format version 3");
+        assertThatThrownBy(fixture::restartProcess).hasMessageContaining("has format version 4");
         assertThat(fixture.disk.copyImage()).usingRecursiveComparison().isEqualTo(expected);
     }
 

@@ -55,7 +55,8 @@ class WalLimitsTest {
                 Generations.INITIAL.merge(7, new Generation(2, "host 1 2 3")),
                 DiskGenerations.INITIAL.withGeneration(3, 1L << 33),
                 new DigestVerdict(11, true),
-                ByteBuffer.wrap(new byte[] {1, 2}));
+                ByteBuffer.wrap(new byte[] {1, 2}),
+                2);
         process.storage.getWal().appendHardState(expected);
         process.syncWal();
 

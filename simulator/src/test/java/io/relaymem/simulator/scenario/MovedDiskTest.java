@@ -272,7 +272,8 @@ class MovedDiskTest extends Scenario {
                         envelope.diskGenerations().withGeneration(packet.receiver(), LATER_GENERATION),
                         envelope.origin(),
                         envelope.historyEnd(),
-                        envelope.message())));
+                        envelope.message(),
+                        envelope.versions())));
         exchangeMessages();
     }
 

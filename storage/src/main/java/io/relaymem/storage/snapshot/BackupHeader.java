@@ -1,5 +1,6 @@
 package io.relaymem.storage.snapshot;
 
+import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.storage.Buffers;
@@ -32,7 +33,9 @@ public record BackupHeader(
     /** "RMEMBACK" in ASCII. */
     private static final long MAGIC = 0x4b4341424d454d52L;
 
-    private static final int FORMAT_VERSION = 2;
+    /** Version 2 and later have one layout. The version is the cluster version plus 1, so that an earlier release refuses it. */
+    private static final int FORMAT_VERSION = NodeVersions.NEWEST_VERSION + 1;
+
     private static final int VERSION_1_BYTES = 126;
     private static final int VERSION_1_METADATA_BYTES = 66;
     private static final int SIZE_OFFSET = Long.BYTES + Integer.BYTES;
@@ -47,7 +50,7 @@ public record BackupHeader(
             throw new CorruptionException("it does not start with a backup header");
         }
         int version = input.getInt();
-        if (version != 1 && version != FORMAT_VERSION) {
+        if (version < 1 || version > FORMAT_VERSION) {
             throw new StorageException(
                     "the backup has format version %d, but this release reads versions 1 to %d; run the release that wrote it"
                             .formatted(version, FORMAT_VERSION));
@@ -86,7 +89,9 @@ public record BackupHeader(
         boolean isVersion1 = owner == null
                 && revokedTokens.isEmpty()
                 && snapshot.metadata().getEncodedSize() == VERSION_1_METADATA_BYTES;
-        ByteBuffer output = Buffers.allocate(MAX_BYTES).putLong(MAGIC).putInt(isVersion1 ? 1 : FORMAT_VERSION);
+        ByteBuffer output = Buffers.allocate(MAX_BYTES)
+                .putLong(MAGIC)
+                .putInt(isVersion1 ? 1 : snapshot.metadata().clusterVersion() + 1);
         if (!isVersion1) {
             output.putInt(0).putInt(revokedTokens.size());
             revokedTokens.forEach(output::putLong);

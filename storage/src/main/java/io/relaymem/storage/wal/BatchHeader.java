@@ -2,6 +2,7 @@ package io.relaymem.storage.wal;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.storage.StorageConfig;
 import java.nio.ByteBuffer;
 
@@ -17,11 +18,16 @@ import java.nio.ByteBuffer;
 record BatchHeader(long hash, long writerId, BatchId previous, int byteCount, int version) {
     static final int BYTES = 2 * Long.BYTES + BatchId.ENCODED_BYTES + 2 * Integer.BYTES;
 
+    /** The highest version that this build reads. */
+    static final int FORMAT_VERSION = getFormatVersion(NodeVersions.NEWEST_VERSION);
+
     /**
-     * Version 1 has the same layout, and log commands up to version 3. The releases that read only version 1 would skip a
-     * later command, so each new command version needs a new batch version.
+     * Returns the version of a disk with the mark {@code diskVersion}. All versions have the same layout, and differ in the
+     * entries that they may hold: version 1 has commands up to version 3. Every release refuses a version above its own.
      */
-    static final int FORMAT_VERSION = 2;
+    static int getFormatVersion(int diskVersion) {
+        return diskVersion + 1;
+    }
 
     /** Returns the hash function of one node's batches, under which no other node's batch is valid. */
     static Hasher64 createHasher(StorageConfig config) {
@@ -33,9 +39,9 @@ record BatchHeader(long hash, long writerId, BatchId previous, int byteCount, in
     }
 
     /** Fills in the first {@link #BYTES} bytes of {@code batch}, which extends from index 0 to its limit. */
-    static BatchId encode(ByteBuffer batch, long writerId, BatchId previous, Hasher64 hasher) {
+    static BatchId encode(ByteBuffer batch, long writerId, BatchId previous, int diskVersion, Hasher64 hasher) {
         batch.position(Long.BYTES).putLong(writerId);
-        previous.encode(batch).putInt(batch.limit()).putInt(FORMAT_VERSION);
+        previous.encode(batch).putInt(batch.limit()).putInt(getFormatVersion(diskVersion));
         long hash = computeHash(batch, hasher);
         batch.rewind().putLong(0, hash);
         return new BatchId(previous.sequence() + 1, hash);

@@ -2,6 +2,7 @@ package io.relaymem.storage.wal;
 
 import io.relaymem.consensus.config.DiskGenerations;
 import io.relaymem.consensus.config.Generations;
+import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
@@ -26,6 +27,9 @@ final class RecordCodec {
     /** Like {@link #HARD_STATE}, followed by the length and the bytes of {@link HardState#knownVerdicts}. */
     private static final byte HARD_STATE_WITH_VERDICTS = 4;
 
+    /** Like {@link #HARD_STATE_WITH_VERDICTS}, followed by {@link HardState#diskVersion}. */
+    private static final byte MARKED_HARD_STATE = 5;
+
     private static final int HARD_STATE_BYTES = 5 + 4 * Long.BYTES + Integer.BYTES;
 
     private RecordCodec() {}
@@ -34,14 +38,23 @@ final class RecordCodec {
         return HARD_STATE_BYTES
                 + state.generations().getEncodedSize()
                 + state.diskGenerations().getEncodedSize()
-                + (state.knownVerdicts().hasRemaining()
-                        ? Integer.BYTES + state.knownVerdicts().remaining()
-                        : 0);
+                + (selectType(state) == HARD_STATE
+                        ? 0
+                        : Integer.BYTES + state.knownVerdicts().remaining())
+                + (selectType(state) == MARKED_HARD_STATE ? 1 : 0);
+    }
+
+    private static byte selectType(HardState state) {
+        if (state.diskVersion() > NodeVersions.FIRST_VERSION) {
+            return MARKED_HARD_STATE;
+        }
+        return state.knownVerdicts().hasRemaining() ? HARD_STATE_WITH_VERDICTS : HARD_STATE;
     }
 
     static void encodeHardState(HardState state, ByteBuffer output) {
         ByteBuffer verdicts = state.knownVerdicts().duplicate();
-        output.put(verdicts.hasRemaining() ? HARD_STATE_WITH_VERDICTS : HARD_STATE);
+        byte type = selectType(state);
+        output.put(type);
         output.putLong(state.legacyEpoch()).putLong(state.raftTerm());
         output.putInt(state.votedFor()).putLong(state.votedIncarnation());
         output.put((byte) (state.sealed() ? 1 : 0));
@@ -51,8 +64,11 @@ final class RecordCodec {
         state.diskGenerations().encode(output);
         output.putLong(state.digestVerdict().index());
         output.put((byte) (state.digestVerdict().different() ? 1 : 0));
-        if (verdicts.hasRemaining()) {
+        if (type != HARD_STATE) {
             output.putInt(verdicts.remaining()).put(verdicts);
+        }
+        if (type == MARKED_HARD_STATE) {
+            output.put((byte) state.diskVersion());
         }
     }
 
@@ -69,7 +85,7 @@ final class RecordCodec {
         while (input.hasRemaining()) {
             byte type = input.get();
             switch (type) {
-                case HARD_STATE, HARD_STATE_WITH_VERDICTS, HARD_STATE_V1 ->
+                case MARKED_HARD_STATE, HARD_STATE, HARD_STATE_WITH_VERDICTS, HARD_STATE_V1 ->
                     sink.appendHardState(decodeHardState(input, type));
                 case ENTRIES -> decodeEntries(input, sink);
                 default -> throw new IllegalArgumentException("unknown record type " + type);
@@ -90,7 +106,8 @@ final class RecordCodec {
                 Generations.decode(input),
                 type != HARD_STATE_V1 ? DiskGenerations.decode(input) : DiskGenerations.INITIAL,
                 type != HARD_STATE_V1 ? new DigestVerdict(input.getLong(), input.get() != 0) : DigestVerdict.NONE,
-                copyBytes(input, type == HARD_STATE_WITH_VERDICTS ? input.getInt() : 0));
+                copyBytes(input, type >= HARD_STATE_WITH_VERDICTS ? input.getInt() : 0),
+                type == MARKED_HARD_STATE ? input.get() : NodeVersions.FIRST_VERSION);
     }
 
     private static ByteBuffer copyBytes(ByteBuffer input, int length) {

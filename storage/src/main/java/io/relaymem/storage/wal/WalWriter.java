@@ -68,7 +68,7 @@ public final class WalWriter implements Closeable {
         if (hardState != null) {
             lastHardState = hardState;
         }
-        lastBatch = BatchHeader.encode(batch, writerId, lastBatch, hasher);
+        lastBatch = BatchHeader.encode(batch, writerId, lastBatch, lastHardState.diskVersion(), hasher);
         appender.appendDurably(batch);
         witness.recordBatch(lastBatch, lastHardState);
         segments.addLast(segments.removeLast().withRecords(bounds));

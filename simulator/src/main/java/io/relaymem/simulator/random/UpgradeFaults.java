@@ -1,0 +1,56 @@
+package io.relaymem.simulator.random;
+
+import static io.relaymem.consensus.config.NodeVersions.FIRST_VERSION;
+import static io.relaymem.consensus.config.NodeVersions.NEWEST_VERSION;
+
+import io.relaymem.simulator.cluster.SimulatedCluster;
+import io.relaymem.simulator.cluster.SimulatedNode;
+import io.relaymem.simulator.script.LivenessCheck;
+import io.relaymem.simulator.script.Script;
+
+/** What an operator does to a cluster of version 1: changing a node's build in either direction, and finalizing the upgrade. */
+final class UpgradeFaults {
+    private final Script script;
+    private final SimulatedCluster cluster;
+
+    UpgradeFaults(Script script) {
+        this.script = script;
+        this.cluster = script.getCluster();
+    }
+
+    void changeBuild(SimulatedNode node) {
+        node.restartWithBuild(node.getMaxClusterVersion() == FIRST_VERSION ? NEWEST_VERSION : FIRST_VERSION);
+    }
+
+    void requestFinalization(SimulatedNode node) {
+        node.callReplica(replica -> replica.finalizeUpgrade(outcome -> node.reportAction("finalization: " + outcome)));
+    }
+
+    /** An earlier build stays only while no disk is marked. A stopped node's disk may be. */
+    void upgradeSeparatedNodes() {
+        if (cluster.getMachines().stream()
+                .anyMatch(node ->
+                        !node.isRunning() || node.getState().getHardState().diskVersion() > FIRST_VERSION)) {
+            upgradeNodes();
+        }
+    }
+
+    /** Requires that a cluster without faults reaches the newest version. */
+    void requireFinalization() {
+        upgradeNodes();
+        new LivenessCheck(script).endFaults().requireProgress();
+        requestFinalization(cluster.getNodes().getFirst());
+        script.runUntil(
+                "every node has applied the newest cluster version",
+                () -> cluster.getNodes().stream()
+                        .allMatch(node -> node.isRunning() && node.getView().clusterVersion() == NEWEST_VERSION));
+    }
+
+    private void upgradeNodes() {
+        for (SimulatedNode node : cluster.getMachines()) {
+            if (node.getMaxClusterVersion() < NEWEST_VERSION) {
+                node.restartWithBuild(NEWEST_VERSION);
+            }
+        }
+    }
+}
