@@ -4,11 +4,20 @@ import itertools
 import socketserver
 import threading
 import time
+from contextlib import suppress
+from typing import NamedTuple
 
 ACKNOWLEDGEMENT = b"*3\r\n:1\r\n:7\r\n:1\r\n"
 EMPTY_RECALL = b"*3\r\n:7\r\n$-1\r\n*0\r\n"
 NO_REPLY = b""
 DISCONNECT = None
+
+
+class DelayedReply(NamedTuple):
+    """A reply that the later commands of an unordered connection overtake."""
+
+    content: bytes
+    delay_s: float
 
 
 def wait_until(condition):
@@ -34,6 +43,7 @@ class ScriptedCluster:
 
     def __init__(self, node_count=3):
         self.token = None
+        self.tls_context = None
         self.cluster_id = f"cluster-{id(self)}"
         self.restored_from = ""
         self.slots = "0-16383"
@@ -54,7 +64,8 @@ class ScriptedCluster:
             addresses = ",".join(f"{self.host.decode()}:{node.server_address[1]}" for node in self.nodes)
             fields = {"cluster_id": self.cluster_id, "slots": self.slots, "addresses": addresses}
             fields["restored_from"] = self.restored_from
-            return encode_bulk("".join(f"relaymem_{name}:{value}\r\n" for name, value in fields.items()).encode())
+            lines = "".join(f"relaymem_{name}:{value}\r\n" for name, value in fields.items())
+            return encode_bulk(f"cluster_state:{'fail' if receiver.lacks_quorum else 'ok'}\r\n{lines}".encode())
         if command[0] == b"CLUSTER":
             rows = [b"*2\r\n%b:%d\r\n" % (encode_bulk(self.host), node.server_address[1]) for node in self.nodes]
             return b"*1\r\n*%d\r\n:0\r\n:16383\r\n" % (2 + len(rows)) + b"".join(rows)
@@ -73,13 +84,25 @@ class ScriptedCluster:
 
 class ScriptedNode(socketserver.ThreadingTCPServer):
     daemon_threads = True
-    is_stopped = False
+    is_stopped = is_paused = lacks_quorum = False
+    connection_count = 0
 
     def __init__(self, cluster, address=("127.0.0.1", 0)):
         super().__init__(address, CommandHandler)
         self.cluster = cluster
+        self.open_connections = set()
         self.address = f"127.0.0.1:{self.server_address[1]}"
         threading.Thread(target=self.serve_forever, kwargs={"poll_interval": 0.005}, daemon=True).start()
+
+    def finish_request(self, request, client_address):
+        self.connection_count += 1
+        self.open_connections.add(client_address)
+        with suppress(OSError):
+            if self.cluster.tls_context:
+                request = self.cluster.tls_context.wrap_socket(request, server_side=True)
+            with request:
+                super().finish_request(request, client_address)
+        self.open_connections.remove(client_address)
 
     def stop(self):
         self.is_stopped = True
@@ -94,11 +117,14 @@ class CommandHandler(socketserver.StreamRequestHandler):
         sequences = None
         while (header := self.rfile.readline()) and not self.server.is_stopped:
             command = [self.read_argument() for _ in range(int(header[1:]))]
-            reply = self.server.cluster.create_reply(self.server, command)
+            reply = NO_REPLY if self.server.is_paused else self.server.cluster.create_reply(self.server, command)
             if reply is DISCONNECT:
                 return
             prefix = b"*2\r\n:%d\r\n" % next(sequences) if sequences else b""
-            self.wfile.write(reply and prefix + reply)
+            if isinstance(reply, DelayedReply):
+                threading.Timer(reply.delay_s, self.wfile.write, [prefix + reply.content]).start()
+            else:
+                self.wfile.write(reply and prefix + reply)
             if b"UNORDERED" in command:
                 sequences = itertools.count()
 

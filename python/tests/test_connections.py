@@ -44,7 +44,7 @@ def cluster():
 
 def test_forked_child_does_not_wait_for_the_locks_of_other_threads(cluster):
     with Client(cluster.nodes[0].address) as client:
-        routed_cluster = vars(client)["_topology"].clusters[0]
+        routed_cluster = vars(client)["_executor"].discover_topology().clusters[0]
         node = routed_cluster.nodes[0]
         locks = [vars(owner)["_lock"] for owner in (routed_cluster.budget, vars(node)["_pool"], node.probe_pool)]
         barrier = threading.Barrier(2)
@@ -173,7 +173,7 @@ def test_duration_with_a_unit_is_refused(cluster):
 def test_close_lets_the_call_of_another_thread_finish(cluster, monkeypatch):
     create_reply = cluster.create_reply
     client = Client(cluster.nodes[0].address)
-    pool = vars(vars(client)["_topology"].clusters[0].nodes[0])["_pool"]
+    pool = vars(vars(client)["_executor"].discover_topology().clusters[0].nodes[0])["_pool"]
     connection = pool.get_connection()
     pool.release(connection)
     open_states = []

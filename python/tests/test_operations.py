@@ -1,5 +1,6 @@
 """Every operation against the real nodes at RELAYMEM_TEST_ADDRESS, which `./relaymem test` starts."""
 
+import asyncio
 import math
 import os
 import re
@@ -7,9 +8,10 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import numpy as np
 import pytest
 
-from relaymem import Client, Forget, Memory, Remember, RequestError, Update, _node, generate_request_id
+from relaymem import AsyncClient, Client, Forget, Memory, Remember, RequestError, Update, _node, generate_request_id
 
 
 def create_vector(*first_components):
@@ -36,9 +38,10 @@ def namespace():
     return f"usér {uuid.uuid4()}"
 
 
-def test_readme_example_prints_its_documented_output(address, capsys):
+@pytest.mark.parametrize("example_index", range(2))
+def test_readme_example_prints_its_documented_output(address, capsys, example_index):
     readme = (Path(__file__).parents[1] / "README.md").read_text()
-    example, expected_output = re.search(r"```python\n(.*?)```\s+```text\n(.*?)```", readme, re.DOTALL).groups()
+    example, expected_output = re.findall(r"```python\n(.*?)```\s+```text\n(.*?)```", readme, re.DOTALL)[example_index]
 
     exec(example.replace("127.0.0.1:7401", address), {})
 
@@ -185,3 +188,76 @@ def test_recall_that_probes_confirm_includes_the_preceding_write(client, namespa
         assert client.get(f"{namespace} {number % 10}", "m1").version == saved.index
 
     assert plain_commands.count("MEM.GET") < 100
+
+
+@pytest.mark.parametrize("dtype", ["<f4", ">f4", "f8", "f2", "i8"])
+def test_numpy_vector_is_stored_as_its_float32_values(client, namespace, dtype):
+    vector = (1000 * np.random.default_rng(1).normal(size=(64, 2))).astype(dtype)[:, 0]
+    expected_vector = vector.astype("f4").tolist()
+    changes = [Remember("batch", "", vector=vector), Remember("bulk", "", vector=vector)]
+    client.remember(namespace, "single", "", vector=vector)
+    vector[:] = 1
+
+    client.write_batch(namespace, changes[:1])
+    client.write_many([(namespace, changes[1])])
+
+    memories = client.search(namespace, vector, with_all_fields=True).memories
+    assert [memory.vector for memory in memories] == [expected_vector] * 3
+
+
+@pytest.mark.parametrize("vector", [np.ones((1, 64)), np.array(1.0), np.full(64, np.nan), np.full(64, "1")], ids=repr)
+def test_invalid_numpy_vector_is_refused(client, namespace, vector):
+    with pytest.raises(RequestError, match=r"^INVALID_ARGUMENT: .*vector"):
+        client.remember(namespace, "m1", "", vector=vector)
+    with pytest.raises(RequestError, match=r"^INVALID_ARGUMENT: .*vector"):
+        client.write_batch(namespace, [Remember("m1", "", vector=vector)])
+
+
+def test_bulk_write_exceeds_the_limits_of_a_batch_and_keeps_the_order_of_each_memory(client, namespace):
+    names = [f"{namespace}/{index}" for index in range(10)]
+    changes = [(name, Remember(f"m{index}", "x" * 2000)) for index in range(250) for name in names]
+    changes += [
+        (names[0], change) for change in (Forget("m0"), Remember("m0", "", if_version=0), Update("m0", text="a"))
+    ]
+
+    results = client.write_many(iter(changes))
+
+    assert [result.count for result in results] == [1] * len(changes)
+    assert [client.count_memories(name) for name in names] == [250] * 10
+    assert client.get(names[0], "m0") == Memory("m0", results[-1].index, "a", [], None, None)
+    assert client.write_many([]) == []
+
+
+def test_async_client_returns_each_task_its_own_result(address, client, namespace):
+    names = [f"{namespace}/{index:04}" for index in range(1200)]
+
+    async def write_and_recall(async_client, name):
+        saved = await async_client.remember(name, "m1", name, vector=create_vector(1))
+        memory = await async_client.get(name, "m1")
+        return memory.version == saved.index and memory.text
+
+    async def run_operations():
+        async with AsyncClient(address, timeout_s=60) as async_client:
+            assert await asyncio.gather(*(write_and_recall(async_client, name) for name in names)) == names
+            assert [name async for name in async_client.list_namespaces(namespace, page_size=99)] == names
+            with pytest.raises(RequestError, match=r"^NOT_FOUND"):
+                await async_client.update(namespace, "m1", text="")
+
+    asyncio.run(run_operations())
+
+    recalls = client.search_many((name, create_vector(1)) for name in names)
+    assert [recall.memories[0].text for recall in recalls] == names
+
+
+@pytest.mark.parametrize(
+    ("where", "expected_ids"),
+    [
+        ({"or": [{"id": "m0"}, {"metadata": {"n": {"in": (np.int64(2), 9)}}}]}, ["m0", "m2"]),
+        ({"and": [{"metadata": {"n": {"ne": 0}}}, {"not": {"id": {"nin": ["m1", "m3"]}}}]}, ["m1", "m3"]),
+        ({"metadata": {"list": {"contains": 1}, "absent": {"exists": False}}}, ["m1"]),
+    ],
+)
+def test_logical_operators_select_memories(client, namespace, where, expected_ids):
+    client.write_batch(namespace, [Remember(f"m{n}", "", metadata={"n": n, "list": [n]}) for n in range(4)])
+
+    assert list_ids(client.list_memories(namespace, where=where)) == expected_ids

@@ -1,13 +1,16 @@
 """Client for relaymem, a replicated memory database for assistant agents."""
 
+from ._bulk import BulkWriteError
 from ._changes import Change, Forget, Metadata, Remember, Tags, Update, Vector
-from ._client import Client
+from ._client import AsyncClient, Client
 from ._errors import ErrorCode, RequestError
 from ._filters import Filter, Range, TagFilter
 from ._request_ids import generate_request_id
 from ._results import Memory, Recall, WriteResult
 
 __all__ = [
+    "AsyncClient",
+    "BulkWriteError",
     "Change",
     "Client",
     "ErrorCode",

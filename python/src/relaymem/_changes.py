@@ -1,9 +1,10 @@
 """The changes that a write applies."""
 
+from array import array
 from collections.abc import Collection, Iterable, Mapping, Set
 from contextlib import suppress
 from dataclasses import KW_ONLY, dataclass
-from typing import TypeAlias
+from typing import Any, TypeAlias
 
 Tags: TypeAlias = str | Collection[str]
 """One tag or several."""
@@ -28,11 +29,17 @@ class _Content:
         fields = vars(self)
         # Encoding reports an invalid value, such as a zero-dimensional array or circular metadata.
         for name, refused_types in _REFUSED_TYPES.items():
-            if isinstance(fields[name], Iterable) and not isinstance(fields[name], (str, *refused_types)):
+            value = fields[name]
+            if type(value) is list:
+                fields[name] = value.copy()
+            elif name == "vector" and is_numeric_array(value):
+                fields[name] = array("f", value.astype("=f4", copy=False).tobytes())
+            elif isinstance(value, Iterable) and not isinstance(value, (str, *refused_types)):
                 with suppress(TypeError):
-                    fields[name] = list(fields[name])
-        with suppress(RecursionError):
-            fields["metadata"] = _copy_json(fields["metadata"])
+                    fields[name] = list(value)
+        if fields["metadata"] is not None:
+            with suppress(RecursionError):
+                fields["metadata"] = _copy_json(fields["metadata"])
 
 
 @dataclass(frozen=True)
@@ -79,18 +86,26 @@ class Forget:
 Change: TypeAlias = Remember | Update | Forget
 
 
+def is_numeric_array(value: Any) -> bool:
+    """Return whether `value` is a one-dimensional NumPy array of real numbers. NumPy is not a dependency."""
+    return getattr(getattr(value, "dtype", None), "kind", "O") in "fiu" and value.ndim == 1
+
+
 def check_collection_type(name: str, value: object) -> None:
     """Raise `TypeError` if `value` is iterable, but not over the elements that the field `name` needs."""
-    if isinstance(value, _REFUSED_TYPES.get(name, ())):
+    if type(value) is not list and isinstance(value, _REFUSED_TYPES[name]):
         raise TypeError(f"expected a list, got {type(value).__name__}")
 
 
 def list_tags(tags: Tags) -> list[str]:
     """Return `tags` as a list. A string is one tag, not a collection of characters."""
+    check_collection_type("tags", tags)
     return [tags] if isinstance(tags, str) else sorted(tags)
 
 
 def _copy_json(value: object) -> object:
+    if isinstance(value, str | int | float):
+        return value
     if isinstance(value, Mapping):
         return {key: _copy_json(member) for key, member in value.items()}
     return [_copy_json(element) for element in value] if isinstance(value, list | tuple) else value

@@ -2,12 +2,14 @@
 
 import json
 import struct
-from collections.abc import Callable, Iterable, Mapping
+import sys
+from array import array
+from collections.abc import Iterable, Mapping
 from numbers import Integral, Real
 from typing import Any, SupportsIndex, TypeAlias
 from uuid import UUID
 
-from ._changes import Change, Update, Vector, check_collection_type, list_tags
+from ._changes import Change, Update, Vector, check_collection_type, is_numeric_array, list_tags
 from ._errors import ErrorCode, RequestError
 
 Arguments: TypeAlias = list[str | bytes | float]
@@ -32,6 +34,8 @@ _KEYWORDS = {
 _INTEGER_FIELDS = {"ttl_ms", "if_version", "created_at_ms", "updated_at_ms", "expires_at_ms", "min_index", "limit", "k"}
 
 _MAX_EXACT_FLOAT = 2**53
+_PLAIN_TYPES = frozenset({str, bytes, int, float})
+_ENCODING_ERRORS = (TypeError, ValueError, OverflowError, RecursionError, struct.error)
 
 
 def convert_scalar(value: Any) -> Any:
@@ -46,87 +50,130 @@ def convert_scalar(value: Any) -> Any:
     return float(value) if isinstance(value, Real) else value
 
 
+def convert_arguments(arguments: Arguments) -> Arguments:
+    """Return `arguments` as texts, bytes and built-in numbers, or raise `RequestError`."""
+    if _PLAIN_TYPES.issuperset(map(type, arguments)):
+        return arguments
+    return [_convert_argument(argument) for argument in arguments]
+
+
 def encode_options(**fields: Any) -> Arguments:
     """Return the keyword and the value of each field that is not None."""
-    arguments: Arguments = []
-    for name, value in fields.items():
-        if value is not None:
-            arguments += _convert_field(name, value, _encode_option)
-    return arguments
+    return _append_options([], fields)
 
 
 def encode_change(namespace: str, request_id: str, change: Change) -> Arguments:
     if isinstance(change, Update) and change.tags is not None and not change.tags:
         # TAG options cannot express an empty set.
         return encode_batch(namespace, request_id, [change])
-    options = encode_options(**{**vars(change), "id": None})
-    return [f"MEM.{type(change).__name__.upper()}", namespace, change.id, "REQID", request_id, *options]
+    command = f"MEM.{type(change).__name__.upper()}"
+    return _append_options([command, namespace, change.id, "REQID", request_id], vars(change))
 
 
 def encode_batch(namespace: str, request_id: str, changes: Iterable[Change]) -> Arguments:
-    operations = [_create_operation(change) for change in changes]
-    return ["MEM.BATCH", namespace, "REQID", request_id, *encode_options(operations=operations)]
+    return ["MEM.BATCH", namespace, "REQID", request_id, b"[%b]" % b",".join(map(_format_operation, changes))]
 
 
-def _create_operation(change: Change) -> dict[str, object]:
-    fields = {
-        name: _convert_field(name, value, _create_json_value)
-        for name, value in vars(change).items()
-        if value is not None
-    }
-    return {"op": type(change).__name__.lower(), **fields}
+def pack_vector(vector: Any) -> bytes:
+    """Return the little-endian float32 components of a `Vector`."""
+    if isinstance(vector, array) and vector.typecode == "f" and sys.byteorder == "little":
+        return vector.tobytes()
+    if is_numeric_array(vector):
+        return bytes(vector.astype("<f4", copy=False).tobytes())
+    check_collection_type("vector", vector)
+    return struct.Struct(f"<{len(vector)}f").pack(*vector)
 
 
-def _convert_field(name: str, value: Any, convert: Callable[[str, Any], Any]) -> Any:
-    try:
-        check_collection_type(name, value)
-        if name in _INTEGER_FIELDS:
-            value = convert_scalar(value)
-            if isinstance(value, float) and value.is_integer() and abs(value) < _MAX_EXACT_FLOAT:
-                value = int(value)
-        return convert(name, value)
-    except (TypeError, ValueError, OverflowError, struct.error) as error:
-        raise RequestError(ErrorCode.INVALID_ARGUMENT, f"{name} cannot be encoded: {error}") from error
+def _convert_argument(argument: object) -> str | bytes | float:
+    converted = convert_scalar(argument)
+    if isinstance(converted, str):
+        # `str` would return the name of an enum member.
+        return str.__str__(converted)
+    if isinstance(converted, bytes | bytearray | memoryview):
+        return bytes(converted)
+    if isinstance(converted, bool) or not isinstance(converted, int | float):
+        message = f"an argument cannot be encoded: expected a text or a number, got {type(argument).__name__}"
+        raise RequestError(ErrorCode.INVALID_ARGUMENT, message)
+    return converted
 
 
-def _encode_option(name: str, value: Any) -> Arguments:
-    match name:
-        case "tags":
-            return [argument for tag in list_tags(value) for argument in ("TAG", tag)]
-        case "with_all_fields":
-            return ["FULL"] if value else []
-        case "operations":
-            return [_format_json(value)]
-        case "vector":
-            value = _pack_vector(value)
-        case "min_score":
-            value = float(value)  # redis-py would send the repr of a NumPy scalar.
-        case "metadata" | "where":
-            value = _format_json(_create_json_value(name, value))
-    return [_KEYWORDS[name], value]
+def _append_options(arguments: Arguments, fields: Mapping[str, Any]) -> Arguments:
+    for name, value in fields.items():
+        if value is None or name == "id":
+            continue
+        try:
+            if name == "tags":
+                for tag in list_tags(value):
+                    arguments += "TAG", tag
+            elif name == "with_all_fields":
+                arguments += ["FULL"] if value else []
+            else:
+                arguments += _KEYWORDS[name], _encode_value(name, value)
+        except _ENCODING_ERRORS as error:
+            raise _create_field_error(name, error) from error
+    return arguments
 
 
-def _create_json_value(name: str, value: Any) -> object:
-    match name:
-        case "tags":
-            return list_tags(value)
-        case "vector":
-            return list(map(float, value))
-    return dict(value) if isinstance(value, Mapping) else value
+def _encode_value(name: str, value: Any) -> Any:
+    if name == "vector":
+        return pack_vector(value)
+    if name in _INTEGER_FIELDS:
+        return _convert_integer(value)
+    if name in ("metadata", "where"):
+        return _format_json(value)
+    return float(value) if name == "min_score" else value
 
 
-def _pack_vector(vector: Vector) -> bytes:
-    return struct.pack(f"<{len(vector)}f", *vector)
+def _format_operation(change: Change) -> bytes:
+    members = [b'"op":"%b"' % type(change).__name__.lower().encode()]
+    for name, value in vars(change).items():
+        if value is not None:
+            try:
+                members.append(b'"%b":%b' % (name.encode(), _format_field(name, value)))
+            except _ENCODING_ERRORS as error:
+                raise _create_field_error(name, error) from error
+    return b"{%b}" % b",".join(members)
+
+
+def _format_field(name: str, value: Any) -> bytes:
+    if name == "vector":
+        return _format_vector(value)
+    if name == "tags":
+        value = list_tags(value)
+    return _format_json(_convert_integer(value) if name in _INTEGER_FIELDS else value)
+
+
+def _format_vector(vector: Vector) -> bytes:
+    """Nine digits identify a float32. `repr` needs 17, and three times as long."""
+    packed = pack_vector(vector)
+    text = (b"%.9g," * len(vector)) % struct.unpack(f"<{len(vector)}f", packed)
+    if b"n" in text:
+        raise ValueError("a component is nan or inf")
+    return b"[%b]" % text[:-1]
+
+
+def _convert_integer(value: Any) -> Any:
+    if type(value) is int:
+        return value
+    value = convert_scalar(value)
+    return int(value) if isinstance(value, float) and value.is_integer() and abs(value) < _MAX_EXACT_FLOAT else value
+
+
+def _create_field_error(name: str, cause: Exception) -> RequestError:
+    return RequestError(ErrorCode.INVALID_ARGUMENT, f"{name} cannot be encoded: {cause}")
 
 
 def _format_json(value: object) -> bytes:
-    return json.dumps(
-        value, separators=(",", ":"), ensure_ascii=False, allow_nan=False, default=_convert_json_scalar
-    ).encode()
+    return _JSON_ENCODER.encode(value).encode()
 
 
 def _convert_json_scalar(value: object) -> object:
-    converted = convert_scalar(value)
+    converted = dict(value) if isinstance(value, Mapping) else convert_scalar(value)
     if converted is value:
         raise TypeError(f"a value of type {type(value).__name__} is not JSON serializable")
     return converted
+
+
+_JSON_ENCODER = json.JSONEncoder(
+    separators=(",", ":"), ensure_ascii=False, allow_nan=False, default=_convert_json_scalar
+)

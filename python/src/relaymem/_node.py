@@ -1,26 +1,39 @@
 """One attempt of a command on one node, over redis-py's connections."""
 
 import re
+import threading
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
-from typing import Any, NamedTuple, Self
+from typing import Any, NamedTuple, Self, TypeVar
 
 import redis
 
+from ._credentials import Credentials
 from ._encoding import Arguments
 from ._errors import ErrorCode
 from ._fork import register_fork_reset
 from ._probe_pool import ProbePool
-from ._transport import request_deadline
+from ._transport import STALL_TIMEOUT_S, BlockingConnection, request_deadline
 
-_SOCKET_TIMEOUT_S = 1.0
-"""Bounds each step of connecting, and each stall within a command or a reply."""
+MAX_ATTEMPT_TIMEOUT_S = 2.4
+"""A working node answers within 2 s."""
+
+HEALTH_CHECK_COMMAND: Arguments = ["CLUSTER", "INFO"]
+HEALTH_CHECKS_PER_TIMEOUT = 3
 
 _MAX_CONNECTION_COUNT = 1024
 _BASE_EXCLUSION_S = 0.25
 _MAX_EXCLUSION_S = 16.0
 _EXCLUSION_GROWTH = 4
+
+ResultT = TypeVar("ResultT")
+
+
+def is_healthy_reply(reply: object) -> bool:
+    """Return whether the sender of the `reply` to `HEALTH_CHECK_COMMAND` can still answer a slow request."""
+    return isinstance(reply, bytes) and b"cluster_state:fail" not in reply
 
 
 class Address(NamedTuple):
@@ -34,18 +47,31 @@ class Address(NamedTuple):
         match = re.fullmatch(r"\[?([^\s/,\]]+)]?:(\d{1,5})", text.strip())
         if match is None or not 0 < int(match[2]) < 65536:
             raise ValueError(f"address must be HOST:PORT, got {text!r}")
+        try:
+            match[1].encode("idna")
+        except UnicodeError:
+            raise ValueError(f"address must be HOST:PORT with labels of 1 to 63 bytes, got {text!r}") from None
         return cls(match[1], int(match[2]))
+
+    @property
+    def server_name(self) -> str:
+        """The name in a certificate, which lacks the final dot of an absolute host name."""
+        return self.host.removesuffix(".")
 
     def __str__(self) -> str:
         return f"{self.host}:{self.port}"
 
 
 class AttemptError(Exception):
-    """An attempt without a result. `may_commit` is true unless the node is known not to have executed it."""
+    """An attempt without a result. `may_commit` is true unless the node is known not to have executed it.
 
-    def __init__(self, message: str, *, may_commit: bool = False) -> None:
+    Redirects and failed connections use no retry budget, so that a leader failure causes no errors.
+    """
+
+    def __init__(self, message: str, *, may_commit: bool = False, uses_budget: bool = False) -> None:
         super().__init__(message)
         self.may_commit = may_commit
+        self.uses_budget = uses_budget
 
 
 class DisconnectedError(AttemptError):
@@ -68,7 +94,7 @@ class RefusalError(AttemptError):
     """The node answered with an error code."""
 
     def __init__(self, code: ErrorCode, message: str, *, retryable: bool = False) -> None:
-        super().__init__(message, may_commit=code is ErrorCode.OUTCOME_UNKNOWN)
+        super().__init__(message, may_commit=code is ErrorCode.OUTCOME_UNKNOWN, uses_budget=True)
         self.code = code
         self.retryable = retryable
         hint = re.search(r"retry_after_ms=(\d+)$", message)
@@ -81,27 +107,34 @@ class Node:
     Threads update that time without a lock, because a lost update only changes which node is tried first.
     """
 
-    def __init__(self, address: Address, credentials: dict[str, Any], admit_node: Callable[[str], bool]) -> None:
+    def __init__(self, address: Address, credentials: Credentials, admit_node: Callable[[str], bool]) -> None:
         """`admit_node` decides from the reply to `CLUSTER INFO` whether a new connection may be used."""
         self.address = address
-        self.rereads_token = "credential_provider" in credentials
+        self.credentials = credentials
+        self.admit_node = admit_node
         self._create_pool = partial(
             redis.ConnectionPool,
+            connection_class=BlockingConnection,
+            tls_context=credentials.tls_context,
+            server_name=address.server_name,
+            credential_provider=_TokenProvider(credentials) if credentials.has_token else None,
             redis_connect_func=partial(_perform_handshake, admit_node),
             host=address.host,
             port=address.port,
             protocol=2,
-            socket_timeout=_SOCKET_TIMEOUT_S,
-            socket_connect_timeout=_SOCKET_TIMEOUT_S,
+            socket_timeout=STALL_TIMEOUT_S,
+            socket_connect_timeout=STALL_TIMEOUT_S,
             max_connections=_MAX_CONNECTION_COUNT,
-            **credentials,
         )
         self.reset_after_fork()
         self._failure_time = 0.0
         self._exclusion_s = 0.0
+        self._healthy_time = 0.0
         register_fork_reset(self)
 
     def reset_after_fork(self) -> None:
+        self.active_calls: set[object] = set()
+        self._health_check_lock = threading.Lock()
         self._pool = pool = self._create_pool()
         self.probe_pool = ProbePool(partial(pool.connection_class, **pool.connection_kwargs))
 
@@ -127,6 +160,23 @@ class Node:
             if pool is not self._pool:
                 pool.disconnect(inuse_connections=False)
 
+    def wait_for_reply(self, poll: Callable[[float], ResultT], timeout_s: float) -> ResultT:
+        """Return the first true result of `poll`, which waits up to the given time, or raise `AttemptTimeoutError`.
+
+        `timeout_s` restarts whenever the node passes a health check, so a slow request is not executed twice.
+        """
+        start_time = now = time.monotonic()
+        deadline = min(start_time + max(timeout_s, MAX_ATTEMPT_TIMEOUT_S), request_deadline.get())
+        end_time = min(start_time + timeout_s, deadline)
+        while not (result := poll(max(0.001, min(end_time - now, timeout_s / HEALTH_CHECKS_PER_TIMEOUT)))):
+            now = time.monotonic()
+            end_time = min(max(start_time, self._healthy_time) + timeout_s, deadline)
+            if now >= end_time:
+                message = f"{self.address} did not answer in {now - start_time:.3f} s"
+                raise AttemptTimeoutError(message, may_commit=True, uses_budget=True)
+            self._start_health_check(timeout_s)
+        return result
+
     def is_excluded(self, *, is_write: bool) -> bool:
         """Writes return to a node sooner than recalls, because only the leader can serve them."""
         exclusion_s = min(self._exclusion_s, _BASE_EXCLUSION_S) if is_write else self._exclusion_s
@@ -149,15 +199,29 @@ class Node:
         """Close the idle connections now, and the others when their attempts end."""
         self.replace_connections()
 
+    def _start_health_check(self, timeout_s: float) -> None:
+        def check_health() -> None:
+            try:
+                with suppress(AttemptError):
+                    if is_healthy_reply(self.execute_command(HEALTH_CHECK_COMMAND, timeout_s)):
+                        self._healthy_time = time.monotonic()
+            finally:
+                lock.release()
+
+        lock = self._health_check_lock
+        if lock.acquire(blocking=False):
+            try:
+                threading.Thread(target=check_health, name="relaymem-health", daemon=True).start()
+            except RuntimeError:
+                # Python refuses new threads in an atexit handler.
+                lock.release()
+
     def _exchange_messages(self, connection: redis.Connection, arguments: Arguments, timeout_s: float) -> Any:
         try:
             start_time = time.monotonic()
             connection.send_command(*arguments)
             # On a slow link, the end of a large command is still in transit.
-            sent_time = time.monotonic()
-            timeout_s = max(0.001, min(timeout_s + sent_time - start_time, request_deadline.get() - sent_time))
-            if not connection.can_read(timeout_s):
-                raise AttemptTimeoutError(f"{self.address} did not answer in {timeout_s:.3f} s", may_commit=True)
+            self.wait_for_reply(connection.can_read, timeout_s + time.monotonic() - start_time)
             return connection.read_response()
         except redis.ResponseError:
             raise
@@ -172,13 +236,26 @@ class Node:
         if not isinstance(error, redis.ResponseError):
             return DisconnectedError(f"{self.address}: {error}", may_commit=may_commit)
         # redis-py has replaced the first word of the reply by the exception's type.
-        first_word, _, remainder = str(error).partition(" ")
         if isinstance(error, redis.exceptions.MovedError):
+            return self.parse_error(f"MOVED {error}")
+        is_retryable = isinstance(error, redis.exceptions.ClusterDownError)
+        return self.parse_error(f"{'CLUSTERDOWN' if is_retryable else 'ERR'} {error}")
+
+    def parse_error(self, reply: str) -> AttemptError:
+        kind, code, remainder = [*reply.split(" ", 2), "", ""][:3]
+        if kind == "MOVED":
             return RedirectError(Address.parse(remainder))
-        if first_word not in ErrorCode.__members__:
-            return RefusalError(ErrorCode.INVALID_ARGUMENT, f"{self.address} answered: {error}")
-        retryable = isinstance(error, redis.exceptions.ClusterDownError)
-        return RefusalError(ErrorCode(first_word), remainder, retryable=retryable)
+        if code not in ErrorCode.__members__:
+            return RefusalError(ErrorCode.INVALID_ARGUMENT, f"{self.address} answered: {reply.removeprefix('ERR ')}")
+        return RefusalError(ErrorCode(code), remainder, retryable=kind == "CLUSTERDOWN")
+
+
+class _TokenProvider(redis.CredentialProvider):
+    def __init__(self, credentials: Credentials) -> None:
+        self._credentials = credentials
+
+    def get_credentials(self) -> tuple[str]:
+        return (self._credentials.read_token() or "",)
 
 
 def _perform_handshake(admit_node: Callable[[str], bool], connection: redis.Connection) -> None:

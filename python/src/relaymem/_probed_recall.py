@@ -57,10 +57,11 @@ class _Exchange:
         self._send_command(server, ["MEM.PROBED", "ONCE", *arguments])
         for node in self._round.targets:
             self._send_command(node, ["MEM.PROBE", arguments[1]])
+        report_deadline = self._start_time + min(timeout_s, self._round.timeout_s)
         while pending_nodes := self._round.pending_nodes:
-            limit_s = timeout_s if server in pending_nodes else min(timeout_s, self._round.timeout_s)
-            events = self._selector.select(self._start_time + limit_s - time.monotonic())
-            if not events:
+            if server in pending_nodes:
+                events = self._wait_for_server(timeout_s)
+            elif not (events := self._selector.select(report_deadline - time.monotonic())):
                 break
             for key, _ in events:
                 self._read_reply(key.data)
@@ -68,11 +69,19 @@ class _Exchange:
                     self._selector.unregister(key.fd)
             if (result := self._round.find_confirmed_result()) is not None:
                 return result
+        self._close_pending_connections()
+        raise UnconfirmedError(f"no majority confirmed the result of {server.address}")
+
+    def _wait_for_server(self, timeout_s: float) -> list[tuple[selectors.SelectorKey, int]]:
+        try:
+            return self._round.server.wait_for_reply(self._selector.select, timeout_s)
+        except AttemptTimeoutError:
+            self._close_pending_connections()
+            raise
+
+    def _close_pending_connections(self) -> None:
         for node in self._round.pending_nodes:
             node.probe_pool.close_connections()
-        if server in self._round.pending_nodes:
-            raise AttemptTimeoutError(f"{server.address} did not answer in {timeout_s:.3f} s")
-        raise UnconfirmedError(f"no majority confirmed the result of {server.address}")
 
     def _send_command(self, node: Node, arguments: Arguments) -> None:
         connection = self._connections[node]

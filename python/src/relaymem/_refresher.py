@@ -1,10 +1,11 @@
 """The thread that keeps a client's list of nodes up to date."""
 
-import contextlib
 import threading
 import time
 import weakref
 from collections.abc import Callable
+
+from ._fork import register_fork_reset
 
 _MIN_INTERVAL_S = 1.0
 _MAX_INTERVAL_S = 30.0
@@ -17,15 +18,20 @@ class Refresher:
         self._refresh = weakref.WeakMethod(refresh)
         self._thread: threading.Thread | None = None
         self._is_requested = False
+        register_fork_reset(self)
 
     def start_thread(self) -> None:
         """Start the thread unless it runs. It does not after `stop_thread` or a fork. Of two, the earlier one exits."""
-        thread = self._thread
-        if thread is None or not thread.is_alive():
+        if self._thread is None:
             self._thread = thread = threading.Thread(target=self._run_loop, name="relaymem-refresh", daemon=True)
             # Python refuses new threads in an atexit handler, where requests must still work.
-            with contextlib.suppress(RuntimeError):
+            try:
                 thread.start()
+            except RuntimeError:
+                self._thread = None
+
+    def reset_after_fork(self) -> None:
+        self._thread = None
 
     def stop_thread(self) -> None:
         self._thread = None

@@ -7,6 +7,8 @@ from decimal import Decimal
 from typing import Any
 
 _FLOAT32_BYTES = 4
+_BASIC_FIELD_COUNT = 6
+_JSON_DECODER = json.JSONDecoder()
 
 
 @dataclass(slots=True)
@@ -45,28 +47,29 @@ class Recall:
 
 def decode_recall(reply: Any) -> Recall:
     index, cursor, rows = reply
-    return Recall(index, cursor and cursor.decode(), [_decode_memory(row) for row in rows])
+    return Recall(index, cursor and cursor.decode(), list(map(_decode_memory, rows)))
 
 
 def _decode_metadata(text: str) -> Any:
     try:
-        return json.loads(text)
+        # Stored metadata has no white space, for which `json.loads` would search.
+        return _JSON_DECODER.raw_decode(text)[0]
     except ValueError:
         # `int` refuses a string of over 4,300 digits, which the 16 KiB of metadata can hold.
         return json.loads(text, parse_int=lambda digits: int(Decimal(digits)))
 
 
 def _decode_memory(row: Any) -> Memory:
-    memory_id, version, text, tags, metadata, score, *optional_fields = row
+    memory_id, version, text, tags, metadata, score = row[:_BASIC_FIELD_COUNT]
     memory = Memory(
         memory_id.decode(),
         version,
         text.decode(),
-        [tag.decode() for tag in tags],
+        tags and list(map(bytes.decode, tags)),
         metadata and _decode_metadata(metadata.decode()),
         score and float(score),
     )
-    if optional_fields:
-        vector, memory.created_at_ms, memory.updated_at_ms, memory.expires_at_ms = optional_fields
+    if len(row) > _BASIC_FIELD_COUNT:
+        vector, memory.created_at_ms, memory.updated_at_ms, memory.expires_at_ms = row[_BASIC_FIELD_COUNT:]
         memory.vector = vector and list(struct.unpack(f"<{len(vector) // _FLOAT32_BYTES}f", vector))
     return memory

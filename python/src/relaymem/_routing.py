@@ -8,12 +8,16 @@ from typing import Any
 from redis.crc import REDIS_CLUSTER_HASH_SLOTS
 
 from ._budget import RetryBudget
+from ._credentials import Credentials
 from ._errors import ErrorCode, RequestError
 from ._identity import KnownClusters, SlotRanges
 from ._node import Address, AttemptError, Node, RefusalError
 from ._refresher import Refresher
 
 _DISCOVERY_TIMEOUT_S = 3.0
+
+_MAX_PREFERRED_EXCESS = 4
+"""A recall leaves its preferred node if that has so many more of this client's requests than another node."""
 
 
 class Cluster:
@@ -32,8 +36,16 @@ class Cluster:
             return self.leader
         nodes = self.nodes
         start_index = (nodes.index(previous) + 1 if previous in nodes else slot) % len(nodes)
+        preferred = nodes[start_index]
+        active_count = len(preferred.active_calls)
+        if active_count >= _MAX_PREFERRED_EXCESS and not is_write:
+            for node in nodes:
+                if len(node.active_calls) <= active_count - _MAX_PREFERRED_EXCESS and not node.has_failed():
+                    return node
+        if not preferred.has_failed():
+            return preferred
         candidates = nodes[start_index:] + nodes[:start_index]
-        return next((node for node in candidates if not node.is_excluded(is_write=False)), candidates[0])
+        return next((node for node in candidates if not node.is_excluded(is_write=False)), preferred)
 
     def find_reporting_leader(self) -> Node | None:
         for node in self.nodes:
@@ -45,7 +57,7 @@ class Cluster:
 class Topology:
     """All clusters of a fleet, learnt from the first of `seeds` that answers. Connections open on first use."""
 
-    def __init__(self, seeds: Sequence[Address], credentials: dict[str, Any]) -> None:
+    def __init__(self, seeds: Sequence[Address], credentials: Credentials) -> None:
         self._credentials = credentials
         self._seeds = seeds
         self._known_clusters = KnownClusters()

@@ -2,6 +2,7 @@
 
 import math
 import socket
+import ssl
 import threading
 import time
 from collections.abc import Callable
@@ -15,6 +16,9 @@ import redis
 request_deadline: ContextVar[float] = ContextVar("request_deadline", default=math.inf)
 """The monotonic time at which the calling thread's request ends."""
 
+STALL_TIMEOUT_S = 1.0
+"""Bounds each step of connecting, and each stall within a command or a reply."""
+
 _CHUNK_BYTES = 64 << 10
 
 _TCP_NOTSENT_LOWAT = getattr(socket, "TCP_NOTSENT_LOWAT", 25)
@@ -24,14 +28,18 @@ _GRACE_PERIOD_S = 0.1
 """A reply that begins just before the deadline is still read."""
 
 
+def limit_unsent_bytes(connected_socket: socket.socket) -> None:
+    """Without this option, which some systems lack, the wait for a reply begins with megabytes still unsent."""
+    with suppress(OSError):
+        connected_socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _CHUNK_BYTES)
+
+
 class _DeadlineSocket:
     """Delegates to `connected_socket`, and raises `TimeoutError` once `request_deadline` has passed."""
 
     def __init__(self, connected_socket: socket.socket) -> None:
         self._socket = connected_socket
-        # Without this option, which some systems lack, the wait for the reply begins with megabytes still unsent.
-        with suppress(OSError):
-            connected_socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _CHUNK_BYTES)
+        limit_unsent_bytes(connected_socket)
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._socket, name)
@@ -52,18 +60,22 @@ class _DeadlineSocket:
         return self._socket.recv_into(*arguments)
 
 
-class PlainConnection(redis.Connection):
-    """A TCP connection that obeys `request_deadline`."""
+class BlockingConnection(redis.Connection):
+    """A connection that obeys `request_deadline`. `redis.SSLConnection` would create a TLS context for each."""
+
+    def __init__(self, *, tls_context: ssl.SSLContext | None, server_name: str, **options: Any) -> None:
+        super().__init__(**options)  # type: ignore[no-untyped-call]
+        self._tls_context = tls_context
+        self._server_name = server_name
 
     def _connect(self) -> _DeadlineSocket:
-        return _connect_before_deadline(super()._connect)
+        return _connect_before_deadline(self._open_socket)
 
-
-class TlsConnection(redis.SSLConnection):
-    """A TLS connection that obeys `request_deadline`."""
-
-    def _connect(self) -> _DeadlineSocket:
-        return _connect_before_deadline(super()._connect)
+    def _open_socket(self) -> socket.socket:
+        plain_socket: socket.socket = super()._connect()  # type: ignore[no-untyped-call]
+        if self._tls_context is None:
+            return plain_socket
+        return self._tls_context.wrap_socket(plain_socket, server_hostname=self._server_name)
 
 
 def _connect_before_deadline(connect: Callable[[], socket.socket]) -> _DeadlineSocket:

@@ -16,10 +16,10 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients that are given one address of a fleet of two clusters. */
 class ClientFleetTest {
@@ -60,10 +60,12 @@ class ClientFleetTest {
         }
     }
 
-    @Test
-    void installedPythonClientPassesItsTestsAndItsReadmeExample() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void installedPythonClientPassesItsTestsAndItsReadmeExample(boolean hasHiredis) {
         ProcessBuilder pytest =
-                new ProcessBuilder(PythonEnvironment.INTERPRETER, "-m", "pytest", "--quiet", "../python");
+                new ProcessBuilder(PythonEnvironment.INTERPRETER, "-m", "pytest", "--quiet", "../python/tests");
+        pytest.environment().put("RELAYMEM_TEST_WITHOUT_HIREDIS", hasHiredis ? "" : "1");
         pytest.environment().put("RELAYMEM_TEST_ADDRESS", Addresses.formatAddress(endpoint.getAddress()));
 
         assertThat(ProgramResult.runProgram(pytest).requireOutput())

@@ -1,0 +1,55 @@
+"""Writes any number of changes as pipelined single writes."""
+
+from collections.abc import Iterable, Iterator
+
+from ._changes import Change
+from ._encoding import convert_arguments, encode_change
+from ._errors import RequestError
+from ._plans import MAX_STEP_SIZE, Plan, Request
+from ._request_ids import generate_request_id
+from ._results import WriteResult
+
+
+class BulkWriteError(RequestError):
+    """The first failure of `write_many`.
+
+    `results` has the `WriteResult` or the `RequestError` of each of the first changes. The others were not sent.
+    """
+
+    results: list[WriteResult | RequestError]
+
+
+def write_many(changes: Iterable[tuple[str, Change]]) -> Plan[list[WriteResult]]:
+    """Pipeline any number of pairs of a namespace and a change. Return their results, or raise `BulkWriteError`.
+
+    Unlike in `write_batch`, each change applies by itself. Changes of one memory apply in the given order.
+    """
+    results: list[WriteResult] = []
+    for step in _split_changes(changes):
+        replies = [step] if isinstance(step, RequestError) else (yield step)
+        outcomes = [reply if isinstance(reply, RequestError) else WriteResult(*reply) for reply in replies]
+        for outcome in outcomes:
+            if isinstance(outcome, RequestError):
+                index = len(results) + outcomes.index(outcome)
+                error = BulkWriteError(outcome.code, f"changes[{index}]: {outcome.message}", outcome.request_id)
+                error.results = [*results, *outcomes]
+                raise error
+        results += outcomes  # type: ignore[arg-type]
+    return results
+
+
+def _split_changes(changes: Iterable[tuple[str, Change]]) -> Iterator[list[Request] | RequestError]:
+    """The requests of a step are concurrent, so a step changes each memory once. An encoding error is the last item."""
+    requests: dict[tuple[str, str], Request] = {}
+    for namespace, change in changes:
+        key = str(namespace), str(change.id)
+        if key in requests or len(requests) == MAX_STEP_SIZE:
+            yield list(requests.values())
+            requests = {}
+        request_id = generate_request_id()
+        try:
+            requests[key] = Request(convert_arguments(encode_change(namespace, request_id, change)), request_id)
+        except RequestError as error:
+            yield from (list(requests.values()), error)
+            return
+    yield list(requests.values())

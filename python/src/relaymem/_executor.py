@@ -1,0 +1,133 @@
+"""Runs plans, on the calling thread or on its event loop."""
+
+import asyncio
+import threading
+import time
+from collections.abc import Sequence
+from typing import Any
+
+from ._background_loop import BackgroundLoop
+from ._credentials import Credentials
+from ._fork import register_fork_reset
+from ._multiplexer import Multiplexer
+from ._node import Address, AttemptError
+from ._plans import Plan, Request, T
+from ._probed_recall import execute_probed_recall
+from ._retries import Call, RetryLoop
+from ._routing import Topology
+from ._transport import request_deadline
+
+
+class Executor:
+    """Owns a client's connections. A blocking call has its own; pipelines and coroutines share one for each node."""
+
+    def __init__(self, seeds: Sequence[Address], credentials: Credentials, timeout_s: float, *, uses_probes: bool):
+        self._seeds = seeds
+        self._credentials = credentials
+        self._timeout_s = timeout_s
+        self._uses_probes = uses_probes
+        self._topology: Topology | None = None
+        self.reset_after_fork()
+        register_fork_reset(self)
+
+    def reset_after_fork(self) -> None:
+        self._discovery_lock = threading.Lock()
+        self._discoveries: dict[asyncio.AbstractEventLoop, asyncio.Future[Topology]] = {}
+        self._background_loop = BackgroundLoop()
+        self._multiplexers: dict[asyncio.AbstractEventLoop, Multiplexer] = {}
+
+    def discover_topology(self) -> Topology:
+        if self._topology is None:
+            with self._discovery_lock:
+                self._topology = self._topology or Topology(self._seeds, self._credentials)
+        return self._topology
+
+    async def discover_topology_async(self) -> Topology:
+        if self._topology is not None:
+            return self._topology
+        # Concurrent first requests share one attempt, so that each fails after one timeout.
+        loop = asyncio.get_running_loop()
+        if loop not in self._discoveries:
+            self._discoveries[loop] = loop.run_in_executor(None, self.discover_topology)
+            self._discoveries[loop].add_done_callback(lambda _: self._discoveries.pop(loop))
+        return await asyncio.shield(self._discoveries[loop])
+
+    def run_plan(self, plan: Plan[T]) -> T:
+        topology = self.discover_topology()
+        replies: Any = None
+        while True:
+            try:
+                requests = plan.send(replies)
+            except StopIteration as stop:
+                return stop.value  # type: ignore[no-any-return]
+            replies = self._execute_requests(requests, topology)
+
+    async def run_plan_async(self, plan: Plan[T]) -> T:
+        topology = self._topology or await self.discover_topology_async()
+        replies: Any = None
+        while True:
+            try:
+                requests = plan.send(replies)
+            except StopIteration as stop:
+                return stop.value  # type: ignore[no-any-return]
+            replies = await self._execute_requests_async(requests, topology)
+
+    def close(self) -> None:
+        multiplexers, self._multiplexers = self._multiplexers, {}
+        for multiplexer in list(multiplexers.values()):
+            multiplexer.close()
+        self._background_loop = BackgroundLoop()
+        if self._topology is not None:
+            self._topology.close()
+
+    def _execute_requests(self, requests: list[Request], topology: Topology) -> list[Any]:
+        # This reference keeps the loop running if another thread closes the client.
+        background_loop = self._background_loop
+        if len(requests) > 1 and background_loop.start_thread():
+            return background_loop.run_coroutine(self._execute_requests_async(requests, topology))
+        return [self._execute_request(request, topology) for request in requests]
+
+    def _execute_request(self, request: Request, topology: Topology) -> Any:
+        retries = RetryLoop([request], topology, self._timeout_s, uses_probes=self._uses_probes)
+        context_token = request_deadline.set(retries.deadline)
+        try:
+            while calls := retries.start_round():
+                _execute_attempt(calls[0])
+                if backoff_s := retries.finish_round():
+                    time.sleep(backoff_s)
+        finally:
+            request_deadline.reset(context_token)
+            retries.release_nodes()
+        return retries.list_results()[0]
+
+    async def _execute_requests_async(self, requests: list[Request], topology: Topology) -> list[Any]:
+        retries = RetryLoop(requests, topology, self._timeout_s, uses_probes=False)
+        loop = asyncio.get_running_loop()
+        try:
+            while calls := retries.start_round():
+                multiplexer = self._multiplexers.get(loop) or self._create_multiplexer(loop, topology)
+                await multiplexer.submit_attempts(calls, retries.deadline)
+                if backoff_s := retries.finish_round():
+                    await asyncio.sleep(backoff_s)
+        finally:
+            retries.release_nodes()
+        return retries.list_results()
+
+    def _create_multiplexer(self, loop: asyncio.AbstractEventLoop, topology: Topology) -> Multiplexer:
+        for old_loop in list(self._multiplexers):
+            if old_loop.is_closed():
+                self._multiplexers.pop(old_loop, None)
+        multiplexer = self._multiplexers[loop] = Multiplexer(loop, topology)
+        return multiplexer
+
+
+def _execute_attempt(call: Call) -> None:
+    try:
+        reply = None
+        if call.uses_probes:
+            reply = execute_probed_recall(
+                call.cluster.nodes, call.node, call.arguments, call.attempt_timeout_s, is_repeat=call.is_repeat
+            )
+        call.outcome = call.node.execute_command(call.arguments, call.attempt_timeout_s) if reply is None else reply
+    except AttemptError as error:
+        call.outcome = error
