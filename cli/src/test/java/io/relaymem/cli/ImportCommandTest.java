@@ -126,12 +126,12 @@ class ImportCommandTest {
         List<String> ids = writeLargeFile();
         runUntilFull(() -> runOnCluster("import", file, option));
         List<String> storedIds = listIds();
-        // These are in a finished window, before the failed line in its window, and after that line.
+        // These are in a finished window, before the failed line in its window, and with --overwrite after that line.
         List<String> forgottenIds = List.of("m0", "m1001", storedIds.getLast());
         assertThat(storedIds).containsAll(forgottenIds);
         forgottenIds.forEach(id -> client.write(NAMESPACE, Change.forget(id)));
 
-        String summary = runOnCluster("import", file, option).requireOutput();
+        String summary = runOnCluster("import", file, option, "--resume").requireOutput();
 
         int importedCount = Integer.parseInt(summary.replaceFirst("(?s)\\D*(\\d+).*", "$1"));
         assertThat(importedCount).as(summary).isLessThanOrEqualTo(ids.size() - ids.indexOf("m1001") - 1);
@@ -142,10 +142,12 @@ class ImportCommandTest {
         assertThat(listIds()).containsAll(forgottenIds);
     }
 
-    @Test
-    void rerunFromAPipeKeepsTheOrder() throws IOException {
-        // A file in place of the directory prevents a checkpoint.
-        Files.createFile(file.resolveSibling("state"));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newImportAfterAFailedOneKeepsTheOrder(boolean hasCheckpoint) throws IOException {
+        if (!hasCheckpoint) {
+            Files.createFile(file.resolveSibling("state"));
+        }
         List<String> ids = writeLargeFile();
         runUntilFull(this::importFromPipe);
 
@@ -160,46 +162,32 @@ class ImportCommandTest {
         runUntilFull(this::importFromPipe);
         client.write(NAMESPACE, Change.forget("m0"));
 
-        importFromPipe().requireOutput();
+        importFromPipe("--resume").requireOutput();
 
         assertThat(client.get(NAMESPACE, "m0")).isEmpty();
         assertThat(listIds()).isEqualTo(ids.subList(1, ids.size()));
     }
 
     @Test
-    void rerunAfterAStoppedProducerRevivesNothing() throws IOException {
-        Files.writeString(file, formatLine("m0", "first", ""));
-        importFromPipe().requireOutput();
-        client.write(NAMESPACE, Change.forget("m0"));
-        Files.writeString(file, formatLine("m1", "second", ""), StandardOpenOption.APPEND);
+    void pipeWithOverwriteStoresItsTextAfterAFailedImportOfTheSameLines() throws IOException {
+        writeLargeFile();
+        runUntilFull(() -> importFromPipe("--overwrite"));
+        client.write(NAMESPACE, Change.remember("m0", "stored in between"));
 
-        ProgramResult rerun = importFromPipe();
+        importFromPipe("--overwrite").requireOutput();
 
-        assertThat(rerun.exitCode()).isNotZero();
-        assertThat(rerun.errorOutput()).contains("--unknown-outcome=skip");
-        assertThat(listIds()).isEmpty();
-        importFromPipe("--unknown-outcome=skip").requireOutput();
-        assertThat(listIds()).containsExactly("m1");
+        assertThat(client.get(NAMESPACE, "m0").map(Memory::text)).contains("x".repeat(20));
     }
 
     @Test
-    void rerunAfterACorrectedLineRevivesNothingButANewImportDoes() throws IOException {
-        // The repeated id makes the import send the first two lines before it parses the bad one.
+    void pipeWithABadLineStoresNothing() throws IOException {
+        // The repeated id would make a streaming import send the first two lines before it parses the bad one.
         String goodLines = formatLine("m0", "a", "") + formatLine("m1", "b", "").repeat(2);
         Files.writeString(file, goodLines + formatLine("m2", "c", ",\"txet\":1"));
+
         assertThat(importFromPipe().errorOutput()).contains("line 4");
-        client.write(NAMESPACE, Change.forget("m0"));
-        Files.writeString(file, goodLines + formatLine("m2", "c", ""));
 
-        importFromPipe().requireOutput();
-
-        assertThat(listIds()).containsExactly("m1", "m2");
-        ProgramResult repeat = importFromPipe();
-        assertThat(repeat.exitCode()).isNotZero();
-        assertThat(repeat.errorOutput()).contains("--unknown-outcome=store");
-        assertThat(listIds()).containsExactly("m1", "m2");
-        importFromPipe("--unknown-outcome=store").requireOutput();
-        assertThat(listIds()).containsExactly("m1", "m2", "m0");
+        assertThat(listIds()).isEmpty();
     }
 
     @Test
@@ -209,6 +197,8 @@ class ImportCommandTest {
         client.write(NAMESPACE, Change.forgetAll());
         Files.writeString(file, Files.readString(file).replace("\"m1\"", "\"n1\""));
 
+        assertThat(importFromPipe("--resume").errorOutput()).contains("has no checkpoint");
+        assertThat(listIds()).isEmpty();
         importFromPipe().requireOutput();
 
         assertThat(listIds()).hasSameSizeAs(ids).startsWith("m0", "n1");
@@ -228,7 +218,7 @@ class ImportCommandTest {
                 Duration.ofSeconds(60),
                 () -> client.fetchStatus().at("/clock/time_ms").asLong() > expiresAtMs + 1_000);
 
-        runOnCluster("import", file, "--overwrite").requireOutput();
+        runOnCluster("import", file, "--overwrite", "--resume").requireOutput();
 
         assertThat(client.get(NAMESPACE, "plan").map(Memory::text)).contains("permanent");
     }

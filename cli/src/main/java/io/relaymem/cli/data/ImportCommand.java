@@ -2,18 +2,16 @@ package io.relaymem.cli.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.google.common.hash.HashCode;
 import io.relaymem.api.parse.MemoryLine;
 import io.relaymem.client.Query;
 import io.relaymem.client.RelaymemClient;
-import io.relaymem.cluster.support.StateDirectory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,7 +22,7 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init")
 @Command(
         name = "import",
-        description = "Stores the memories of a JSON Lines file. Safe to run again after an interruption.")
+        description = "Stores the memories of a JSON Lines file. After an interruption, run it again with --resume.")
 public final class ImportCommand extends DataCommand {
     @Parameters(
             paramLabel = "FILE",
@@ -39,10 +37,16 @@ public final class ImportCommand extends DataCommand {
     private boolean overwrite;
 
     @Option(
+            names = "--resume",
+            description =
+                    "Continues an interrupted import of the same content, and undoes no later change to the lines that it stored.")
+    private boolean resume;
+
+    @Option(
             names = "--unknown-outcome",
             paramLabel = "fail|store|skip",
             description =
-                    "What a late rerun does with a line that the interrupted import may or may not have stored, and a repeated pipe with its lines (default: fail).")
+                    "What a late --resume does with a line that the interrupted import may or may not have stored (default: fail).")
     private Importer.UnknownOutcomePolicy unknownOutcomePolicy = Importer.UnknownOutcomePolicy.FAIL;
 
     @Option(names = "--json", description = "Prints the summary as one JSON object.")
@@ -56,37 +60,32 @@ public final class ImportCommand extends DataCommand {
         if (Files.isDirectory(file)) {
             throw new IllegalArgumentException("FILE must not be a directory, got '" + file + "'");
         }
-        JsonNode status = client.fetchStatus();
-        int dimension = status.required("dimension").intValue();
-        // Unless both clocks have passed a line's expiry time, it is written, and the cluster's time decides.
-        // A node without a clock anchor states null, which counts as 0.
-        long nowMs =
-                Math.min(System.currentTimeMillis(), status.at("/clock/time_ms").asLong());
-        Importer importer = new Importer(client::writeAsync, overwrite, nowMs);
-        importer.setUnknownOutcomePolicy(
-                unknownOutcomePolicy,
-                (namespace, id) -> client.get(namespace, id).isPresent());
-        boolean isStandardInput = file.toString().equals("-");
-        boolean isPipe = isStandardInput || !Files.isRegularFile(file);
-        if (!isPipe) {
-            progress.setTotalCount(validateFile(dimension));
-        }
+        int dimension = client.fetchDimension();
         ClusterIds clusterIds = new ClusterIds(client::findFirstSlot, client::fetchClusterId);
         Importer.Summary summary;
-        try (InputStream source = isStandardInput ? System.in : Files.newInputStream(file);
-                InputStream input = isPipe ? new PipeInput(source) : source;
-                ImportCheckpoint checkpoint = openCheckpoint(clusterIds, input, dimension)) {
-            importer.useCheckpoint(
-                    checkpoint,
-                    namespace ->
-                            client.recall(namespace, Query.list().withLimit(1)).index());
-            MemoryLineReader reader = new MemoryLineReader(input, dimension, targetNamespace);
+        try (ImportSource source = ImportSource.openFile(file)) {
+            HashCode contentHash = source.validateContent(input -> validateLines(input, dimension));
+            Importer importer = createImporter(client);
+            ImportCheckpoint checkpoint = new ImportCheckpoint(
+                    source.getCheckpointDirectory(),
+                    contentHash.toString() + overwrite + Objects.toString(targetNamespace, ""),
+                    clusterIds,
+                    command.commandLine().getErr()::println);
+            importer.useCheckpoint(checkpoint);
+            if (resume) {
+                ImportWindow window = checkpoint.getInterruptedWindow();
+                command.commandLine().getErr().println("import: resuming at line " + window.firstLine());
+                importer.resumeImport(
+                        window,
+                        namespace -> client.recall(namespace, Query.list().withLimit(1))
+                                .index());
+            }
+            MemoryLineReader reader = new MemoryLineReader(source.readContent(), dimension, targetNamespace);
             for (MemoryLine line = reader.readMemory(); line != null; line = reader.readMemory()) {
                 progress.countMemory();
                 clusterIds.useNamespace(new String(line.namespace(), UTF_8));
-                checkpoint.recordLine(reader);
                 importer.addLine(line, reader.getLineNumber());
-                if (progress.isFlushDue() || (isPipe && !reader.hasBufferedInput())) {
+                if (progress.isFlushDue()) {
                     importer.flushEarly();
                 }
             }
@@ -100,30 +99,26 @@ public final class ImportCommand extends DataCommand {
                                 .formatted(summary.imported(), summary.existing(), summary.expired()));
     }
 
-    private ImportCheckpoint openCheckpoint(ClusterIds clusterIds, InputStream input, int dimension)
-            throws IOException {
-        String options = overwrite + Objects.toString(targetNamespace, "");
-        Consumer<String> notices = command.commandLine().getErr()::println;
-        return input instanceof PipeInput pipe
-                ? ImportCheckpoint.openForPipe(
-                        StateDirectory.getPath(),
-                        pipe,
-                        start -> new MemoryLineReader(start, dimension, targetNamespace),
-                        options,
-                        clusterIds,
-                        notices)
-                : ImportCheckpoint.openForFile(file, options, clusterIds, notices);
+    private Importer createImporter(RelaymemClient client) {
+        // Unless both clocks have passed a line's expiry time, it is written, and the cluster's time decides.
+        // A node without a clock anchor states null, which counts as 0.
+        long nowMs = Math.min(
+                System.currentTimeMillis(),
+                client.fetchStatus().at("/clock/time_ms").asLong());
+        Importer importer = new Importer(client::writeAsync, overwrite, nowMs);
+        importer.setUnknownOutcomePolicy(
+                unknownOutcomePolicy,
+                (namespace, id) -> client.get(namespace, id).isPresent());
+        return importer;
     }
 
-    /** Returns the number of memories. A file with a bad line is refused before anything is written. */
-    private long validateFile(int dimension) throws IOException {
-        try (InputStream input = Files.newInputStream(file)) {
-            MemoryLineReader reader = new MemoryLineReader(input, dimension, targetNamespace);
-            long memoryCount = 0;
-            while (reader.readMemory() != null) {
-                progress.reportValidated(++memoryCount);
-            }
-            return memoryCount;
+    /** An input with a bad line is refused before anything is written. */
+    private void validateLines(InputStream input, int dimension) throws IOException {
+        MemoryLineReader reader = new MemoryLineReader(input, dimension, targetNamespace);
+        long memoryCount = 0;
+        while (reader.readMemory() != null) {
+            progress.reportValidated(++memoryCount);
         }
+        progress.setTotalCount(memoryCount);
     }
 }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes memories so that, within a namespace, their versions increase in the order of their lines. A batch would give
  * them one version and so lose their list order. The importer instead sends a window of single writes at once, and
- * repeats those that a retry has put out of order. A rerun sends the interrupted window with the same request ids.
+ * repeats those that a retry has put out of order. A resumed import sends the interrupted window with the same request ids.
  */
 final class Importer {
     private static final int MAX_WINDOW_COUNT = 1_000;
@@ -72,7 +72,6 @@ final class Importer {
     private ToLongFunction<String> fetchIndex = _ -> 0;
     private @Nullable ImportWindow interruptedWindow;
     private List<Write> window = new ArrayList<>();
-    private long lastRepeatedLineNumber;
     private long windowBytes;
     private long lineCount;
     private long existingCount;
@@ -85,12 +84,14 @@ final class Importer {
         this.nowMs = nowMs;
     }
 
-    /** {@code fetchIndex} returns the index of a linearizable recall in a namespace. */
-    void useCheckpoint(ImportCheckpoint checkpoint, ToLongFunction<String> fetchIndex) {
-        this.fetchIndex = fetchIndex;
+    void useCheckpoint(ImportCheckpoint checkpoint) {
         saveWindow = checkpoint::saveWindow;
-        interruptedWindow = checkpoint.getInterruptedWindow();
-        lastRepeatedLineNumber = checkpoint.getLastRepeatedLineNumber();
+    }
+
+    /** Omits the lines before {@code window}. {@code fetchIndex} returns the index of a linearizable recall in a namespace. */
+    void resumeImport(ImportWindow window, ToLongFunction<String> fetchIndex) {
+        this.fetchIndex = fetchIndex;
+        interruptedWindow = window;
     }
 
     /** {@code memoryExists} takes a namespace and an id. */
@@ -108,9 +109,7 @@ final class Importer {
         boolean isExpired = expiresAtMs != MemoryTimes.NOT_GIVEN && expiresAtMs <= expiredUntilMs;
         String namespace = new String(line.namespace(), UTF_8);
         Write write = new Write(lineNumber, namespace, line, overwrite ? Operation.ANY_VERSION : 0, isExpired);
-        boolean isSettled = lineNumber <= lastRepeatedLineNumber
-                ? isRepeatedLineKept(write)
-                : interruptedWindow != null && lineNumber < interruptedWindow.firstLine();
+        boolean isSettled = interruptedWindow != null && lineNumber < interruptedWindow.firstLine();
         if (isExpired) {
             expiredCount++;
         } else if (isSettled) {
@@ -167,13 +166,8 @@ final class Importer {
         if (interruptedWindow != null) {
             window.forEach(write -> resumeIndexByNamespace.computeIfAbsent(write.namespace(), fetchIndex::applyAsLong));
         }
-        try {
-            while (!window.isEmpty()) {
-                window = sendWrites(window, idSource, isResumable);
-            }
-        } catch (RuntimeException e) {
-            var _ = saveWindow.test(idSource.withOutcomes(windowOutcomes));
-            throw e;
+        while (!window.isEmpty()) {
+            window = sendWrites(window, idSource, isResumable);
         }
         var _ = saveWindow.test(ImportWindow.createEmptyWindow(lastLine));
         windowKeys.clear();
@@ -190,9 +184,12 @@ final class Importer {
         for (int i = 0; i < writes.size(); i++) {
             recordOutcome(writes.get(i), results.get(i));
         }
+        if (results.stream().map(Importer::waitForErrorCode).anyMatch(Importer::isFailure)) {
+            var _ = saveWindow.test(idSource.withOutcomes(windowOutcomes));
+        }
         if (!unknownLines.isEmpty()) {
             throw new IllegalStateException(
-                    "the cluster no longer knows whether the interrupted import stored %d of the lines %d to %d. Run the import again with --unknown-outcome=store, which undoes any later forget or update of them, or with --unknown-outcome=skip, which omits them"
+                    "the cluster no longer knows whether the interrupted import stored %d of the lines %d to %d. Run the import again with --resume and --unknown-outcome=store, which undoes any later forget or update of them, or with --unknown-outcome=skip, which omits them"
                             .formatted(unknownLines.size(), unknownLines.getFirst(), unknownLines.getLast()));
         }
         Map<String, Long> lastIndexByNamespace = new HashMap<>();
@@ -203,7 +200,11 @@ final class Importer {
             try {
                 result = waitForResult(write, results.get(i));
             } catch (RequestException e) {
-                if (e.getCode() == ErrorCode.MEMORY_FULL && !isResumable && !overwrite) {
+                // A checkpoint after the earlier lines is right only if they need no repeat, and no later line is an
+                // earlier run's.
+                boolean canTruncate = repeats.isEmpty() && !write.isRepeat() && interruptedWindow == null;
+                if (e.getCode() == ErrorCode.MEMORY_FULL && !overwrite && (canTruncate || !isResumable)) {
+                    var _ = saveWindow.test(ImportWindow.createEmptyWindow(write.lineNumber() - 1));
                     undoWrites(writes.subList(i, writes.size()), results.subList(i, writes.size()));
                 }
                 throw e;
@@ -257,20 +258,6 @@ final class Importer {
         return unknownLines;
     }
 
-    /** Throws if storing the line could undo a later change, and {@code unknownOutcomePolicy} does not decide. */
-    private boolean isRepeatedLineKept(Write write) {
-        if (write.isExpired() && !overwrite) {
-            return true;
-        }
-        Long outcome = assumeOutcome(write);
-        if (outcome == null) {
-            throw new IllegalStateException(
-                    "lines 1 to %d equal the whole input of an earlier import, whose producer may have stopped there, and line %d may undo a later forget or update; nothing was stored. Run the import again with --unknown-outcome=store to import all lines anew, or with --unknown-outcome=skip to omit those lines"
-                            .formatted(lastRepeatedLineNumber, write.lineNumber()));
-        }
-        return outcome == ImportWindow.KEPT;
-    }
-
     private @Nullable Long assumeOutcome(Write write) {
         return switch (unknownOutcomePolicy) {
             case STORE -> ImportWindow.REJECTED;
@@ -299,6 +286,10 @@ final class Importer {
         }
     }
 
+    private static boolean isFailure(@Nullable ErrorCode code) {
+        return code != null && code != ErrorCode.VERSION_MISMATCH;
+    }
+
     /** Returns null if the write succeeds. */
     private static @Nullable ErrorCode waitForErrorCode(CompletableFuture<WriteResult> result) {
         try {
@@ -309,7 +300,7 @@ final class Importer {
         }
     }
 
-    /** Deletes the memories that {@code writes} created. A rerun would otherwise store a failed line after them. */
+    /** Deletes the memories that {@code writes} created. A new import would otherwise store a failed line after them. */
     private void undoWrites(List<Write> writes, List<CompletableFuture<WriteResult>> results) {
         CompletableFuture<?>[] forgets = new CompletableFuture<?>[writes.size()];
         for (int i = 0; i < forgets.length; i++) {
@@ -337,7 +328,7 @@ final class Importer {
             }
             throw new RequestException(
                     failure.getCode(),
-                    "line %d: %s: %s; the earlier lines are stored, and the import can be run again"
+                    "line %d: %s: %s; the earlier lines are stored, and --resume continues the import"
                             .formatted(write.lineNumber(), failure.getCode(), failure.getMessage()));
         }
     }

@@ -2,7 +2,6 @@ package io.relaymem.cli.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.hash.Hashing;
 import io.relaymem.api.Limits;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.parse.MemoryLine;
@@ -23,7 +22,6 @@ final class MemoryLineReader {
     private int position;
     private int limit;
     private long lineNumber;
-    private byte[] memoryLine = {};
 
     MemoryLineReader(InputStream input, int dimension, @Nullable String targetNamespace) {
         this.input = input;
@@ -35,21 +33,6 @@ final class MemoryLineReader {
         return lineNumber;
     }
 
-    /** Returns a hash of the number and content of the latest memory's line. */
-    long computeLineHash() {
-        return Hashing.murmur3_128()
-                .newHasher()
-                .putLong(lineNumber)
-                .putBytes(memoryLine)
-                .hash()
-                .asLong();
-    }
-
-    /** Returns false if the next read may wait for the writer of a pipe. */
-    boolean hasBufferedInput() {
-        return position < limit;
-    }
-
     /** Returns the next memory, or null at the end of the stream. */
     @Nullable
     MemoryLine readMemory() throws IOException {
@@ -57,7 +40,6 @@ final class MemoryLineReader {
             for (byte[] line = readLine(); line != null; line = readLine()) {
                 if (!isBlank(line)) {
                     checkNotUtf16(line);
-                    memoryLine = line;
                     return MemoryLine.parseLine(line, dimension, targetNamespace);
                 }
             }

@@ -11,10 +11,8 @@ import io.relaymem.api.parse.MemoryLine;
 import io.relaymem.cli.data.Importer.UnknownOutcomePolicy;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -27,13 +25,15 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Reruns of piped imports on a scripted cluster that evicts every result at once. Each line has its own namespace. */
+/** Resumed imports on a scripted cluster that evicts every result at once. Each line has its own namespace. */
 class ImportRerunTest {
     private final Set<String> usedRequestIds = new HashSet<>();
     private final Set<String> storedNamespaces = new HashSet<>();
+    private final Set<String> writtenNamespaces = new HashSet<>();
     private UnknownOutcomePolicy policy = UnknownOutcomePolicy.FAIL;
     private Map<String, ErrorCode> errorsByNamespace = Map.of();
     private boolean overwrite;
+    private boolean resume;
 
     /** The first character of a namespace is the first slot of its cluster. */
     private IntFunction<String> fetchId = _ -> "original";
@@ -43,12 +43,24 @@ class ImportRerunTest {
 
     @Test
     void lateRerunStoresOnlyTheRejectedLines() throws IOException {
+        overwrite = true;
         failImport(Map.of("b", ErrorCode.MEMORY_FULL), "a", "b", "c");
         storedNamespaces.clear();
 
         importLines("a", "b", "c", "d");
 
         assertThat(storedNamespaces).containsExactlyInAnyOrder("b", "d");
+    }
+
+    @Test
+    void fullClusterKeepsOnlyTheLinesBeforeTheRejectedOne() throws IOException {
+        failImport(Map.of("b", ErrorCode.MEMORY_FULL), "a", "b", "c");
+        assertThat(storedNamespaces).containsExactly("a");
+        storedNamespaces.clear();
+
+        importLines("a", "b", "c");
+
+        assertThat(storedNamespaces).containsExactlyInAnyOrder("b", "c");
     }
 
     @ParameterizedTest
@@ -76,6 +88,7 @@ class ImportRerunTest {
 
     @Test
     void rejectedLineThatWasSentAgainHasAnUnknownOutcome() {
+        overwrite = true;
         failImport(Map.of("a", ErrorCode.MEMORY_FULL), "a");
         failImport(Map.of("a", ErrorCode.OUTCOME_UNKNOWN), "a");
 
@@ -83,113 +96,26 @@ class ImportRerunTest {
     }
 
     @Test
-    void pipesWithTheSameFirstLineKeepTheirOwnCheckpoints() throws IOException {
-        failImport(Map.of("c", ErrorCode.MEMORY_FULL), "a", "b", "c");
-        importLines("a", "other");
+    void importWithoutResumeStoresAllLinesAndReplacesTheCheckpoint() throws IOException {
+        failImport(Map.of("b", ErrorCode.OUTCOME_UNKNOWN), "a", "b");
         storedNamespaces.clear();
+        resume = false;
 
-        importLines("a", "b", "c");
+        importLines("a", "b");
 
-        assertThat(storedNamespaces).containsExactly("c");
+        assertThat(storedNamespaces).containsExactlyInAnyOrder("a", "b");
+        assertThat(directory).isEmptyDirectory();
     }
 
     @Test
-    void rerunWhoseProducerStopsEarlierIsRefused() throws IOException {
-        importLines("a", "b", "c");
+    void resumeOnAnotherClusterIsRefused() {
+        failImport(Map.of("b", ErrorCode.MEMORY_FULL), "a", "b");
         storedNamespaces.clear();
+        fetchId = _ -> "recreated";
 
-        assertThatThrownBy(() -> importLines("a", "b")).hasMessageContaining("ends before line 3");
+        assertThatThrownBy(() -> importLines("a", "b")).hasMessageContaining("has no checkpoint");
 
         assertThat(storedNamespaces).isEmpty();
-        Files.delete(listCheckpoints().getFirst());
-        importLines("a", "b");
-        assertThat(storedNamespaces).containsExactlyInAnyOrder("a", "b");
-    }
-
-    @Test
-    void rerunWhoseProducerStopsAtTheSameLineRevivesNothing() throws IOException {
-        importLines("a", "b");
-        storedNamespaces.remove("a");
-
-        assertThatThrownBy(() -> importLines("a", "b")).hasMessageContainingAll("line 1", "--unknown-outcome=store");
-        assertThatThrownBy(() -> importLines("a", "b", "c"))
-                .hasMessageContainingAll("line 1", "--unknown-outcome=skip");
-        assertThat(storedNamespaces).containsExactly("b");
-        policy = UnknownOutcomePolicy.SKIP;
-        importLines("a", "b", "c");
-
-        assertThat(storedNamespaces).containsExactlyInAnyOrder("b", "c");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"STORE, a b", "SKIP, b"})
-    void policyDecidesWhetherARepeatedInputIsStored(UnknownOutcomePolicy remedy, String expected) throws IOException {
-        importLines("a", "b");
-        storedNamespaces.remove("a");
-        policy = remedy;
-
-        importLines("a", "b");
-
-        assertThat(storedNamespaces).containsExactlyInAnyOrder(expected.split(" "));
-    }
-
-    @ParameterizedTest
-    @CsvSource({"STORE, a b c", "SKIP, c"})
-    void policyDecidesWhetherAnExtendedInputOverwrites(UnknownOutcomePolicy remedy, String expected)
-            throws IOException {
-        overwrite = true;
-        importLines("a", "b");
-        importLines("a", "other");
-        usedRequestIds.clear();
-
-        assertThatThrownBy(() -> importLines("a", "b", "c"))
-                .hasMessageContainingAll("lines 1 to 2", "--unknown-outcome=store");
-
-        assertThat(usedRequestIds).isEmpty();
-        storedNamespaces.clear();
-        policy = remedy;
-        importLines("a", "b", "c");
-        assertThat(storedNamespaces).containsExactlyInAnyOrder(expected.split(" "));
-    }
-
-    @Test
-    void extendedInputWhoseEarlierMemoriesExistNeedsNoPolicy() throws IOException {
-        importLines("a", "b");
-
-        assertThat(importLines("a", "b", "c")).isEqualTo(new Importer.Summary(1, 2, 0));
-    }
-
-    @Test
-    void repeatedInputWhoseMemoriesExistSendsNoWrite() throws IOException {
-        importLines("a", "b");
-        usedRequestIds.clear();
-
-        assertThat(importLines("a", "b")).isEqualTo(new Importer.Summary(0, 2, 0));
-
-        assertThat(usedRequestIds).isEmpty();
-    }
-
-    @Test
-    void shorterInputWithOtherLinesIsANewImport() throws IOException {
-        importLines("a", "b", "c");
-        storedNamespaces.clear();
-
-        importLines("a", "c");
-
-        assertThat(storedNamespaces).containsExactlyInAnyOrder("a", "c");
-    }
-
-    @Test
-    void onlyTheCheckpointsOfEndedPipesAreDeletedForNewerOnes() throws IOException {
-        failImport(Map.of("b", ErrorCode.MEMORY_FULL), "a", "b");
-        for (int i = 0; i < 2 * ImportCheckpoint.RETAINED_PIPE_COUNT; i++) {
-            importLines("n" + i);
-        }
-        storedNamespaces.clear();
-
-        assertThat(listCheckpoints()).hasSize(ImportCheckpoint.RETAINED_PIPE_COUNT + 1);
-        importLines("a", "b");
-        assertThat(storedNamespaces).containsExactly("b");
     }
 
     @Test
@@ -204,21 +130,18 @@ class ImportRerunTest {
             return slot == 'b' ? "recreated" : "original";
         };
 
+        assertThatThrownBy(() -> importLines("a", "b", "c")).hasMessageContaining("has no checkpoint");
+        resume = false;
         importLines("a", "b", "c");
 
         assertThat(storedNamespaces).containsExactlyInAnyOrder("a", "b", "c");
-    }
-
-    private List<Path> listCheckpoints() throws IOException {
-        try (Stream<Path> files = Files.list(directory)) {
-            return files.filter(file -> file.toString().endsWith(".checkpoint")).toList();
-        }
     }
 
     private void failImport(Map<String, ErrorCode> errors, String... namespaces) {
         errorsByNamespace = errors;
         assertThatThrownBy(() -> importLines(namespaces)).hasMessageContaining("scripted");
         errorsByNamespace = Map.of();
+        resume = true;
     }
 
     private CompletableFuture<WriteResult> applyWrite(String namespace, String requestId) {
@@ -227,7 +150,12 @@ class ImportRerunTest {
         if (error != null) {
             return CompletableFuture.failedFuture(new RequestException(error, "scripted"));
         }
-        storedNamespaces.add(namespace);
+        // Each namespace has one line, so the second write of a run is the forget that undoes the first.
+        if (!writtenNamespaces.add(namespace)) {
+            storedNamespaces.remove(namespace);
+        } else {
+            storedNamespaces.add(namespace);
+        }
         return CompletableFuture.completedFuture(new WriteResult(1, usedRequestIds.size(), 1));
     }
 
@@ -238,19 +166,19 @@ class ImportRerunTest {
         Importer importer = new Importer((namespace, requestId, _) -> applyWrite(namespace, requestId), overwrite, 0);
         importer.setUnknownOutcomePolicy(policy, (namespace, _) -> storedNamespaces.contains(namespace));
         ClusterIds clusterIds = new ClusterIds(namespace -> namespace.charAt(0), slot -> fetchId.apply(slot));
-        try (PipeInput pipe = new PipeInput(new ByteArrayInputStream(content.getBytes(UTF_8)));
-                ImportCheckpoint checkpoint = ImportCheckpoint.openForPipe(
-                        directory, pipe, start -> new MemoryLineReader(start, 1, null), "", clusterIds, _ -> {})) {
-            importer.useCheckpoint(checkpoint, _ -> 0);
-            MemoryLineReader reader = new MemoryLineReader(pipe, 1, null);
-            for (MemoryLine line = reader.readMemory(); line != null; line = reader.readMemory()) {
-                clusterIds.useNamespace(new String(line.namespace(), UTF_8));
-                checkpoint.recordLine(reader);
-                importer.addLine(line, reader.getLineNumber());
-            }
-            Importer.Summary summary = importer.finishImport();
-            checkpoint.finishImport();
-            return summary;
+        writtenNamespaces.clear();
+        ImportCheckpoint checkpoint = new ImportCheckpoint(directory, "key", clusterIds, _ -> {});
+        importer.useCheckpoint(checkpoint);
+        if (resume) {
+            importer.resumeImport(checkpoint.getInterruptedWindow(), _ -> 0);
         }
+        MemoryLineReader reader = new MemoryLineReader(new ByteArrayInputStream(content.getBytes(UTF_8)), 1, null);
+        for (MemoryLine line = reader.readMemory(); line != null; line = reader.readMemory()) {
+            clusterIds.useNamespace(new String(line.namespace(), UTF_8));
+            importer.addLine(line, reader.getLineNumber());
+        }
+        Importer.Summary summary = importer.finishImport();
+        checkpoint.finishImport();
+        return summary;
     }
 }

@@ -11,7 +11,6 @@ import io.relaymem.api.parse.MemoryLine;
 import io.relaymem.client.Memory;
 import io.relaymem.client.Recall;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -64,7 +63,6 @@ class TransferTest {
 
     @Test
     void rerunAfterEvictionRepeatsNoWrite(@TempDir Path directory) throws IOException {
-        Path file = Files.createFile(directory.resolve("memories.jsonl"));
         List<String> appliedIds = new ArrayList<>();
         Importer.Writer writer = (_, requestId, _) -> {
             if (appliedIds.contains(requestId)) {
@@ -76,8 +74,12 @@ class TransferTest {
 
         for (int run = 0; run < 2; run++) {
             Importer importer = new Importer(writer, false, 0);
-            importer.useCheckpoint(
-                    ImportCheckpoint.openForFile(file, "", new ClusterIds(_ -> 0, _ -> "id"), _ -> {}), _ -> 0);
+            ImportCheckpoint checkpoint =
+                    new ImportCheckpoint(directory, "", new ClusterIds(_ -> 0, _ -> "id"), _ -> {});
+            importer.useCheckpoint(checkpoint);
+            if (run > 0) {
+                importer.resumeImport(checkpoint.getInterruptedWindow(), _ -> 0);
+            }
             addLines(importer, 1);
             importer.finishImport();
         }
