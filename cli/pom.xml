@@ -8,6 +8,11 @@
   </parent>
   <artifactId>relaymem-cli</artifactId>
 
+  <properties>
+    <!-- The script `relaymem` passes the commit. -->
+    <relaymem.revision>unknown</relaymem.revision>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.relaymem</groupId>
@@ -73,7 +78,8 @@
                 <transformer implementation="org.apache.maven.plugins.shade.resource.ManifestResourceTransformer">
                   <mainClass>io.relaymem.cli.Main</mainClass>
                   <manifestEntries>
-                    <Implementation-Version>${project.version}</Implementation-Version>
+                    <Specification-Version>${project.version}</Specification-Version>
+                    <Implementation-Version>${project.version}+${relaymem.revision}</Implementation-Version>
                     <Multi-Release>true</Multi-Release>
                   </manifestEntries>
                 </transformer>

@@ -117,7 +117,7 @@ public final class Main {
             return new String[] {
                 "relaymem "
                         + Objects.requireNonNullElse(
-                                Main.class.getPackage().getImplementationVersion(), "(not packaged)")
+                                Main.class.getPackage().getSpecificationVersion(), "(not packaged)")
             };
         }
     }

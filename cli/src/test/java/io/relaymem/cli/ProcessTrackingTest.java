@@ -10,9 +10,10 @@ import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.RollingRestart;
 import io.relaymem.cluster.support.FileLocks;
 import io.relaymem.cluster.support.Polling;
+import io.relaymem.cluster.upgrade.RestartOptions;
+import io.relaymem.cluster.upgrade.RollingRestart;
 import io.relaymem.server.config.SettingsChange;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -80,22 +81,26 @@ class ProcessTrackingTest {
     void secondRollingRestartWaitsForTheFirst() {
         runCommand("cluster", "up", "--dir", link).requireOutput();
         LocalCluster linked = LocalCluster.open(link);
-        FutureTask<Void> secondRestart = new FutureTask<>(() -> RollingRestart.restartAllNodes(linked, _ -> {}), null);
+        FutureTask<Void> secondRestart = new FutureTask<>(
+                () -> RollingRestart.ofLocalCluster(linked, RestartOptions.DEFAULTS)
+                        .restartNodes(_ -> {}),
+                null);
         Thread secondThread = new Thread(secondRestart);
 
-        assertThatThrownBy(() -> RollingRestart.restartAllNodes(linked, _ -> {
-                    List<ClusterNode> nodes = cluster.getNodes();
-                    secondThread.start();
-                    Polling.waitUntil(
-                            "the second restart to wait or to restart a node",
-                            ClusterFixture.TIMEOUT,
-                            () -> isWaitingForFileLock(secondThread)
-                                    || !cluster.getNodes().equals(nodes));
-                    assertThat(cluster.getNodes()).isEqualTo(nodes);
-                    // Ends both restarts.
-                    cluster.killNodes(1, 2, 3);
-                    throw new ClusterException("interrupted by the test");
-                }))
+        assertThatThrownBy(() -> RollingRestart.ofLocalCluster(linked, RestartOptions.DEFAULTS)
+                        .restartNodes(_ -> {
+                            List<ClusterNode> nodes = cluster.getNodes();
+                            secondThread.start();
+                            Polling.waitUntil(
+                                    "the second restart to wait or to restart a node",
+                                    ClusterFixture.TIMEOUT,
+                                    () -> isWaitingForFileLock(secondThread)
+                                            || !cluster.getNodes().equals(nodes));
+                            assertThat(cluster.getNodes()).isEqualTo(nodes);
+                            // Ends both restarts.
+                            cluster.killNodes(1, 2, 3);
+                            throw new ClusterException("interrupted by the test");
+                        }))
                 .hasMessage("interrupted by the test");
         assertThatThrownBy(secondRestart::get).hasMessageContaining("needs all nodes");
     }

@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.relaymem.api.Credentials;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.MemoryRequests;
-import io.relaymem.cli.support.ProgramResult;
+import io.relaymem.cli.upgrade.ReleaseFixture;
 import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
@@ -16,15 +16,12 @@ import io.relaymem.cluster.support.Polling;
 import io.relaymem.storage.snapshot.BackupFile;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -35,7 +32,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ReleaseFixtureTest {
     private static final ObjectMapper MAPPER = new ObjectMapper();
     private static final List<String> RELEASES = List.of("f513f7e", "c1a6d1b", "1da26b19");
-    private static final Pattern PORT = Pattern.compile("(_port\" ?: )(\\d+)");
 
     @RegisterExtension
     final ClusterFixture archive = new ClusterFixture();
@@ -52,9 +48,7 @@ class ReleaseFixtureTest {
     @MethodSource("listFixtures")
     void dataDirectoriesOpenWithEveryMemoryAndRequestId(String release, String phase) throws IOException {
         JsonNode expected = extractArchive(release, phase);
-        Files.move(archive.getDirectory().resolve("cluster"), fixture.getDirectory());
-        assignFreePorts();
-        installWitnesses();
+        ReleaseFixture.installCluster(archive.getDirectory(), fixture.getDirectory());
 
         assertThat(runOnCluster("cluster", "up")).startsWith("phase " + phase);
         assertReleasedState(release, expected);
@@ -116,35 +110,7 @@ class ReleaseFixtureTest {
     }
 
     private JsonNode extractArchive(String release, String phase) throws IOException {
-        Path directory = Files.createDirectories(archive.getDirectory());
-        String file = "src/test/fixtures/" + release + "-" + phase + ".tar.gz";
-        ProgramResult.runProgram(new ProcessBuilder("tar", "--no-same-owner", "-xzf", file, "-C", directory.toString()))
-                .requireOutput();
-        return MAPPER.readTree(directory.resolve("expected.json").toFile());
-    }
-
-    private void assignFreePorts() throws IOException {
-        int basePort = FreePorts.findBasePort();
-        for (String name : List.of(
-                "options.json", "cluster.json", "node1/config.json", "node2/config.json", "node3/config.json")) {
-            Path file = fixture.getDirectory().resolve(name);
-            Files.writeString(
-                    file,
-                    PORT.matcher(Files.readString(file))
-                            .replaceAll(match -> match.group(1) + (basePort + Integer.parseInt(match.group(2)) % 100)));
-        }
-    }
-
-    private void installWitnesses() throws IOException {
-        JsonNode config = MAPPER.readTree(
-                fixture.getDirectory().resolve("node1/config.json").toFile());
-        Path witnessDirectory = Path.of(config.required("witness_dir").asText());
-        FileUtils.deleteDirectory(witnessDirectory.toFile());
-        FileUtils.moveDirectory(archive.getDirectory().resolve("witness").toFile(), witnessDirectory.toFile());
-        // A clock anchor holds the uptime of the boot that wrote the fixture, which is unrelated to this machine's.
-        for (int nodeId = 1; nodeId <= 3; nodeId++) {
-            Files.deleteIfExists(witnessDirectory.resolve("node-" + nodeId + ".clock"));
-        }
+        return ReleaseFixture.extractArchive(release, phase, archive.getDirectory());
     }
 
     /** Only the nodes' own lists of revocations then refuse the revoked token. */

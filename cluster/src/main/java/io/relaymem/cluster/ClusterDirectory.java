@@ -6,6 +6,7 @@ import io.relaymem.cluster.admin.NodeIdentity;
 import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.cluster.support.FileLocks;
 import io.relaymem.cluster.support.JsonFiles;
+import io.relaymem.cluster.upgrade.RestartFiles;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
@@ -26,8 +27,6 @@ import org.apache.commons.io.file.PathUtils;
 record ClusterDirectory(Path root) {
     private static final int OPTIONS_FORMAT_VERSION = 1;
     private static final String LOCK_FILE_NAME = "cluster.lock";
-
-    private static final String RESTART_LOCK_FILE_NAME = "restart.lock";
 
     private record StoredOptions(int formatVersion, ClusterOptions options) {}
 
@@ -117,16 +116,19 @@ record ClusterDirectory(Path root) {
         return Optional.empty();
     }
 
+    NodeConfig requireConfig() {
+        return findConfig(readOptions().listNodeIds())
+                .orElseThrow(() -> new ClusterException("no node in " + root + " has a readable config.json"));
+    }
+
     /** Returns a client that refuses any other node at the address of {@code node}. */
     AdminClient createAdmin(ClusterNode node, Credentials credentials) {
         return new AdminClient(
                 node.host(),
                 node.httpPort(),
                 credentials,
-                () -> findConfig(List.of(node.id()))
-                        .or(() -> findConfig(readOptions().listNodeIds()))
-                        .map(config -> NodeIdentity.fromConfig(config, node.id()))
-                        .orElseThrow(() -> new ClusterException("no node in " + root + " has a readable config.json")));
+                () -> NodeIdentity.fromConfig(
+                        findConfig(List.of(node.id())).orElseGet(this::requireConfig), node.id()));
     }
 
     /** Returns what the creation of a cluster adds to the directory, which may also hold other files. */
@@ -168,7 +170,7 @@ record ClusterDirectory(Path root) {
         listClusterPaths(nodeIds).forEach(ClusterDirectory::deletePath);
         deletePath(getRestoreMarker());
         deletePath(root.resolve(LOCK_FILE_NAME));
-        deletePath(root.resolve(RESTART_LOCK_FILE_NAME));
+        new RestartFiles(root).listFiles().forEach(ClusterDirectory::deletePath);
         deleteIfEmpty(root);
     }
 
@@ -230,20 +232,11 @@ record ClusterDirectory(Path root) {
 
     /** Runs {@code action} while no other thread or process does, and creates the directory if it is absent. */
     void runLocked(Runnable action) {
-        runLocked(LOCK_FILE_NAME, action);
-    }
-
-    private void runLocked(String lockFileName, Runnable action) {
         try {
-            FileLocks.runLocked(root.resolve(lockFileName), action);
+            FileLocks.runLocked(root.resolve(LOCK_FILE_NAME), action);
         } catch (IOException e) {
             throw ClusterException.fromIoFailure("use " + root + " as a cluster directory", e);
         }
-    }
-
-    /** Runs {@code restart} while no other rolling restart runs. It may call {@link #runLocked(Runnable)}. */
-    void runExclusiveRestart(Runnable restart) {
-        runLocked(RESTART_LOCK_FILE_NAME, restart);
     }
 
     private static void deleteIfEmpty(Path directory) {

@@ -3,6 +3,7 @@ package io.relaymem.cluster;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.cluster.support.JsonFiles;
+import io.relaymem.server.config.FleetNode;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 
@@ -32,6 +33,10 @@ public record ClusterNode(int id, long pid, String host, int respPort, int httpP
 
     public ObjectNode toJson() {
         return JsonFiles.toTree(this);
+    }
+
+    FleetNode toFleetNode() {
+        return new FleetNode(id, pid, host, respPort, httpPort, peerPort, dataDir);
     }
 
     ClusterNode withDataDir(Path newDataDir) {

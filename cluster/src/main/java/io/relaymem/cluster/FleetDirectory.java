@@ -104,14 +104,7 @@ record FleetDirectory(Path root) {
 
     FleetCluster readCluster(FleetShare share) {
         List<FleetNode> nodes = getCluster(share.clusterName()).readNodes().stream()
-                .map(node -> new FleetNode(
-                        node.id(),
-                        node.pid(),
-                        node.host(),
-                        node.respPort(),
-                        node.httpPort(),
-                        node.peerPort(),
-                        node.dataDir()))
+                .map(ClusterNode::toFleetNode)
                 .toList();
         return new FleetCluster(share.clusterName(), share.slots(), nodes);
     }

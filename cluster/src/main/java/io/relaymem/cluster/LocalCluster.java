@@ -9,10 +9,14 @@ import io.relaymem.cluster.admin.MigrationTarget;
 import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.fault.NodeDisk;
 import io.relaymem.cluster.fault.PeerNetwork;
+import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.cluster.support.Polling;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.view.Phase;
+import io.relaymem.server.config.FleetCluster;
+import io.relaymem.server.config.FleetNode;
+import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.SettingsChange;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -151,6 +155,10 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
         return supervisor.findProcess(getNode(nodeId)).isPresent();
     }
 
+    public ProcessState getProcessState(int nodeId) {
+        return supervisor.getState(getNode(nodeId));
+    }
+
     /** Starts the node unless it is running. Returns when it answers status requests, before it has caught up. */
     public void startNode(int nodeId) {
         startNodes(nodeId);
@@ -192,6 +200,17 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
 
     public AdminClient getAdmin(int nodeId) {
         return createAdmin(getNode(nodeId));
+    }
+
+    /** Returns the client for the commands that also work on separate machines. */
+    public ClusterAdmin createClusterAdmin() {
+        NodeConfig config = directory.requireConfig();
+        List<FleetNode> nodes =
+                getNodes().stream().map(ClusterNode::toFleetNode).toList();
+        return new ClusterAdmin(
+                new FleetCluster(config.clusterName(), config.listSlots(), nodes),
+                config.clusterId().toString(),
+                credentials);
     }
 
     /** Throws if another cluster answers at the address of a stopped node, where a client would take it for this one. */

@@ -112,13 +112,17 @@ public final class LocalFleet {
         });
         LocalFleet fleet = new LocalFleet(directory, Credentials.NONE);
         ClusterOptions requestedOptions = template.build();
-        int concurrency = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_STARTING_CLUSTER);
-        ParallelTasks.runAll(fleet.clusters, concurrency, cluster -> {
+        ParallelTasks.runAll(fleet.clusters, computeStartConcurrency(), cluster -> {
             startCluster(cluster, requestedOptions);
             progress.accept(cluster.getOptions().getClusterName() + " is serving");
         });
         fleet.requireAllDirectories();
         return fleet;
+    }
+
+    /** Returns how many clusters may start nodes at once on this machine. */
+    public static int computeStartConcurrency() {
+        return Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_STARTING_CLUSTER);
     }
 
     /** Throws, with their names, if the directories of any clusters are absent. */
@@ -140,6 +144,10 @@ public final class LocalFleet {
     /** Returns the clusters whose directories exist, in the order of {@link #readMap}. */
     public List<LocalCluster> getClusters() {
         return clusters;
+    }
+
+    public LocalCluster getCluster(String name) {
+        return LocalCluster.open(directory.getCluster(name).root(), getCredentials());
     }
 
     public Credentials getCredentials() {

@@ -9,10 +9,10 @@ import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.ClusterStatus;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.RollingRestart;
 import io.relaymem.cluster.admin.AdminException;
 import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.security.CredentialOptions;
+import io.relaymem.cluster.upgrade.UpgradeFinalization;
 import java.io.UncheckedIOException;
 import java.util.List;
 import picocli.CommandLine.ArgGroup;
@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "cluster",
         description = "Manages a cluster of processes on this machine.",
-        subcommands = ClusterUpCommand.class)
+        subcommands = {ClusterUpCommand.class, ClusterRestartCommand.class})
 public final class ClusterCommand {
     @Command(name = "status", description = "Shows every node's process and view. Fails if no node answers.")
     void printStatus(@Mixin DirectoryOption directory, @Mixin ReportOutput output) {
@@ -54,12 +54,18 @@ public final class ClusterCommand {
                 "All nodes are stopped. Their data is in " + cluster.getDirectory());
     }
 
-    @Command(name = "restart", description = "Restarts the nodes one at a time, while the cluster serves.")
-    void restartCluster(@Mixin DirectoryOption directory, @Mixin ReportOutput output) {
-        LocalCluster cluster = directory.openCluster();
-        RollingRestart.restartAllNodes(cluster, output::printProgress);
-        ClusterStatus status = cluster.getClusterStatus();
-        output.printReport(status.toJson(), TextReports.formatCluster(status));
+    @Command(
+            name = "finalize-upgrade",
+            description =
+                    "Raises the cluster version while it serves. The previous release then refuses its nodes' disks.",
+            footer = "All nodes must run this release. The command is safe to interrupt and repeat.")
+    void finalizeUpgrade(
+            @ArgGroup(multiplicity = "1") TargetOptions target,
+            @Mixin CredentialOptions credentials,
+            @Mixin ReportOutput output) {
+        NodeStatus status =
+                UpgradeFinalization.finalizeCluster(target.openClusterAdmin(credentials), output::printProgress);
+        output.printReport(status.json(), "The cluster version is " + status.getClusterVersion() + ".");
     }
 
     @Command(name = "stop-node", description = "Stops one node, which first passes on its leadership and drains.")

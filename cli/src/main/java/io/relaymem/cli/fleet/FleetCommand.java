@@ -9,8 +9,11 @@ import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.LocalFleet;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.fleet.ClusterHealth;
+import io.relaymem.cluster.fleet.MigrationPolicy;
 import io.relaymem.cluster.fleet.NodeInitializer;
 import io.relaymem.cluster.security.CredentialOptions;
+import io.relaymem.cluster.upgrade.FleetRollout;
+import io.relaymem.cluster.upgrade.UpgradeFinalization;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
 import io.relaymem.storage.snapshot.BackupFile;
@@ -29,6 +32,7 @@ import picocli.CommandLine.Option;
         description = "Manages many clusters that divide the namespaces among them.",
         subcommands = {
             FleetMigrateCommand.class,
+            FleetRestartCommand.class,
             FleetConfigureCommand.class,
             FleetBackupCommand.class,
             FleetSetCommand.class
@@ -62,7 +66,7 @@ public final class FleetCommand {
             output.printWarning("--clusters was ignored: an existing fleet keeps its clusters");
         }
         creation.warnAboutIgnoredOptions(fleet.getClusters().getFirst().getOptions(), output);
-        printHealth(fleet.listAdmins(), output);
+        FleetReport.printHealth(fleet.listAdmins(), output);
     }
 
     @Command(
@@ -72,7 +76,7 @@ public final class FleetCommand {
             @ArgGroup(multiplicity = "1") FleetLocation location,
             @Mixin CredentialOptions credentials,
             @Mixin ReportOutput output) {
-        List<ClusterHealth> clusters = printHealth(location.listAdmins(credentials), output);
+        List<ClusterHealth> clusters = FleetReport.printHealth(location.listAdmins(credentials), output);
         if (clusters.stream().allMatch(cluster -> cluster.statuses().isEmpty())) {
             throw new ClusterException("no node of the fleet reported its status; the first "
                     + clusters.getFirst().errorsByNodeId().get(1));
@@ -84,6 +88,22 @@ public final class FleetCommand {
         if (!failedNames.isEmpty()) {
             throw new ClusterException("no node accepts writes in " + String.join(", ", failedNames));
         }
+    }
+
+    @Command(
+            name = "finalize-upgrade",
+            description =
+                    "Raises every cluster's version while it serves. The previous release then refuses the nodes' disks.",
+            footer = "It changes nothing unless all nodes run this release, and is safe to interrupt and repeat.")
+    void finalizeUpgrade(
+            @ArgGroup(multiplicity = "1") FleetLocation location,
+            @Mixin SkipOption skip,
+            @Mixin CredentialOptions credentials,
+            @Mixin ReportOutput output) {
+        List<ClusterAdmin> clusters = location.listAdmins(credentials);
+        new FleetRollout(skip.removeSkipped(clusters), MigrationPolicy.DEFAULT.waveSize(), output::printProgress)
+                .runSteps(UpgradeFinalization::checkCluster, UpgradeFinalization::finalizeCluster);
+        FleetReport.printHealth(clusters, output);
     }
 
     @Command(
@@ -138,12 +158,5 @@ public final class FleetCommand {
                         .put("data_dir", config.dataDir().toString()),
                 "Formatted %s for node %d of cluster %s."
                         .formatted(config.dataDir(), config.nodeId(), config.clusterName()));
-    }
-
-    private static List<ClusterHealth> printHealth(List<ClusterAdmin> admins, ReportOutput output) {
-        List<ClusterHealth> clusters = ClusterAdmin.queryFleetHealth(admins);
-        FleetReport report = new FleetReport(clusters);
-        output.printReport(report.toJson(), report.formatText());
-        return clusters;
     }
 }

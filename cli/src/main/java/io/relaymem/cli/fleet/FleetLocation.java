@@ -11,6 +11,7 @@ import io.relaymem.server.config.SettingsChange;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -37,11 +38,14 @@ final class FleetLocation {
                         .changeSettings(change);
     }
 
+    Optional<LocalFleet> findLocalFleet(Credentials overrides) {
+        return file == null
+                ? Optional.of(LocalFleet.open(Objects.requireNonNull(directory), overrides))
+                : LocalFleet.findFleet(file, overrides);
+    }
+
     LocalFleet openLocalFleet() {
-        if (file == null) {
-            return LocalFleet.open(Objects.requireNonNull(directory));
-        }
-        return LocalFleet.findFleet(file, Credentials.NONE)
+        return findLocalFleet(Credentials.NONE)
                 .orElseThrow(
                         () -> new ClusterException(
                                 file

@@ -3,14 +3,12 @@ package io.relaymem.cli.fleet;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.cli.output.ReportOutput;
-import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.fleet.FleetMigration;
 import io.relaymem.cluster.fleet.MigrationPolicy;
 import io.relaymem.cluster.security.CredentialOptions;
 import io.relaymem.consensus.view.Phase;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -68,13 +66,8 @@ final class FleetMigrateCommand implements Runnable {
             description = "The most that a follower of a healthy cluster is behind (default: ${DEFAULT-VALUE}).")
     private long maxLag = MigrationPolicy.DEFAULT.maxLag();
 
-    @Option(
-            names = "--skip",
-            paramLabel = "CLUSTER",
-            split = "\\s*,\\s*",
-            splitSynopsisLabel = ",",
-            description = "Clusters that are neither checked nor migrated.")
-    private List<String> skippedNames = new ArrayList<>();
+    @Mixin
+    private SkipOption skip = new SkipOption();
 
     @Mixin
     private CredentialOptions credentials = new CredentialOptions();
@@ -92,7 +85,7 @@ final class FleetMigrateCommand implements Runnable {
                 minToleratedFailures,
                 maxLag);
         List<ClusterAdmin> clusters = location.listAdmins(credentials);
-        FleetMigration migration = new FleetMigration(removeSkipped(clusters), policy, output::printProgress);
+        FleetMigration migration = new FleetMigration(skip.removeSkipped(clusters), policy, output::printProgress);
         List<List<ClusterAdmin>> waves = migration.planWaves();
         if (dryRun) {
             for (int index = 0; index < waves.size(); index++) {
@@ -102,17 +95,6 @@ final class FleetMigrateCommand implements Runnable {
             migration.runWaves(waves);
         }
         printResult(new FleetReport(ClusterAdmin.queryFleetHealth(clusters)), waves);
-    }
-
-    private List<ClusterAdmin> removeSkipped(List<ClusterAdmin> clusters) {
-        for (String name : skippedNames) {
-            if (clusters.stream().noneMatch(cluster -> cluster.getName().equals(name))) {
-                throw new ClusterException("--skip: the fleet has no cluster named '" + name + "'");
-            }
-        }
-        return clusters.stream()
-                .filter(cluster -> !skippedNames.contains(cluster.getName()))
-                .toList();
     }
 
     private void printResult(FleetReport report, List<List<ClusterAdmin>> waves) {

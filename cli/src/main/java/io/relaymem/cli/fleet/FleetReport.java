@@ -3,7 +3,9 @@ package io.relaymem.cli.fleet;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.relaymem.cli.output.ReportOutput;
 import io.relaymem.cli.output.TextReports;
+import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.fleet.ClusterHealth;
 import java.util.List;
 import java.util.Map;
@@ -11,9 +13,26 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** The status of a fleet, as JSON or as a table with one row for each cluster. */
-record FleetReport(List<ClusterHealth> clusters) {
-    private static final List<String> HEADER =
-            List.of("CLUSTER", "PHASE", "OWNER", "EPOCH", "LEADER", "LAG", "SERVING", "TOLERATES", "PROBLEMS");
+public record FleetReport(List<ClusterHealth> clusters) {
+    private static final List<String> HEADER = List.of(
+            "CLUSTER",
+            "PHASE",
+            "OWNER",
+            "EPOCH",
+            "LEADER",
+            "LAG",
+            "SERVING",
+            "TOLERATES",
+            "VERSION",
+            "BUILDS",
+            "PROBLEMS");
+
+    /** Queries the clusters of {@code admins}, prints their report and returns their health. */
+    public static List<ClusterHealth> printHealth(List<ClusterAdmin> admins, ReportOutput output) {
+        FleetReport report = new FleetReport(ClusterAdmin.queryFleetHealth(admins));
+        output.printReport(report.toJson(), report.formatText());
+        return report.clusters();
+    }
 
     ObjectNode toJson() {
         ObjectNode json = JsonNodeFactory.instance.objectNode();
@@ -58,6 +77,8 @@ record FleetReport(List<ClusterHealth> clusters) {
                 json.path("lag").asText("-"),
                 json.path("serving_node_count") + "/" + json.path("node_count"),
                 json.path("tolerated_failures").asText("-"),
+                json.path("cluster_version").asText("-"),
+                cluster.statuses().isEmpty() ? "-" : String.join(",", cluster.listBuilds()),
                 String.join("; ", cluster.listProblems()));
     }
 }

@@ -4,6 +4,7 @@ import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.admin.AdminClient;
 import io.relaymem.cluster.admin.MigrationTarget;
 import io.relaymem.cluster.admin.NodeStatus;
+import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.security.CredentialOptions;
 import io.relaymem.server.config.SettingsChange;
 import java.nio.file.Path;
@@ -34,6 +35,13 @@ public final class TargetOptions {
         return endpoint != null
                 ? endpoint.createAdmin(credentials)
                 : LocalCluster.open(Objects.requireNonNull(directory), credentials.readOptions());
+    }
+
+    /** With {@code --endpoint}, the other nodes' addresses are those that this node reports. */
+    public ClusterAdmin openClusterAdmin(CredentialOptions credentials) {
+        return openTarget(credentials) instanceof LocalCluster cluster
+                ? cluster.createClusterAdmin()
+                : ClusterAdmin.fromStatus(openAnyNode(credentials).getStatus(), credentials.readCredentials());
     }
 
     /** With {@code --dir}, this also updates the cluster's files. */

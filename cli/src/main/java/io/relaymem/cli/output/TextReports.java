@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 /** Formats the reports that commands print without {@code --json}. */
 public final class TextReports {
     private static final List<String> CLUSTER_HEADER =
-            List.of("NODE", "STATE", "PID", "RESP", "HTTP", "PHASE", "LEADER", "APPLIED", "DISK");
+            List.of("NODE", "STATE", "PID", "RESP", "HTTP", "PHASE", "LEADER", "APPLIED", "DISK", "BUILD");
 
     private TextReports() {}
 
@@ -38,7 +38,8 @@ public final class TextReports {
 
     public static String formatCluster(ClusterStatus status) {
         String summary = status.findLeader()
-                .map(leader -> formatView(leader) + "; " + formatSettings(leader))
+                .map(leader -> formatView(leader) + "; " + formatSettings(leader) + "; cluster version "
+                        + leader.getClusterVersion())
                 .orElse("no node accepts writes"
                         + status.findQuorumProblem()
                                 .map(problem -> ": " + problem)
@@ -84,7 +85,8 @@ public final class TextReports {
                     status.formatPhase(),
                     formatLeader(status),
                     Long.toString(status.appliedIndex()),
-                    status.getDiskStatus()));
+                    status.getDiskStatus(),
+                    status.getBuild()));
         }
         return cells;
     }

@@ -141,6 +141,11 @@ public final class AdminClient implements MigrationTarget {
                         .requireSuccess());
     }
 
+    /** Raises the cluster version to the newest one, which no earlier release can run. */
+    public NodeStatus finalizeUpgrade() {
+        return NodeStatus.fromJson(postCommand("/v1/upgrade/finalize", "{}").requireSuccess());
+    }
+
     /** Returns the node's confirmation once it has stored the revocation. */
     public JsonNode revokeToken(String tokenHash) {
         return sendRequest(createPost("/v1/tokens/revoke", "{\"sha256\":\"" + tokenHash + "\"}", REVOCATION_TIMEOUT))

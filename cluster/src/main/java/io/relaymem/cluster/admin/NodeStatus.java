@@ -72,6 +72,25 @@ public record NodeStatus(
         return json.path("cluster_id").asText();
     }
 
+    /** Returns the version and commit of the node's program. Release 1da26b19 and earlier ones report none. */
+    public String getBuild() {
+        return json.path("build").asText("unknown");
+    }
+
+    /** Returns a value that differs between two processes of a node, or 0 for release 1da26b19. */
+    public long getStartTimeMs() {
+        return json.path("started_at_ms").asLong();
+    }
+
+    public int getClusterVersion() {
+        return json.path("cluster_version").asInt(1);
+    }
+
+    /** Returns the highest cluster version that the node's build supports. */
+    public int getMaxClusterVersion() {
+        return json.path("max_cluster_version").asInt(1);
+    }
+
     public String formatPhase() {
         return phase.name().toLowerCase(Locale.ROOT);
     }

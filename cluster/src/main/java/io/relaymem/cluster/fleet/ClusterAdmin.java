@@ -1,5 +1,7 @@
 package io.relaymem.cluster.fleet;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
 import io.relaymem.api.Credentials;
 import io.relaymem.cluster.ClusterException;
@@ -18,6 +20,7 @@ import io.relaymem.server.config.FleetCluster;
 import io.relaymem.server.config.FleetMap;
 import io.relaymem.server.config.FleetNode;
 import io.relaymem.server.config.SettingsChange;
+import io.relaymem.server.config.SlotRange;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -39,13 +42,39 @@ public record ClusterAdmin(FleetCluster cluster, @Nullable String clusterId, Cre
     /** Long enough for a second attempt after a node was paused during the first. */
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(45);
 
+    /** The pause between two queries of a cluster that a command waits for. */
+    public static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
     /** Limits the open sockets of a command that queries a whole fleet. */
-    static final int QUERY_CONCURRENCY = 100;
+    public static final int QUERY_CONCURRENCY = 100;
 
     public static List<ClusterAdmin> listAdmins(FleetMap map, Credentials credentials) {
         return map.clusters().stream()
                 .map(cluster -> new ClusterAdmin(cluster, null, credentials))
                 .toList();
+    }
+
+    /** Returns the cluster that {@code status}, the status of any of its nodes, describes. */
+    public static ClusterAdmin fromStatus(NodeStatus status, Credentials credentials) {
+        JsonNode json = status.json();
+        List<FleetNode> nodes = json.path("nodes")
+                .valueStream()
+                .map(node -> new FleetNode(
+                        node.path("id").asInt(),
+                        null,
+                        node.path("host").asText(),
+                        node.path("resp_port").asInt(),
+                        node.path("http_port").asInt(),
+                        node.path("peer_port").asInt(),
+                        null))
+                .toList();
+        List<SlotRange> slots = Splitter.on(',')
+                .splitToStream(json.path("slots").asText(SlotRange.ALL.toString()))
+                .map(range -> Splitter.on('-').splitToList(range))
+                .map(bounds -> new SlotRange(Integer.parseInt(bounds.getFirst()), Integer.parseInt(bounds.getLast())))
+                .toList();
+        return new ClusterAdmin(
+                new FleetCluster(json.path("cluster").asText(), slots, nodes), status.getClusterId(), credentials);
     }
 
     public static List<ClusterHealth> queryFleetHealth(List<ClusterAdmin> clusters) {
@@ -87,6 +116,10 @@ public record ClusterAdmin(FleetCluster cluster, @Nullable String clusterId, Cre
 
     public NodeStatus changeSettings(SettingsChange change) {
         return Polling.retryAdminCall(RETRY_TIMEOUT, () -> selectNode().changeSettings(change));
+    }
+
+    public NodeStatus finalizeUpgrade() {
+        return Polling.retryAdminCall(RETRY_TIMEOUT, () -> selectNode().finalizeUpgrade());
     }
 
     /** Returns every node by its name in reports. */

@@ -50,8 +50,29 @@ public record ClusterHealth(FleetCluster cluster, List<NodeStatus> statuses, Map
                         Math.max(0, cluster.nodes().size() - listNodeProblems().size() - majority));
     }
 
+    /** A node that lags or loads still reports an earlier version. */
+    public Optional<Integer> findClusterVersion() {
+        return statuses.stream().map(NodeStatus::getClusterVersion).max(Integer::compare);
+    }
+
+    /** Returns the distinct builds of the nodes that answered. */
+    public List<String> listBuilds() {
+        return statuses.stream().map(NodeStatus::getBuild).distinct().sorted().toList();
+    }
+
+    public Optional<NodeStatus> findStatus(int nodeId) {
+        return statuses.stream().filter(status -> status.node() == nodeId).findFirst();
+    }
+
     /** Returns everything that distinguishes the cluster from a fully working one. */
     public List<String> listProblems() {
+        List<String> problems = listFailures();
+        problems.addAll(NodeStatus.listWarnings(statuses));
+        return problems;
+    }
+
+    /** Returns why the cluster or any of its nodes does not serve. */
+    public List<String> listFailures() {
         List<String> problems = new ArrayList<>();
         if (findLeader().isEmpty()) {
             problems.add("no node accepts writes");
@@ -62,7 +83,6 @@ public record ClusterHealth(FleetCluster cluster, List<NodeStatus> statuses, Map
         }
         problems.addAll(listNodeProblems());
         NodeStatus.findOriginConflict(statuses).ifPresent(problems::add);
-        problems.addAll(NodeStatus.listWarnings(statuses));
         return problems;
     }
 
@@ -79,7 +99,9 @@ public record ClusterHealth(FleetCluster cluster, List<NodeStatus> statuses, Map
                 .put(
                         "serving_node_count",
                         statuses.stream().filter(NodeStatus::servesRecalls).count())
-                .put("tolerated_failures", findToleratedFailureCount().orElse(null));
+                .put("tolerated_failures", findToleratedFailureCount().orElse(null))
+                .put("cluster_version", findClusterVersion().orElse(null));
+        listBuilds().forEach(json.putArray("builds")::add);
         listProblems().forEach(json.putArray("problems")::add);
         return json;
     }

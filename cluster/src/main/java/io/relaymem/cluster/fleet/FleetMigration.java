@@ -10,7 +10,6 @@ import io.relaymem.cluster.support.ParallelTasks;
 import io.relaymem.cluster.support.Polling;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.view.Phase;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -26,8 +25,6 @@ import java.util.stream.Stream;
  * repeated, or overlap with another.
  */
 public final class FleetMigration {
-    private static final Duration HEALTH_POLL_INTERVAL = Duration.ofMillis(200);
-
     private final List<ClusterAdmin> clusters;
     private final MigrationPolicy policy;
     private final Consumer<String> progress;
@@ -122,7 +119,7 @@ public final class FleetMigration {
             if (attemptCount == 1) {
                 progress.accept("  " + cluster.getName() + ": waiting until it is healthy; " + violation.get());
             }
-            Polling.sleepFor(HEALTH_POLL_INTERVAL);
+            Polling.sleepFor(ClusterAdmin.POLL_INTERVAL);
         }
     }
 

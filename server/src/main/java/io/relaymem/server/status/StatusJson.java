@@ -16,14 +16,10 @@ import io.relaymem.server.config.SlotRange;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Renders the JSON documents of status, health and the digest check. */
 public final class StatusJson {
-    private static final String BUILD =
-            Objects.requireNonNullElse(StatusJson.class.getPackage().getImplementationVersion(), "unpackaged");
-
     private StatusJson() {}
 
     public static String renderHealth(ClusterView view) {
@@ -46,7 +42,8 @@ public final class StatusJson {
                         "message_format_version",
                         MessageCodec.getFormatVersion(
                                 report.progress().versions().diskVersion()))
-                .put("build", BUILD)
+                .put("build", BuildInfo.getBuild())
+                .put("started_at_ms", BuildInfo.getStartTimeMs())
                 .put("cluster_version", report.view().clusterVersion())
                 .put("max_cluster_version", report.progress().versions().maxVersion())
                 .put("disk_version", report.progress().versions().durableDiskVersion())

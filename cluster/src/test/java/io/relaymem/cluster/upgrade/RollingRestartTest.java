@@ -1,4 +1,4 @@
-package io.relaymem.cluster;
+package io.relaymem.cluster.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,7 +15,7 @@ class RollingRestartTest {
         NodeStatus status = NodeStatus.fromJson(
                 JsonFiles.MAPPER.readTree("{\"node\":2,\"view_version\":1,\"phase\":\"raft\",\"owner\":\"raft\"}"));
 
-        assertThatThrownBy(() -> RollingRestart.requireOwnMessageFormat(List.of(status)))
+        assertThatThrownBy(() -> RollingRestart.requireCompatibleBuilds(List.of(status)))
                 .hasMessageContainingAll("node 2", "message format version", "cluster down");
     }
 }
