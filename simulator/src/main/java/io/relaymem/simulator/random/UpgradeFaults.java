@@ -39,6 +39,8 @@ final class UpgradeFaults {
     void requireFinalization() {
         upgradeNodes();
         new LivenessCheck(script).endFaults().requireProgress();
+        // The command needs a report from every node.
+        script.runFor(cluster.getSettings().timeouts().getContactNanos());
         requestFinalization(cluster.getNodes().getFirst());
         script.runUntil(
                 "every node has applied the newest cluster version",

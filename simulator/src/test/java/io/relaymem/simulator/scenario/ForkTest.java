@@ -346,7 +346,8 @@ class ForkTest extends Scenario {
 
         boolean isServed = isServedWithMinIndex(C);
 
-        script.runOnly(A, B, D, E);
+        // A must first learn the generation of its earlier override, or chance decides which of the two is higher.
+        script.runOnly(A, B, D, E).runFor(SECOND);
         getNode(A).callReplica(Replica::declareCurrent);
         script.electLeader(E, RAFT);
         waitUntilCurrent(B, RAFT);
