@@ -108,8 +108,8 @@ public final class Replica {
         wallOffsets = new WallOffsetProposer(state, peers.getClock(), this::getLeader);
         IdleActions idleActions = new IdleActions(ports.stateMachine(), state.getApplied());
         snapshots = new Snapshots(state, peers, recovered.getSnapshot(), writes::onSnapshotInstalled, idleActions);
-        legacyLeader = new Leader(state, peers, Layer.LEGACY, snapshots::getLatest);
-        raftLeader = new Leader(state, peers, Layer.RAFT, snapshots::getLatest);
+        legacyLeader = new Leader(state, peers, Layer.LEGACY, snapshots::findOffer);
+        raftLeader = new Leader(state, peers, Layer.RAFT, snapshots::findOffer);
         StepDuration stepDuration = new StepDuration(
                 peers.getRoundTrips(),
                 state.getSyncQueue(),
@@ -217,13 +217,13 @@ public final class Replica {
             case Message.FetchReply reply -> getRound(reply.kind()).onFetchReply(reply);
             case Message.FetchSnapshot reply -> {
                 if (getRound(reply.kind()).acceptSnapshotOffer(reply.roundId())) {
-                    snapshots.onOffer(sender, reply.snapshot());
+                    snapshots.onOffer(envelope, reply.snapshot());
                 }
             }
             case Message.Copy copy -> follower.onCopy(envelope, copy);
             case Message.SnapshotOffer offer -> {
                 if (follower.acceptLeader(envelope, offer.layer(), offer.epoch())) {
-                    snapshots.onOffer(sender, offer.snapshot());
+                    snapshots.onOffer(envelope, offer.snapshot());
                 }
             }
             case Message.HistoryConflict conflict -> {
@@ -442,7 +442,8 @@ public final class Replica {
                 state.getOrigins().getOwnOrigin(),
                 state.getApplied().getHistoryEnd(),
                 message,
-                state.getVersions());
+                state.getVersions(),
+                snapshots.getErasedIndex());
     }
 
     private void onPeerReplaced(int nodeId) {

@@ -16,8 +16,8 @@ final class FileCompactionStore implements CompactionStore {
     private static final Logger LOG = LoggerFactory.getLogger(FileCompactionStore.class);
     private static final String MANIFEST = "compaction.manifest";
 
-    /** The start of the last compaction, and the age of the deletable files in quarantine. */
-    private record Times(long compactionMs, QuarantineAge quarantineAge) {}
+    /** The start of the last compaction, the age of the deletable files in quarantine, and an index that release 1da26b19 ignores. */
+    private record Times(long compactionMs, QuarantineAge quarantineAge, long erasedIndex) {}
 
     /** The age of the quarantined files at the last check, and the readings of the clocks at that check. */
     private record QuarantineAge(long wallClockMs, long uptimeMs, long ageMs) {
@@ -38,9 +38,11 @@ final class FileCompactionStore implements CompactionStore {
     private final FileSnapshotStore snapshots;
     private final Quarantine quarantine;
     private final long storedTimeMs;
+    private final long storedErasedIndex;
 
     // Confined to the housekeeping executor.
     private long compactionMs;
+    private long erasedIndex;
     private QuarantineAge quarantineAge;
 
     FileCompactionStore(StorageContext context, WalEraser wal, FileSnapshotStore snapshots, Quarantine quarantine)
@@ -52,13 +54,20 @@ final class FileCompactionStore implements CompactionStore {
         this.quarantine = quarantine;
         Times times = readTimes(directory);
         this.storedTimeMs = times.compactionMs();
+        this.storedErasedIndex = times.erasedIndex();
         this.compactionMs = times.compactionMs();
+        this.erasedIndex = times.erasedIndex();
         this.quarantineAge = times.quarantineAge();
     }
 
     @Override
     public long getStoredTimeMs() {
         return storedTimeMs;
+    }
+
+    @Override
+    public long getStoredErasedIndex() {
+        return storedErasedIndex;
     }
 
     @Override
@@ -78,8 +87,12 @@ final class FileCompactionStore implements CompactionStore {
     }
 
     @Override
-    public void finishCompaction(long startMs, @Nullable QuarantineCheck check, Consumer<Boolean> callback) {
-        context.submitHousekeepingTask(() -> submitResult(callback, storeTimes(startMs, check)));
+    public void finishCompaction(
+            long startMs, long newErasedIndex, @Nullable QuarantineCheck check, Consumer<Boolean> callback) {
+        context.submitHousekeepingTask(() -> {
+            erasedIndex = newErasedIndex;
+            submitResult(callback, storeTimes(startMs, check));
+        });
     }
 
     @Override
@@ -92,11 +105,12 @@ final class FileCompactionStore implements CompactionStore {
             if (check != null) {
                 expireQuarantine(check);
             }
-            ByteBuffer payload = Buffers.allocate(4 * Long.BYTES)
+            ByteBuffer payload = Buffers.allocate(5 * Long.BYTES)
                     .putLong(startMs)
                     .putLong(quarantineAge.wallClockMs())
                     .putLong(quarantineAge.uptimeMs())
-                    .putLong(quarantineAge.ageMs());
+                    .putLong(quarantineAge.ageMs())
+                    .putLong(erasedIndex);
             directory.stageManifest(MANIFEST, payload.flip());
             // This also makes the deletions durable.
             directory.commitManifest(MANIFEST);
@@ -127,13 +141,16 @@ final class FileCompactionStore implements CompactionStore {
 
     private static Times readTimes(DataDirectory directory) throws IOException {
         if (!directory.disk().listFiles(directory.config().dataDirectory()).contains(MANIFEST)) {
-            return new Times(NO_TIME, QuarantineAge.NONE);
+            return new Times(NO_TIME, QuarantineAge.NONE, 0);
         }
         try {
-            return directory.readManifest(MANIFEST, input -> new Times(input.getLong(), readQuarantineAge(input)));
+            return directory.readManifest(
+                    MANIFEST,
+                    input -> new Times(
+                            input.getLong(), readQuarantineAge(input), input.hasRemaining() ? input.getLong() : 0));
         } catch (CorruptionException damage) {
             LOG.warn("A compaction is due now, because {}", damage.getMessage());
-            return new Times(0, QuarantineAge.NONE);
+            return new Times(0, QuarantineAge.NONE, 0);
         }
     }
 

@@ -1,7 +1,5 @@
 package io.relaymem.consensus.config;
 
-import java.nio.ByteBuffer;
-
 /**
  * What a node tells its peers about cluster versions.
  *
@@ -18,18 +16,4 @@ public record NodeVersions(int maxVersion, int diskVersion, int durableDiskVersi
 
     /** The versions of a node of release 1da26b19, which sends none. */
     public static final NodeVersions FIRST = new NodeVersions(FIRST_VERSION, FIRST_VERSION, FIRST_VERSION);
-
-    public static final int MAX_ENCODED_BYTES = 3;
-
-    /** Reads the end of a message. */
-    public static NodeVersions decode(ByteBuffer input) {
-        return input.hasRemaining() ? new NodeVersions(input.get(), input.get(), input.get()) : FIRST;
-    }
-
-    /** Writes the end of a message, which release 1da26b19 ignores. */
-    public void encode(ByteBuffer output) {
-        if (maxVersion > FIRST_VERSION) {
-            output.put((byte) maxVersion).put((byte) diskVersion).put((byte) durableDiskVersion);
-        }
-    }
 }

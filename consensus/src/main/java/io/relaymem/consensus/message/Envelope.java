@@ -6,7 +6,11 @@ import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.consensus.log.HistoryEnd;
 import io.relaymem.consensus.numbering.HistoryOrigin;
 
-/** A message with the node id and the incarnation of the process that sent it, and what that process knew. */
+/**
+ * A message with the node id and the incarnation of the process that sent it, and what that process knew.
+ *
+ * @param erasedIndex the history index through which the sender's files hold no removed data; 0 from release 1da26b19
+ */
 public record Envelope(
         int sender,
         long incarnation,
@@ -15,4 +19,5 @@ public record Envelope(
         HistoryOrigin origin,
         HistoryEnd historyEnd,
         Message message,
-        NodeVersions versions) {}
+        NodeVersions versions,
+        long erasedIndex) {}

@@ -19,6 +19,9 @@ public final class MessageCodec {
 
     static final int POSITION_BYTES = 1 + 2 * Long.BYTES;
 
+    /** The versions and the erased index, which follow the message. Release 1da26b19 omits and ignores them. */
+    static final int TRAILER_BYTES = 3 + Long.BYTES;
+
     private static final int MAX_FIXED_BYTES = 160;
     private static final Tag[] TAGS = Tag.values();
     private static final Message.AppendResult[] APPEND_RESULTS = Message.AppendResult.values();
@@ -72,7 +75,7 @@ public final class MessageCodec {
                 + envelope.diskGenerations().getEncodedSize()
                 + HistoryOrigin.MAX_ENCODED_BYTES
                 + HistoryEnd.ENCODED_BYTES
-                + NodeVersions.MAX_ENCODED_BYTES
+                + TRAILER_BYTES
                 + switch (envelope.message()) {
                     case Message.Barrier request -> request.namespaceHashes().length * Long.BYTES;
                     case Message.BarrierReply reply -> reply.lastWrites().size() * POSITION_BYTES;
@@ -98,7 +101,13 @@ public final class MessageCodec {
         envelope.origin().encode(output);
         envelope.historyEnd().encode(output);
         encodeMessage(envelope.message(), new MessageWriter(output));
-        envelope.versions().encode(output);
+        NodeVersions versions = envelope.versions();
+        if (!versions.equals(NodeVersions.FIRST)) {
+            output.put((byte) versions.maxVersion())
+                    .put((byte) versions.diskVersion())
+                    .put((byte) versions.durableDiskVersion())
+                    .putLong(envelope.erasedIndex());
+        }
     }
 
     /** Decodes one envelope, whose entries borrow {@code input}. Throws {@link IllegalArgumentException} if malformed. */
@@ -112,7 +121,8 @@ public final class MessageCodec {
                     HistoryOrigin.decode(input),
                     HistoryEnd.decode(input),
                     decodeMessage(new MessageReader(input)),
-                    NodeVersions.decode(input));
+                    input.hasRemaining() ? new NodeVersions(input.get(), input.get(), input.get()) : NodeVersions.FIRST,
+                    input.hasRemaining() ? input.getLong() : 0);
         } catch (BufferUnderflowException | IndexOutOfBoundsException exception) {
             throw new IllegalArgumentException("malformed peer message at offset " + input.position(), exception);
         }

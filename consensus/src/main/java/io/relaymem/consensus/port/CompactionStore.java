@@ -17,6 +17,9 @@ public interface CompactionStore {
     /** Returns the wall-clock time that was stored when the process started. */
     long getStoredTimeMs();
 
+    /** Returns the erased index that was stored when the process started, or 0. */
+    long getStoredErasedIndex();
+
     boolean hasQuarantine();
 
     /**
@@ -28,8 +31,8 @@ public interface CompactionStore {
     /** Deletes all WAL segments before the clean ones, and the parts of all snapshots before the latest. */
     void deleteObsoleteFiles(Consumer<Boolean> callback);
 
-    /** Stores {@code startMs} as the time of the last compaction, and does what {@link #checkQuarantine} does. */
-    void finishCompaction(long startMs, @Nullable QuarantineCheck check, Consumer<Boolean> callback);
+    /** Stores {@code startMs} and {@code erasedIndex} for the last compaction, and does what {@link #checkQuarantine} does. */
+    void finishCompaction(long startMs, long erasedIndex, @Nullable QuarantineCheck check, Consumer<Boolean> callback);
 
     /**
      * Adds the time that both clocks have advanced since the last check to the age of the quarantined files, and deletes

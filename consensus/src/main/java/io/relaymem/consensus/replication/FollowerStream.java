@@ -12,8 +12,6 @@ import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import java.util.Objects;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Sends a leader's log to one follower: pipelined appends, the copy that a fence needs, or a snapshot offer. */
 final class FollowerStream {
@@ -22,7 +20,7 @@ final class FollowerStream {
     private final Layer layer;
     private final EntryLog log;
     private final int followerId;
-    private final Supplier<@Nullable SnapshotDescriptor> latestSnapshot;
+    private final SnapshotSource snapshots;
 
     /** The entries after this index, through {@link #sentIndex}, are in flight. */
     private long windowStartIndex;
@@ -30,17 +28,17 @@ final class FollowerStream {
     private long sentIndex;
     private long sentCommitIndex;
     private long lastRequestNanos;
+    private long requiredErasedIndex;
     private int attempt;
     private boolean copying;
 
-    FollowerStream(
-            ReplicaState state, Layer layer, int followerId, Supplier<@Nullable SnapshotDescriptor> latestSnapshot) {
+    FollowerStream(ReplicaState state, Layer layer, int followerId, SnapshotSource snapshots) {
         this.state = state;
         this.context = state.getContext();
         this.layer = layer;
         this.log = state.getLog(layer);
         this.followerId = followerId;
-        this.latestSnapshot = latestSnapshot;
+        this.snapshots = snapshots;
         this.sentIndex = log.getLastIndex();
         this.windowStartIndex = sentIndex;
         this.lastRequestNanos = context.getNowNanos();
@@ -64,6 +62,10 @@ final class FollowerStream {
                         && sentCommitIndex < Math.min(state.getLayer(layer).getCommitIndex(), sentIndex))) {
             sendAppend(EntryBatch.EMPTY, nowNanos, heartbeatDue, hasCurrentQuorum);
         }
+    }
+
+    void setRequiredErasedIndex(long value) {
+        requiredErasedIndex = value;
     }
 
     boolean hasSentAllEntries() {
@@ -152,8 +154,9 @@ final class FollowerStream {
     }
 
     private void offerSnapshot() {
-        context.send(
-                followerId,
-                new Message.SnapshotOffer(layer, state.getEpoch(layer), Objects.requireNonNull(latestSnapshot.get())));
+        SnapshotDescriptor snapshot = snapshots.findOffer(followerId, requiredErasedIndex);
+        if (snapshot != null) {
+            context.send(followerId, new Message.SnapshotOffer(layer, state.getEpoch(layer), snapshot));
+        }
     }
 }

@@ -9,7 +9,6 @@ import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.numbering.IndexJump;
 import io.relaymem.consensus.numbering.RestoreJumps;
 import io.relaymem.consensus.port.ReplicaListener;
-import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.request.WriteSubmission;
 import io.relaymem.consensus.state.AppliedState;
 import io.relaymem.consensus.state.LayerState;
@@ -23,8 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** The leader's side of replication. Each layer has one instance, which is inactive while the node does not lead. */
 public final class Leader {
@@ -36,22 +33,22 @@ public final class Leader {
     private final Layer layer;
     private final LayerState layerState;
     private final EntryLog log;
-    private final Supplier<@Nullable SnapshotDescriptor> latestSnapshot;
+    private final SnapshotSource snapshots;
     private final Map<Integer, FollowerStream> streams = new LinkedHashMap<>();
     private Acknowledgements acknowledgements;
     private long startIndex;
     private long commitProgressNanos;
     private long ownAcknowledgementNanos;
+    private boolean hasCurrentQuorum;
 
-    public Leader(
-            ReplicaState state, PeerTable peers, Layer layer, Supplier<@Nullable SnapshotDescriptor> latestSnapshot) {
+    public Leader(ReplicaState state, PeerTable peers, Layer layer, SnapshotSource snapshots) {
         this.state = state;
         this.context = state.getContext();
         this.peers = peers;
         this.layer = layer;
         this.layerState = state.getLayer(layer);
         this.log = layerState.getLog();
-        this.latestSnapshot = latestSnapshot;
+        this.snapshots = snapshots;
         this.acknowledgements = new Acknowledgements(context.config(), log, context.getNowNanos());
     }
 
@@ -61,7 +58,7 @@ public final class Leader {
         acknowledgements = new Acknowledgements(context.config(), log, context.getNowNanos());
         for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
             if (nodeId != context.getNodeId()) {
-                streams.put(nodeId, new FollowerStream(state, layer, nodeId, latestSnapshot));
+                streams.put(nodeId, new FollowerStream(state, layer, nodeId, snapshots));
             }
         }
         appendJumpAfterRestore();
@@ -110,7 +107,10 @@ public final class Leader {
         }
         // A stale node's log counts for no commit, so its download would only slow those that the first commit needs.
         boolean mayOfferSnapshot = reply.status() != DiskStatus.STALE || layerState.getCommitIndex() >= startIndex;
-        Objects.requireNonNull(streams.get(envelope.sender())).onReply(reply, mayOfferSnapshot);
+        FollowerStream stream = Objects.requireNonNull(streams.get(envelope.sender()));
+        // A quorum that needs this follower must not wait for a rewrite. The follower then compacts after its download.
+        stream.setRequiredErasedIndex(hasCurrentQuorum ? envelope.erasedIndex() : 0);
+        stream.onReply(reply, mayOfferSnapshot);
         if (reply.result() == Message.AppendResult.MATCHED) {
             countAcknowledgement(new Acknowledgements.Acknowledgement(
                     envelope.sender(),
@@ -145,7 +145,7 @@ public final class Leader {
             commitProgressNanos = nowNanos;
         }
         // Current nodes that answer but cannot commit would keep the unverified ones out for ever.
-        boolean hasCurrentQuorum = state.getStatus(layer) == DiskStatus.CURRENT
+        hasCurrentQuorum = state.getStatus(layer) == DiskStatus.CURRENT
                 && nowNanos - commitProgressNanos < context.getTimeouts().getContactNanos()
                 && acknowledgements
                         .countSince(nowNanos - context.getTimeouts().getContactNanos())

@@ -4,6 +4,7 @@ import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.Clock;
 import io.relaymem.consensus.port.CompactionStore;
 import io.relaymem.consensus.port.ReplicaListener;
+import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.DiskStatus;
@@ -54,6 +55,12 @@ final class FileCompaction {
     /** The log's end before the last switch of segments, while no deletion has followed that switch. */
     private @Nullable Position switchedEnd;
 
+    /** The latest snapshot holds no data that was removed through this history index. */
+    private long erasedIndex;
+
+    /** A compaction is due while {@link #erasedIndex} is below this. */
+    private long requiredErasedIndex;
+
     FileCompaction(ReplicaState state, ChunkServer server) {
         this.server = server;
         this.state = state;
@@ -61,6 +68,7 @@ final class FileCompaction {
         this.store = context.ports().compaction();
         this.turns = new Turns(context.getLimits().snapshots().compactionIntervalMs(), context.config());
         this.quarantineCheckNanos = context.getNowNanos();
+        this.erasedIndex = store.getStoredErasedIndex();
         // Without a stored time, only a disk that has received no entry is known not to have missed its turn.
         boolean hasReceivedEntries = state.getApplied().isAtEndOfBackup()
                 ? !state.getEnd().equals(state.getApplied().getPosition())
@@ -75,6 +83,24 @@ final class FileCompaction {
         } else {
             callback.accept(MAX_WAITING_COUNT + " compaction requests are waiting");
         }
+    }
+
+    long getErasedIndex() {
+        return erasedIndex;
+    }
+
+    void requireErasedIndex(long index) {
+        requiredErasedIndex = Math.max(requiredErasedIndex, index);
+    }
+
+    /** If the snapshot has returned data that this node had erased, a compaction erases it again. */
+    void onSnapshotInstalled(long sourceErasedIndex) {
+        requireErasedIndex(erasedIndex);
+        erasedIndex = Math.min(erasedIndex, sourceErasedIndex);
+    }
+
+    boolean hasFailed() {
+        return retryNeeded;
     }
 
     boolean isRunning() {
@@ -138,7 +164,8 @@ final class FileCompaction {
     private void startIfDue(long nowNanos) {
         long nowMs = context.ports().clock().getWallClockMs();
         boolean isNewDisk = startMs == CompactionStore.NO_TIME;
-        if (!waitingRequests.isEmpty() || (retryNeeded && nowNanos - retryNanos >= 0)) {
+        if (!waitingRequests.isEmpty()
+                || (retryNeeded ? nowNanos - retryNanos >= 0 : erasedIndex < requiredErasedIndex)) {
             startCompaction(nowMs);
         } else if (!retryNeeded && turns.intervalMs() > 0 && (isNewDisk || turns.hasTurnBetween(startMs, nowMs))) {
             if (isNewDisk || state.getApplied().getPosition().equals(startPosition)) {
@@ -150,7 +177,8 @@ final class FileCompaction {
     }
 
     /** Continues after a full snapshot. {@code isWalReleasable} says that all it does not cover was written again. */
-    void onSnapshotCreated(boolean isWalReleasable) {
+    void onSnapshotCreated(SnapshotDescriptor snapshot, boolean isWalReleasable) {
+        erasedIndex = snapshot.metadata().getHistoryIndex();
         if (!isWalReleasable) {
             requiredPosition = state.getEnd();
             return;
@@ -184,7 +212,7 @@ final class FileCompaction {
     private void skipCompaction(long nowMs) {
         step = Step.DELETING_FILES;
         startMs = nowMs;
-        store.finishCompaction(startMs, createQuarantineCheck(), _ -> step = Step.IDLE);
+        store.finishCompaction(startMs, erasedIndex, createQuarantineCheck(), _ -> step = Step.IDLE);
     }
 
     private void onSegmentsSwitched(Position end, boolean switched) {
@@ -206,6 +234,7 @@ final class FileCompaction {
 
             store.finishCompaction(
                     startMs,
+                    erasedIndex,
                     createQuarantineCheck(),
                     finished -> endCompaction(finished ? null : "the quarantine or the manifest could not be updated"));
         } else {

@@ -1,6 +1,7 @@
 package io.relaymem.consensus.snapshot;
 
 import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.port.SnapshotDescriptor;
@@ -83,6 +84,22 @@ public final class Snapshots implements StorageCommands {
         return latest;
     }
 
+    public long getErasedIndex() {
+        return compaction.getErasedIndex();
+    }
+
+    /**
+     * Implements {@link io.relaymem.consensus.replication.SnapshotSource}. The peer does not wait for a compaction that has
+     * failed, or that would end its own download.
+     */
+    public @Nullable SnapshotDescriptor findOffer(int nodeId, long erasedIndex) {
+        if (erasedIndex > getErasedIndex() && !server.hasTransfer(nodeId) && !compaction.hasFailed()) {
+            compaction.requireErasedIndex(erasedIndex);
+            return null;
+        }
+        return latest;
+    }
+
     /** Returns whether the state machine is being replaced, and must therefore not be used. */
     public boolean isLoading() {
         return activity == Activity.LOADING;
@@ -115,14 +132,15 @@ public final class Snapshots implements StorageCommands {
 
     /**
      * Makes the next snapshot full, because the entry just applied precedes a node's compaction. That node downloads only
-     * snapshots after this entry, so none returns the data that it has erased.
+     * snapshots after this entry, so none returns the data that it has erased, even if it cannot wait as in {@link #findOffer}.
      */
     public void requireFullSnapshot() {
         isFullSnapshotRequired = true;
     }
 
     /** Starts to download {@code snapshot}. The caller has checked the sender's epoch or round. */
-    public void onOffer(int nodeId, SnapshotDescriptor snapshot) {
+    public void onOffer(Envelope envelope, SnapshotDescriptor snapshot) {
+        int nodeId = envelope.sender();
         if (download != null) {
             download.onOffer(nodeId);
         }
@@ -143,7 +161,7 @@ public final class Snapshots implements StorageCommands {
             state.seal();
         }
         activity = Activity.DOWNLOADING;
-        download = new ChunkDownload(state, nodeId, snapshot, new Installer());
+        download = new ChunkDownload(state, nodeId, snapshot, new Installer(envelope.erasedIndex()));
         download.requestChunks();
         context.reportEvent(ReplicaListener.Event.DOWNLOAD_STARTED, "source=" + nodeId + " " + describe(snapshot));
     }
@@ -276,7 +294,7 @@ public final class Snapshots implements StorageCommands {
         if (isForCompaction) {
             // A backup whose lease had expired can have resumed while this snapshot was written.
             server.releaseBackup();
-            compaction.onSnapshotCreated(isWalReleasable);
+            compaction.onSnapshotCreated(snapshot, isWalReleasable);
         }
     }
 
@@ -294,6 +312,12 @@ public final class Snapshots implements StorageCommands {
 
     /** Installs a downloaded snapshot unless the log has overtaken it. The node relies on none that it has not loaded. */
     private final class Installer implements ChunkDownload.Listener {
+        private final long sourceErasedIndex;
+
+        Installer(long sourceErasedIndex) {
+            this.sourceErasedIndex = sourceErasedIndex;
+        }
+
         @Override
         public void onAllChunksStored(SnapshotDescriptor snapshot) {
             // The seal must be durable before a snapshot that includes the fence is.
@@ -323,6 +347,7 @@ public final class Snapshots implements StorageCommands {
                 return;
             }
             latest = snapshot;
+            compaction.onSnapshotInstalled(sourceErasedIndex);
             state.adoptSnapshot(snapshot.metadata());
             installListener.run();
             store.loadSnapshot(() -> {

@@ -61,7 +61,15 @@ class MessageCodecTest {
             assertThat(MessageCodec.decode(encode(message)))
                     .usingRecursiveComparison()
                     .isEqualTo(new Envelope(
-                            3, -17, GENERATIONS, DISK_GENERATIONS, ORIGIN, HISTORY_END, message, NodeVersions.FIRST));
+                            3,
+                            -17,
+                            GENERATIONS,
+                            DISK_GENERATIONS,
+                            ORIGIN,
+                            HISTORY_END,
+                            message,
+                            NodeVersions.FIRST,
+                            0));
             coveredTypes.add(message.getClass());
         }
         assertThat(coveredTypes).containsExactlyInAnyOrder(Message.class.getPermittedSubclasses());
@@ -72,13 +80,15 @@ class MessageCodecTest {
         NodeVersions versions = new NodeVersions(3, 2, 1);
         for (Message message : createSamples()) {
             Envelope envelope =
-                    new Envelope(3, -17, GENERATIONS, DISK_GENERATIONS, ORIGIN, HISTORY_END, message, versions);
+                    new Envelope(3, -17, GENERATIONS, DISK_GENERATIONS, ORIGIN, HISTORY_END, message, versions, 77);
             ByteBuffer bytes = ByteBuffer.allocate(MessageCodec.getMaxEncodedSize(envelope))
                     .order(ByteOrder.LITTLE_ENDIAN);
             MessageCodec.encode(envelope, bytes);
-            assertThat(bytes.slice(0, bytes.position() - NodeVersions.MAX_ENCODED_BYTES))
+            assertThat(bytes.slice(0, bytes.position() - MessageCodec.TRAILER_BYTES))
                     .isEqualTo(encode(message));
-            assertThat(MessageCodec.decode(bytes.flip()).versions()).isEqualTo(versions);
+            assertThat(MessageCodec.decode(bytes.flip()))
+                    .usingRecursiveComparison()
+                    .isEqualTo(envelope);
         }
     }
 
@@ -110,8 +120,8 @@ class MessageCodecTest {
     }
 
     private static ByteBuffer encode(Message message) {
-        Envelope envelope =
-                new Envelope(3, -17, GENERATIONS, DISK_GENERATIONS, ORIGIN, HISTORY_END, message, NodeVersions.FIRST);
+        Envelope envelope = new Envelope(
+                3, -17, GENERATIONS, DISK_GENERATIONS, ORIGIN, HISTORY_END, message, NodeVersions.FIRST, 0);
         ByteBuffer output =
                 ByteBuffer.allocate(MessageCodec.getMaxEncodedSize(envelope)).order(ByteOrder.LITTLE_ENDIAN);
         MessageCodec.encode(envelope, output);

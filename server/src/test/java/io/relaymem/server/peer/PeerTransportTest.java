@@ -93,7 +93,8 @@ class PeerTransportTest {
                                 HistoryOrigin.EMPTY,
                                 new HistoryEnd(0, 0, 0, 0),
                                 new Message.DigestReport(1, 2),
-                                NodeVersions.FIRST));
+                                NodeVersions.FIRST,
+                                0));
                 second.transport.flush();
                 LockSupport.parkNanos(20_000_000);
             }
@@ -254,7 +255,8 @@ class PeerTransportTest {
                             HistoryOrigin.EMPTY,
                             new HistoryEnd(0, 0, 0, 0),
                             message,
-                            versions)));
+                            versions,
+                            0)));
         }
 
         @Override

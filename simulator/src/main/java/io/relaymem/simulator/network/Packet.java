@@ -21,7 +21,8 @@ public record Packet(int sender, int receiver, Envelope envelope, int checksum) 
                 envelope.origin(),
                 envelope.historyEnd(),
                 replacement,
-                envelope.versions());
+                envelope.versions(),
+                envelope.erasedIndex());
         return withEnvelope(replaced);
     }
 

@@ -29,7 +29,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compaction erases removed text from every file, and loses nothing else. */
 class CompactionTest extends Scenario {
@@ -101,14 +100,52 @@ class CompactionTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail(value = "no entry tells the peers of a local compaction", withExceptions = AssertionError.class)
     void downloadAfterALocalCompactionDoesNotStoreErasedTextAgain() {
         downloadAfterCompaction(/* isLocal= */ true, /* restartsSource= */ false);
 
         assertThat(findSecret(C)).isEmpty();
     }
 
+    @Test
+    void restartedNodeStillDownloadsNoErasedText() {
+        fallBehindAfterCompaction(/* isLocal= */ true, /* restartsSource= */ true);
+        getNode(C).restartProcess(CrashKind.PROCESS);
+
+        installSnapshot(A, B, C, D, E);
+
+        assertThat(findSecret(C)).isEmpty();
+    }
+
+    @Test
+    void downloadThatAQuorumNeedsAfterARequestedCompactionStoresNoErasedText() {
+        fallBehindAfterCompaction(/* isLocal= */ false, /* restartsSource= */ false);
+        script.runOnly(A, B).runFor(SECOND);
+
+        installSnapshot(A, B, C);
+
+        assertThat(findSecret(C)).isEmpty();
+    }
+
+    @Test
+    void downloadThatAQuorumNeedsDoesNotWaitAndIsFollowedByACompaction() {
+        fallBehindAfterCompaction(/* isLocal= */ true, /* restartsSource= */ false);
+        script.runOnly(A, B).runFor(SECOND);
+        List<Event> sourceEvents = recordEvents(A);
+
+        installSnapshot(A, B, C);
+        assertThat(sourceEvents).doesNotContain(Event.SNAPSHOT_STARTED);
+        assertThat(findSecret(C)).isNotEmpty();
+        script.runFor(SECOND);
+
+        assertThat(findSecret(C)).isEmpty();
+    }
+
     private void downloadAfterCompaction(boolean isLocal, boolean restartsSource) {
+        fallBehindAfterCompaction(isLocal, restartsSource);
+        installSnapshot(A, B, C, D, E);
+    }
+
+    private void fallBehindAfterCompaction(boolean isLocal, boolean restartsSource) {
         useSettings(LONG_LEASE.withSnapshotLimits(new SnapshotLimits(8_000, 8_000, 1_000, 1 << 20, 0)));
         script.enterRaftPhase(A);
         rememberText(SECRET);
@@ -128,9 +165,12 @@ class CompactionTest extends Scenario {
             restartAndElect(A, Layer.RAFT);
         }
         commitWrites(A, 200);
-        List<Event> events = recordEvents(C);
+    }
 
-        script.runAll().runUntil("C installs a snapshot", () -> events.contains(Event.SNAPSHOT_INSTALLED));
+    private void installSnapshot(int... runningNodeIds) {
+        List<Event> events = recordEvents(C);
+        script.runOnly(runningNodeIds)
+                .runUntil("C installs a snapshot", () -> events.contains(Event.SNAPSHOT_INSTALLED));
     }
 
     @Test

@@ -273,7 +273,8 @@ class MovedDiskTest extends Scenario {
                         envelope.origin(),
                         envelope.historyEnd(),
                         envelope.message(),
-                        envelope.versions())));
+                        envelope.versions(),
+                        envelope.erasedIndex())));
         exchangeMessages();
     }
 
