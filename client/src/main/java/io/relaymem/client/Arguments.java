@@ -3,8 +3,8 @@ package io.relaymem.client;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.parse.Utf8;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Rejects the arguments whose error would be lost in encoding. The nodes validate everything else. */
 final class Arguments {
@@ -16,7 +16,15 @@ final class Arguments {
         }
     }
 
+    static void requireApplicable(boolean applicable, String option, Enum<?> kind) {
+        if (!applicable) {
+            throw new RequestException(ErrorCode.INVALID_ARGUMENT, option + " does not apply to " + kind);
+        }
+    }
+
     static List<byte[]> encodeTags(String... tags) {
-        return Stream.of(tags).map(tag -> Utf8.encodeText("tag", tag)).toList();
+        byte[][] encoded = new byte[tags.length][];
+        Arrays.setAll(encoded, index -> Utf8.encodeText("tag", tags[index]));
+        return List.of(encoded);
     }
 }

@@ -194,11 +194,11 @@ public final class Change {
     }
 
     private void requireRemember(String field) {
-        Arguments.requireValid(kind == Kind.REMEMBER, field + " does not apply to " + kind);
+        Arguments.requireApplicable(kind == Kind.REMEMBER, field, kind);
     }
 
     private void requireContent(String field) {
-        Arguments.requireValid(kind == Kind.REMEMBER || kind == Kind.UPDATE, field + " does not apply to " + kind);
+        Arguments.requireApplicable(kind == Kind.REMEMBER || kind == Kind.UPDATE, field, kind);
     }
 
     Operation toOperation() {

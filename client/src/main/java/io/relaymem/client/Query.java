@@ -132,7 +132,7 @@ public final class Query {
     }
 
     private void requireApplicable(String option, boolean applicable) {
-        Arguments.requireValid(applicable, option + " does not apply to " + kind);
+        Arguments.requireApplicable(applicable, option, kind);
     }
 
     /** Returns the query to send after {@code VERSION_MISMATCH}, or null. Earlier releases refuse its cursor as malformed. */

@@ -8,8 +8,9 @@ import io.relaymem.client.core.RecallReply.IntegerField;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,30 +21,33 @@ import org.jspecify.annotations.Nullable;
 public record Recall(long index, @Nullable String cursor, List<Memory> memories) {
     /** Copies an answer that is valid only during a callback. */
     public static Recall copyOf(RecallReply reply) {
-        return new Recall(
-                reply.getIndex(),
-                reply.getCursor(),
-                IntStream.range(0, reply.getMemoryCount())
-                        .mapToObj(row -> copyMemory(reply, row))
-                        .toList());
+        List<Memory> memories = new ArrayList<>(reply.getMemoryCount());
+        for (int row = 0; row < reply.getMemoryCount(); row++) {
+            memories.add(copyMemory(reply, row));
+        }
+        return new Recall(reply.getIndex(), reply.getCursor(), Collections.unmodifiableList(memories));
     }
 
     private static Memory copyMemory(RecallReply reply, int row) {
-        List<String> tags = IntStream.range(0, reply.getTagCount(row))
-                .mapToObj(tag ->
-                        new String(reply.getBytes(), reply.getTagOffset(row, tag), reply.getTagLength(row, tag), UTF_8))
-                .toList();
         return new Memory(
                 copyText(reply, row, Field.ID),
                 reply.getInteger(row, IntegerField.VERSION),
                 copyText(reply, row, Field.TEXT),
-                tags,
+                copyTags(reply, row),
                 hasField(reply, row, Field.METADATA) ? copyText(reply, row, Field.METADATA) : null,
                 hasField(reply, row, Field.SCORE) ? reply.getScore(row) : null,
                 hasField(reply, row, Field.VECTOR) ? copyVector(reply, row) : null,
                 getInstant(reply, row, IntegerField.CREATED_AT_MS),
                 getInstant(reply, row, IntegerField.UPDATED_AT_MS),
                 getInstant(reply, row, IntegerField.EXPIRES_AT_MS));
+    }
+
+    private static List<String> copyTags(RecallReply reply, int row) {
+        String[] tags = new String[reply.getTagCount(row)];
+        for (int tag = 0; tag < tags.length; tag++) {
+            tags[tag] = new String(reply.getBytes(), reply.getTagOffset(row, tag), reply.getTagLength(row, tag), UTF_8);
+        }
+        return List.of(tags);
     }
 
     private static boolean hasField(RecallReply reply, int row, Field field) {

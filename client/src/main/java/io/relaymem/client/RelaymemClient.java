@@ -19,12 +19,10 @@ import io.relaymem.api.WriteRequest;
 import io.relaymem.api.WriteResult;
 import io.relaymem.api.parse.Utf8;
 import io.relaymem.client.core.Addresses;
-import io.relaymem.client.core.Callback;
 import io.relaymem.client.core.ClientCore;
 import io.relaymem.client.core.ClusterLayout;
 import io.relaymem.client.core.Discovery;
 import io.relaymem.client.core.KnownClusters;
-import io.relaymem.client.core.RecallReply;
 import io.relaymem.client.core.RespProtocol;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -51,6 +49,7 @@ public final class RelaymemClient implements AutoCloseable {
             1, new DefaultThreadFactory("relaymem-client", true), NioIoHandler.newFactory());
     private final EventLoop loop = group.next();
     private final ClientCore core;
+    private final SubmissionQueue submissions;
     private final List<ClusterLayout> clusters;
     private final LayoutRefresher refresher;
     private final ClientOptions options;
@@ -66,6 +65,7 @@ public final class RelaymemClient implements AutoCloseable {
         this.clusters = clusters;
         this.options = options;
         core = new ClientCore(loop, NioSocketChannel::new, new RespProtocol(options), clusters, options);
+        submissions = new SubmissionQueue(loop, core);
         refresher = new LayoutRefresher(seeds, clusters, options, knownClusters, this::updateNodes);
         core.setKnownClusters(knownClusters);
         core.setDisconnectListener(refresher::requestRefresh);
@@ -150,7 +150,9 @@ public final class RelaymemClient implements AutoCloseable {
         WriteRequest request = new WriteRequest(
                 Utf8.encodeText("namespace", namespace),
                 Utf8.encodeText("requestId", requestId),
-                Stream.of(changes).map(Change::toOperation).toList());
+                changes.length == 1
+                        ? List.of(changes[0].toOperation())
+                        : Stream.of(changes).map(Change::toOperation).toList());
         return submitRequest(request, WriteResult.class);
     }
 
@@ -231,17 +233,15 @@ public final class RelaymemClient implements AutoCloseable {
     }
 
     private <T> CompletableFuture<T> submitRequest(Request request, Class<T> resultType) {
-        return submitRequest(request, HashSlots.computeSlot(request.namespace()), resultType);
+        // One cluster owns every slot, so its requests need no checksum.
+        return submitRequest(
+                request, clusters.size() == 1 ? 0 : HashSlots.computeSlot(request.namespace()), resultType);
     }
 
     private <T> CompletableFuture<T> submitRequest(Request request, int slot, Class<T> resultType) {
-        FutureCallback<T> callback = new FutureCallback<>(request, new CompletableFuture<>(), resultType);
-        try {
-            loop.execute(() -> core.submitRequest(request, slot, callback));
-        } catch (RejectedExecutionException _) {
-            callback.onFailed(ErrorCode.INVALID_ARGUMENT, "the client is closed");
-        }
-        return callback.future();
+        Submission<T> submission = new Submission<>(request, slot, new CompletableFuture<>(), resultType);
+        submissions.addSubmission(submission);
+        return submission.future();
     }
 
     private <T> T waitForResult(Supplier<CompletableFuture<T>> request) {
@@ -257,45 +257,9 @@ public final class RelaymemClient implements AutoCloseable {
     public void close() {
         if (closed.compareAndSet(false, true)) {
             refresher.stopThread();
+            submissions.close();
             loop.execute(core::close);
             var _ = group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-        }
-    }
-
-    /** Completes {@code future} with the outcome of one request. */
-    private record FutureCallback<T>(Request request, CompletableFuture<T> future, Class<T> resultType)
-            implements Callback {
-        @Override
-        public void onWritten(WriteResult result) {
-            future.complete(resultType.cast(result));
-        }
-
-        @Override
-        public void onRecalled(RecallReply reply) {
-            try {
-                future.complete(resultType.cast(copyResult(reply)));
-            } catch (RuntimeException | Error e) {
-                // The call has finished, so no timeout would complete the future.
-                future.completeExceptionally(e);
-            }
-        }
-
-        @Override
-        public void onOutOfMemory(OutOfMemoryError error) {
-            future.completeExceptionally(error);
-        }
-
-        private Object copyResult(RecallReply reply) {
-            return switch (request) {
-                case RecallRequest.Count _ -> new Count(reply.getIndex(), reply.getMatchCount());
-                case RecallRequest.ListNamespaces _ -> new NamespacePage(reply.copyNamespaces(), reply.getCursor());
-                default -> Recall.copyOf(reply);
-            };
-        }
-
-        @Override
-        public void onFailed(ErrorCode code, String message) {
-            future.completeExceptionally(new RequestException(code, message));
         }
     }
 }

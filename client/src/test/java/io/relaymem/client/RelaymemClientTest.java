@@ -33,6 +33,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -42,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -286,12 +288,11 @@ class RelaymemClientTest {
         assertThat(first.dataCommands).hasSizeLessThan(10);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 16})
-    void everyConnectionOfEveryNodeCarriesRecalls(int pipelineDepth) {
+    @Test
+    void everyUnpipelinedConnectionOfEveryNodeCarriesRecalls() {
         first.setReply(NO_MEMORIES);
         second.setReply(NO_MEMORIES);
-        reconnectClient(OPTIONS.withConnections(4, pipelineDepth));
+        reconnectClient(OPTIONS.withConnections(4, 1));
         Set<Object> sockets = new HashSet<>();
 
         for (int i = 0; i < 5_000 && sockets.size() < 8; i++) {
@@ -301,6 +302,50 @@ class RelaymemClientTest {
         }
 
         assertThat(sockets).hasSize(8);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"16, 16", "1024, 256"})
+    void theNextConnectionCarriesRecallsOnlyWhenTheFirstIsBusy(int pipelineDepth, int busyCount) {
+        first.setReply(NO_MEMORIES);
+        second.nodeTable = "a %s@0 master - 0 0 1 connected 0-16383\n".formatted(first.getAddress());
+        reconnectClient(OPTIONS.withConnections(4, pipelineDepth));
+        while (first.handshakeCount.get() < 4) {
+            client.get("u1", "m1");
+        }
+        IntStream.range(0, 100).forEach(_ -> client.get("u1", "m1"));
+        first.dataSockets.clear();
+        IntStream.range(0, 100).forEach(_ -> client.get("u1", "m1"));
+        assertThat(Set.copyOf(first.dataSockets)).hasSize(1);
+
+        first.dataSockets.clear();
+        first.setReply(NO_REPLY);
+        for (int i = 0; i < 4 * busyCount; i++) {
+            var _ = client.recallAsync("u1", Query.get("m1"));
+        }
+        while (first.dataSockets.size() < 4 * busyCount) {
+            LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
+        }
+
+        assertThat(Set.copyOf(first.dataSockets))
+                .hasSize(4)
+                .allMatch(socket -> Collections.frequency(first.dataSockets, socket) == busyCount);
+    }
+
+    @Test
+    void everyRequestThatRacesWithCloseHasAnOutcome() {
+        first.setReply(NO_MEMORIES);
+        second.setReply(NO_MEMORIES);
+        CompletableFuture<Recall> trigger = client.recallAsync("u1", Query.get("m1"));
+        List<CompletableFuture<?>> recalls = new ArrayList<>(List.of(trigger.thenRunAsync(client::close)));
+
+        while (!recalls.getFirst().isDone() || recalls.size() % 1_000 != 0) {
+            recalls.add(client.recallAsync("u1", Query.get("m1")).exceptionally(_ -> null));
+            LockSupport.parkNanos(1);
+        }
+
+        assertThat(CompletableFuture.allOf(recalls.toArray(CompletableFuture[]::new)))
+                .succeedsWithin(Duration.ofSeconds(30));
     }
 
     @Test

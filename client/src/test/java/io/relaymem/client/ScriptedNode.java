@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -39,6 +40,7 @@ final class ScriptedNode implements AutoCloseable {
     /** The delay for each {@link #CHUNK_BYTES} of a command or a reply. */
     volatile Duration chunkDelay = Duration.ZERO;
 
+    final AtomicInteger handshakeCount = new AtomicInteger();
     final Semaphore discoveries = new Semaphore(0);
 
     private final ServerSocket listener;
@@ -96,7 +98,10 @@ final class ScriptedNode implements AutoCloseable {
     private String createReply(List<String> command, Socket socket) {
         return switch (command.getFirst()) {
             case "CLUSTER" -> formatBulk(command.contains("INFO") ? clusterInfo : nodeTable);
-            case "CLIENT", "PING" -> "+OK\r\n";
+            case "CLIENT", "PING" -> {
+                handshakeCount.incrementAndGet();
+                yield "+OK\r\n";
+            }
             case "QUIT" -> {
                 discoveries.release();
                 yield DISCONNECT;

@@ -46,11 +46,10 @@ final class Call {
     @Nullable
     Set<Node> supersededNodes;
 
-    @Nullable
-    Call previous;
+    /** With {@link #blockIndex}, the position among the pending calls. */
+    PendingCalls.@Nullable Block block;
 
-    @Nullable
-    Call next;
+    int blockIndex;
 
     Call(Request request, int routingSlot, ClusterQuota quota, Callback callback, long deadlineNanos, boolean probes) {
         this.request = request;

@@ -165,6 +165,11 @@ public final class ClientCore {
         }
     }
 
+    /** Returns the number of requests that have no outcome yet. */
+    public int getPendingCount() {
+        return pendingCalls.getCount();
+    }
+
     /** Fails the pending requests and closes all connections. */
     public void close() {
         closed = true;

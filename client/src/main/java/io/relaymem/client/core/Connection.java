@@ -23,6 +23,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     /** Nodes answer within 2 s, so a connection with an older unanswered request or handshake is broken, unless bytes flow. */
     private static final long REPLY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    /** One connection occupies at most one of the node's cores. With this many unanswered recalls, it needs another. */
+    private static final int BUSY_RECALL_COUNT = 256;
+
+    private static final int PRELOAD_COUNT = 32;
+
     private final ClientCore core;
     private final Node node;
     private final Channel channel;
@@ -32,6 +37,13 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     private long lastTransferNanos;
     private long nextHedgeSequence;
     private int attemptCount;
+    private int recallCount;
+    private long nextPreloadSequence;
+
+    /** Only keeps the compiler from removing the loads of {@link #preloadCalls}. */
+    @SuppressWarnings("UnusedVariable")
+    private int preloadSum;
+
     private boolean ready;
     private String closeReason = "closed";
 
@@ -53,9 +65,14 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
         return attemptCount >= core.getOptions().pipelineDepth();
     }
 
+    boolean isBusy() {
+        return recallCount >= BUSY_RECALL_COUNT;
+    }
+
     void addAttempt(Attempt attempt) {
         window.addCommand(attempt);
         attemptCount++;
+        recallCount += attempt.call().write ? 0 : 1;
     }
 
     void addProbe(ProbeRound round) {
@@ -204,6 +221,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
 
     @Override
     public void onRecalled(long sequence, RecallReply reply) {
+        if (sequence >= nextPreloadSequence && Variants.PRELOAD) {
+            preloadCalls(sequence);
+        }
         Attempt attempt = getAttempt(sequence);
         if (reply.hasReport() != (attempt.round() != null)) {
             throw createMismatch(sequence);
@@ -214,6 +234,21 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
             node.getHealth().recordServedRecall();
         }
         node.getRouter().getConfirmer().onResult(attempt, node, reply);
+    }
+
+    /** Replies arrive roughly in order. This loop overlaps the cache misses on their calls, which are otherwise serial. */
+    private void preloadCalls(long firstSequence) {
+        nextPreloadSequence = Math.min(firstSequence + PRELOAD_COUNT, window.getNextSequence());
+        int sum = 0;
+        for (long sequence = firstSequence; sequence < nextPreloadSequence; sequence++) {
+            if (window.findCommand(sequence) instanceof Attempt attempt) {
+                Call call = attempt.call();
+                sum += call.blockIndex
+                        + (call.supersededNodes == null ? 0 : 1)
+                        + (call.callback instanceof Record ? 0 : 1);
+            }
+        }
+        preloadSum = sum;
     }
 
     @Override
@@ -266,6 +301,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
         Attempt attempt = getAttempt(sequence);
         window.removeCommand(sequence);
         attemptCount--;
+        recallCount -= attempt.call().write ? 0 : 1;
         node.onAttemptEnded(attempt.call());
         node.onReply();
         if (wasFull) {

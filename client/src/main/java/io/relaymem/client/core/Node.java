@@ -10,10 +10,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The connections to one node and its observed responsiveness. The requests of one event-loop iteration share one
- * connection, and the next iteration uses the next, because a write system call costs as much as several requests.
+ * The connections to one node and its observed responsiveness. Requests use the first connection that is not busy: each
+ * further one in use can wake another of the node's event loops, and makes the batches smaller.
  */
 final class Node {
     private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -33,10 +34,14 @@ final class Node {
     private final RecallThroughput throughput = new RecallThroughput();
     private final List<Connection> connections = new ArrayList<>();
 
-    /** The ready connections that are not full. The content of {@link #output} belongs to the first. */
+    /** The ready connections that are not full, in the order in which they became so. */
     private final ArrayDeque<Connection> availableConnections = new ArrayDeque<>();
 
     private final OutputBuffer output = new OutputBuffer();
+
+    /** The available connection to which the content of {@link #output} belongs; null while that is empty. */
+    private @Nullable Connection outputConnection;
+
     private int readyCount;
     private int inFlightCount;
     private long lastProgressNanos;
@@ -127,7 +132,8 @@ final class Node {
                             0));
             return;
         }
-        Connection connection = availableConnections.getFirst();
+        Connection connection = selectOutputConnection();
+        boolean wasBusy = connection.isBusy();
         connection.addAttempt(attempt);
         if (inFlightCount++ == 0) {
             lastProgressNanos = attempt.sentNanos();
@@ -135,7 +141,9 @@ final class Node {
         getLimit(call).addAttempt();
         call.inFlightCount++;
         call.lastNode = this;
-        if (connection.isFull() || output.getLength() >= FLUSH_THRESHOLD_BYTES) {
+        if (connection.isFull()
+                || (connection.isBusy() && !wasBusy && availableConnections.size() > 1)
+                || output.getLength() >= FLUSH_THRESHOLD_BYTES) {
             flushOutput();
         }
     }
@@ -149,24 +157,50 @@ final class Node {
             connection.addProbe(round);
             connection.writeBytes(command);
         } else {
-            availableConnections.getFirst().addProbe(round);
+            selectOutputConnection().addProbe(round);
             output.appendBytes(command.getArray(), 0, command.getLength());
         }
     }
 
+    /** Requires an available connection. */
+    private Connection selectOutputConnection() {
+        if (outputConnection == null) {
+            outputConnection = findPreferredConnection();
+        }
+        return outputConnection;
+    }
+
+    /** Connections that take one request each cannot batch, so they take turns, as do busy ones. */
+    private Connection findPreferredConnection() {
+        if (core.getOptions().pipelineDepth() > 1 && Variants.FILL) {
+            for (Connection connection : connections) {
+                if (connection.isReady() && !connection.isBusy() && !connection.isFull()) {
+                    return connection;
+                }
+            }
+        }
+        return availableConnections.getFirst();
+    }
+
     boolean hasOutput() {
-        return output.getLength() > 0;
+        return outputConnection != null;
     }
 
     void flushOutput() {
-        if (hasOutput()) {
-            Connection connection = availableConnections.removeFirst();
+        Connection connection = outputConnection;
+        if (connection != null) {
+            availableConnections.remove(connection);
             connection.writeBytes(output);
-            output.truncate(0);
+            discardOutput();
             if (!connection.isFull()) {
                 availableConnections.addLast(connection);
             }
         }
+    }
+
+    private void discardOutput() {
+        output.truncate(0);
+        outputConnection = null;
     }
 
     /** Opens missing connections, closes broken ones and hedges overdue attempts. */
@@ -226,7 +260,7 @@ final class Node {
 
     /** Discards the unsent bytes, and closes the connections, whose sequence numbers may already count them. */
     void abortOutput() {
-        output.truncate(0);
+        discardOutput();
         availableConnections.clear();
         closeConnections();
     }
@@ -246,8 +280,8 @@ final class Node {
     }
 
     void onConnectionClosed(Connection connection, boolean wasReady) {
-        if (connection.equals(availableConnections.peekFirst())) {
-            output.truncate(0);
+        if (connection.equals(outputConnection)) {
+            discardOutput();
         }
         availableConnections.remove(connection);
         connections.remove(connection);

@@ -1,14 +1,12 @@
 package io.relaymem.client.core;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** A growable byte array in which the requests for one write system call are encoded. */
 public final class OutputBuffer {
-    private static final VarHandle FLOAT_VIEW =
-            MethodHandles.byteArrayViewVarHandle(float[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int MAX_HEADER_BYTES = 13;
 
     private byte[] array = new byte[1024];
     private int length;
@@ -23,24 +21,51 @@ public final class OutputBuffer {
         length += byteCount;
     }
 
-    void appendByte(char value) {
-        reserveBytes(1);
-        array[length++] = (byte) value;
+    /** Appends the RESP line of {@code type} and the non-negative {@code value}. */
+    void appendHeader(char type, int value) {
+        reserveBytes(MAX_HEADER_BYTES);
+        length = putHeader(array, length, type, value);
     }
 
-    /** Appends the decimal digits of the non-negative {@code value}. */
-    void appendDecimal(int value) {
-        if (value >= 10) {
-            appendDecimal(value / 10);
+    /** Appends {@code value} as a RESP bulk string. */
+    void appendBulk(byte[] value) {
+        reserveBytes(MAX_HEADER_BYTES + value.length + 2);
+        byte[] target = array;
+        int offset = putHeader(target, length, '$', value.length);
+        System.arraycopy(value, 0, target, offset, value.length);
+        length = putLineEnd(target, offset + value.length);
+    }
+
+    void appendLineEnd() {
+        reserveBytes(2);
+        length = putLineEnd(array, length);
+    }
+
+    /** Returns the offset after the line. */
+    private static int putHeader(byte[] target, int offset, char type, int value) {
+        target[offset] = (byte) type;
+        int end = offset + 2;
+        for (int rest = value; rest >= 10; rest /= 10) {
+            end++;
         }
-        appendByte((char) ('0' + value % 10));
+        for (int index = end - 1, rest = value; index > offset; index--, rest /= 10) {
+            target[index] = (byte) ('0' + rest % 10);
+        }
+        return putLineEnd(target, end);
+    }
+
+    private static int putLineEnd(byte[] target, int offset) {
+        target[offset] = '\r';
+        target[offset + 1] = '\n';
+        return offset + 2;
     }
 
     void appendFloats(float[] values) {
         reserveBytes(values.length * Float.BYTES);
-        for (int i = 0; i < values.length; i++) {
-            FLOAT_VIEW.set(array, length + i * Float.BYTES, values[i]);
-        }
+        ByteBuffer.wrap(array, length, values.length * Float.BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asFloatBuffer()
+                .put(values);
         length += values.length * Float.BYTES;
     }
 

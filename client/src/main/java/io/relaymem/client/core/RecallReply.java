@@ -40,6 +40,8 @@ public final class RecallReply {
     private static final int ROW_WIDTH = TAG_COUNT_COLUMN + 1;
     private static final int INTEGER_ROW_WIDTH = IntegerField.values().length;
     private static final int INITIAL_CAPACITY = 16;
+    private static final int SCORE_DECIMAL_COUNT = 7;
+    private static final double SCORE_SCALE = 1e7;
 
     private final OutputBuffer copiedBytes = new OutputBuffer();
     private final List<String> namespaces = new ArrayList<>();
@@ -265,8 +267,19 @@ public final class RecallReply {
     /** Returns the cosine similarity, or NaN if the recall was not a search. */
     public double getScore(int memory) {
         int length = getLength(memory, Field.SCORE);
-        return length == ABSENT
-                ? scores[memory]
-                : Double.parseDouble(new String(bytes, getOffset(memory, Field.SCORE), length, US_ASCII));
+        return length == ABSENT ? scores[memory] : parseScore(getOffset(memory, Field.SCORE), length);
+    }
+
+    /** Nodes send one digit and seven decimals. A quotient of two exact doubles is rounded as the decimal number is. */
+    private double parseScore(int offset, int length) {
+        int start = bytes[offset] == '-' ? offset + 1 : offset;
+        if (offset + length - start != SCORE_DECIMAL_COUNT + 2 || bytes[start + 1] != '.') {
+            return Double.parseDouble(new String(bytes, offset, length, US_ASCII));
+        }
+        int scaled = bytes[start] - '0';
+        for (int i = 0; i < SCORE_DECIMAL_COUNT; i++) {
+            scaled = 10 * scaled + bytes[start + 2 + i] - '0';
+        }
+        return start == offset ? scaled / SCORE_SCALE : -(scaled / SCORE_SCALE);
     }
 }

@@ -72,10 +72,10 @@ final class RespEncoder {
     }
 
     static void encodeProbe(List<byte[]> namespaces, OutputBuffer output) {
-        appendHeader(output, '*', 1 + namespaces.size());
-        appendBulk(output, PROBE);
+        output.appendHeader('*', 1 + namespaces.size());
+        output.appendBulk(PROBE);
         for (byte[] namespace : namespaces) {
-            appendBulk(output, namespace);
+            output.appendBulk(namespace);
         }
     }
 
@@ -199,32 +199,15 @@ final class RespEncoder {
         if (vector != null) {
             arguments.add(VECTOR);
         }
-        appendHeader(output, '*', arguments.size() + (vector == null ? 0 : 1));
+        output.appendHeader('*', arguments.size() + (vector == null ? 0 : 1));
         for (byte[] argument : arguments) {
-            appendBulk(output, argument);
+            output.appendBulk(argument);
         }
         if (vector != null) {
-            appendHeader(output, '$', vector.length * Float.BYTES);
+            output.appendHeader('$', vector.length * Float.BYTES);
             output.appendFloats(vector);
-            appendLineEnd(output);
+            output.appendLineEnd();
         }
-    }
-
-    private static void appendBulk(OutputBuffer output, byte[] value) {
-        appendHeader(output, '$', value.length);
-        output.appendBytes(value);
-        appendLineEnd(output);
-    }
-
-    private static void appendHeader(OutputBuffer output, char type, int count) {
-        output.appendByte(type);
-        output.appendDecimal(count);
-        appendLineEnd(output);
-    }
-
-    private static void appendLineEnd(OutputBuffer output) {
-        output.appendByte('\r');
-        output.appendByte('\n');
     }
 
     private static byte[] encodeAscii(String text) {

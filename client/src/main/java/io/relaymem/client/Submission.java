@@ -1,0 +1,56 @@
+package io.relaymem.client;
+
+import io.relaymem.api.ErrorCode;
+import io.relaymem.api.RecallRequest;
+import io.relaymem.api.Request;
+import io.relaymem.api.RequestException;
+import io.relaymem.api.WriteResult;
+import io.relaymem.client.core.Callback;
+import io.relaymem.client.core.ClientCore;
+import io.relaymem.client.core.RecallReply;
+import java.util.concurrent.CompletableFuture;
+
+/** One request for the cluster that owns {@code slot}. Its outcome completes {@code future}. */
+record Submission<T>(Request request, int slot, CompletableFuture<T> future, Class<T> resultType) implements Callback {
+    void submitTo(ClientCore core) {
+        try {
+            core.submitRequest(request, slot, this);
+        } catch (RuntimeException | Error e) {
+            // The other requests of the batch must still be submitted.
+            future.completeExceptionally(e);
+        }
+    }
+
+    @Override
+    public void onWritten(WriteResult result) {
+        future.complete(resultType.cast(result));
+    }
+
+    @Override
+    public void onRecalled(RecallReply reply) {
+        try {
+            future.complete(resultType.cast(copyResult(reply)));
+        } catch (RuntimeException | Error e) {
+            // The call has finished, so no timeout would complete the future.
+            future.completeExceptionally(e);
+        }
+    }
+
+    @Override
+    public void onOutOfMemory(OutOfMemoryError error) {
+        future.completeExceptionally(error);
+    }
+
+    private Object copyResult(RecallReply reply) {
+        return switch (request) {
+            case RecallRequest.Count _ -> new Count(reply.getIndex(), reply.getMatchCount());
+            case RecallRequest.ListNamespaces _ -> new NamespacePage(reply.copyNamespaces(), reply.getCursor());
+            default -> Recall.copyOf(reply);
+        };
+    }
+
+    @Override
+    public void onFailed(ErrorCode code, String message) {
+        future.completeExceptionally(new RequestException(code, message));
+    }
+}

@@ -1,0 +1,123 @@
+package io.relaymem.client;
+
+import io.netty.channel.EventLoop;
+import io.relaymem.api.ErrorCode;
+import io.relaymem.api.RequestException;
+import io.relaymem.client.core.ClientCore;
+import io.relaymem.client.core.Variants;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Passes requests from any thread to the I/O thread, in batches. A batch costs the client and the nodes the same system
+ * calls whatever its size, so at a high rate the I/O thread waits for a larger one. See journal/client-cpu.md.
+ */
+final class SubmissionQueue {
+    private static final long BATCH_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+
+    /** The kernel prolongs each wait by this time. */
+    private static final long TIMER_SLACK_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
+
+    /** The wait must not slow callers who each wait for their answer, so many more must be in flight than wait here. */
+    private static final int MIN_IN_FLIGHT_COUNT = 32;
+
+    private final EventLoop loop;
+    private final ClientCore core;
+    private final Runnable drainTask = this::drainSubmissions;
+
+    /** Guarded by this object, as are the two flags. */
+    private ArrayDeque<Submission<?>> waiting = new ArrayDeque<>();
+
+    private boolean drainPending;
+    private boolean closed;
+
+    /** Is exchanged with {@link #waiting}, so that an exhausted heap cannot stop a drain. */
+    private ArrayDeque<Submission<?>> batch = new ArrayDeque<>();
+
+    private long lastDrainNanos = System.nanoTime();
+
+    SubmissionQueue(EventLoop loop, ClientCore core) {
+        this.loop = loop;
+        this.core = core;
+    }
+
+    void addSubmission(Submission<?> submission) {
+        boolean isClosed;
+        boolean needsDrain;
+        synchronized (this) {
+            waiting.add(submission);
+            isClosed = closed;
+            needsDrain = !drainPending;
+            drainPending = true;
+        }
+        if (isClosed) {
+            failSubmissions(new RejectedExecutionException());
+        } else if (needsDrain) {
+            try {
+                loop.execute(drainTask);
+            } catch (RuntimeException | Error e) {
+                failSubmissions(e);
+            }
+        }
+    }
+
+    private void drainSubmissions() {
+        waitForLargerBatch();
+        synchronized (this) {
+            drainPending = !waiting.isEmpty();
+            if (!drainPending) {
+                return;
+            }
+            ArrayDeque<Submission<?>> empty = batch;
+            batch = waiting;
+            waiting = empty;
+        }
+        lastDrainNanos = System.nanoTime();
+        for (Submission<?> submission = batch.poll(); submission != null; submission = batch.poll()) {
+            submission.submitTo(core);
+        }
+        try {
+            // The loop reads replies before a timer task, but not before a plain one, which a busy caller always has.
+            var _ = loop.schedule(drainTask, 0, TimeUnit.NANOSECONDS);
+        } catch (RuntimeException | Error e) {
+            failSubmissions(e);
+        }
+    }
+
+    private void waitForLargerBatch() {
+        long waitNanos = lastDrainNanos + BATCH_INTERVAL_NANOS - System.nanoTime();
+        if (Variants.COALESCE && waitNanos > TIMER_SLACK_NANOS && isRateHigh()) {
+            // The selector's timeouts are whole milliseconds.
+            LockSupport.parkNanos(waitNanos - TIMER_SLACK_NANOS);
+        }
+    }
+
+    private synchronized boolean isRateHigh() {
+        return !waiting.isEmpty() && core.getPendingCount() >= MIN_IN_FLIGHT_COUNT + waiting.size();
+    }
+
+    /** Fails the requests for which no drain could be scheduled. */
+    private void failSubmissions(Throwable cause) {
+        List<Submission<?>> failed;
+        synchronized (this) {
+            drainPending = false;
+            failed = List.copyOf(waiting);
+            waiting.clear();
+        }
+        Throwable failure = cause instanceof RejectedExecutionException
+                ? new RequestException(ErrorCode.INVALID_ARGUMENT, "the client is closed")
+                : cause;
+        failed.forEach(submission -> submission.future().completeExceptionally(failure));
+    }
+
+    /** Fails the waiting requests and all later ones. The loop cancels its timer tasks when it shuts down. */
+    void close() {
+        synchronized (this) {
+            closed = true;
+        }
+        failSubmissions(new RejectedExecutionException());
+    }
+}
