@@ -28,6 +28,13 @@ final class Call {
     /** How the next attempt is made linearizable. It never returns to an earlier value. */
     RecallPath path;
 
+    /** The attempt whose result was too old, if its reports can confirm the next one. They never become outdated. */
+    @Nullable
+    Attempt outdatedAttempt;
+
+    /** The number of results that were not confirmed. */
+    int repeatCount;
+
     boolean finished;
     int inFlightCount;
     int retryCount;
@@ -89,6 +96,11 @@ final class Call {
         Call check = new Call(get, routingSlot, quota, callback, deadlineNanos, /* probes= */ false);
         check.finished = true;
         return Optional.of(check);
+    }
+
+    /** An attempt that a hedge has superseded is not retried, so that the attempts of a call do not multiply. */
+    boolean isSuperseded(Node node) {
+        return finished || !node.equals(lastNode);
     }
 
     void addSupersededNode(Node node) {

@@ -337,24 +337,16 @@ public final class ClientCore {
         retryLatestAttempt(call, node);
     }
 
-    /** An attempt that a hedge has superseded is not retried, so that the attempts of a call do not multiply. */
-    private static boolean isSuperseded(Call call, Node node) {
-        return call.finished || !node.equals(call.lastNode);
-    }
-
     private void retryLatestAttempt(Call call, Node node) {
-        if (!isSuperseded(call, node)) {
+        if (!call.isSuperseded(node)) {
             retries.retryCall(call, getNowNanos());
         }
     }
 
-    /** Repeats a recall whose result from {@code node} was not confirmed. {@code path} bounds these repeats to two. */
-    void repeatRecall(Call call, Node node, RecallPath path) {
-        if (!isSuperseded(call, node)) {
-            call.path = path;
-            routeCall(call);
-            scheduleFlush();
-        }
+    /** Repeats a recall whose result was not confirmed. */
+    void repeatRecall(Call call) {
+        routeCall(call);
+        scheduleFlush();
     }
 
     void onRefused(Call call, Node node, Refusal refusal) {
@@ -363,7 +355,7 @@ public final class ClientCore {
         call.lastRefusal = refusal;
         if (!code.isRetryable()) {
             pendingCalls.failCall(call, code, refusal.message());
-        } else if (!isSuperseded(call, node)) {
+        } else if (!call.isSuperseded(node)) {
             retryWithinBudget(call, refusal);
         }
     }

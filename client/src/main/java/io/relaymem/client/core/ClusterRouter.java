@@ -126,7 +126,7 @@ final class ClusterRouter {
     }
 
     private @Nullable Node selectServingNode(Call call, long nowNanos) {
-        Node preferred = probePolicy.selectLeader(call, nowNanos);
+        Node preferred = probePolicy.selectNode(call, nowNanos);
         boolean available = preferred != null
                 && preferred.isResponsive()
                 && preferred.hasCapacity(call)

@@ -258,7 +258,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
         }
         round.requireReportLength(length);
         window.removeCommand(sequence);
-        node.getRouter().getConfirmer().onReport(round, node, header, input, offset);
+        node.getRouter().getConfirmer().onReport(round, node, header, input, offset, length);
     }
 
     @Override

@@ -22,6 +22,7 @@ final class ProbePolicy {
 
     private final List<Node> nodes;
     private final ProbeBackoff backoff;
+    private final HotNamespaces hotNamespaces = new HotNamespaces();
     private final MovingMedian probeLatency = new MovingMedian(0, MEDIAN_STEP_DIVISOR);
     private final MovingMedian leaderRecallLatency = new MovingMedian(0, MEDIAN_STEP_DIVISOR);
 
@@ -73,15 +74,20 @@ final class ProbePolicy {
         return majorityReachable;
     }
 
-    boolean isSuspended(long nowNanos) {
-        return backoff.isSuspended(nowNanos);
+    boolean isSuspended(Call call, long nowNanos) {
+        return Variants.SUSPEND ? backoff.isSuspended(nowNanos) : hotNamespaces.isSuspended(call.namespaceHash, nowNanos);
     }
 
-    void recordConfirmation(boolean confirmed, long nowNanos) {
-        backoff.recordResult(confirmed, isNetworkSlow(), nowNanos);
+    void recordConfirmation(Call call, boolean confirmed, long nowNanos) {
+        if (Variants.SUSPEND) {
+            backoff.recordResult(confirmed, isNetworkSlow(), nowNanos);
+        } else if (call.path == RecallPath.CONFIRMED && !isNetworkSlow()) {
+            // On a slow network, the barrier's second round trip costs more than the repeats.
+            hotNamespaces.recordResult(call.namespaceHash, confirmed, nowNanos);
+        }
     }
 
-    private boolean isNetworkSlow() {
+    boolean isNetworkSlow() {
         return roundTripNanos >= SLOW_NETWORK_NANOS;
     }
 
@@ -98,12 +104,15 @@ final class ProbePolicy {
         return leader != null && leader.getReporter().isUsable() ? leader : null;
     }
 
-    /** Returns the leader if it should serve {@code call}. Its results never wait for a commit and are never outdated. */
+    /** Returns the node that should serve {@code call}, if any. The leader's results are never outdated. */
     @Nullable
-    Node selectLeader(Call call, long nowNanos) {
+    Node selectNode(Call call, long nowNanos) {
+        if (call.outdatedAttempt != null && call.repeatCount == 1 && !isNetworkSlow()) {
+            return call.lastNode;
+        }
         boolean preferred = call.path == RecallPath.CONFIRMED
                 && isNetworkSlow()
-                && !isSuspended(nowNanos)
+                && !isSuspended(call, nowNanos)
                 && call.lastNode == null
                 && nowNanos - leaderExclusionEndNanos >= 0
                 && leaderRecallLatency.getValue() - probeLatency.getValue() < MAX_LEADER_DELAY_NANOS

@@ -48,24 +48,35 @@ final class ProbeRound implements SentCommand {
     }
 
     void requireReportLength(int length) {
-        if (length != reportBytes) {
+        if (length != reportBytes && !(Variants.LEADER_NAMES && length == ReportHeader.ENCODED_BYTES)) {
             throw new DecoderException("expected a report of " + reportBytes + " bytes, got " + length);
         }
     }
 
-    void addReport(ReportHeader header, byte[] input, int offset) {
-        System.arraycopy(input, offset, reports, headers.size() * reportBytes, reportBytes);
+    void addReport(ReportHeader header, byte[] input, int offset, int length) {
+        int start = headers.size() * reportBytes;
+        System.arraycopy(input, offset, reports, start, length);
+        java.util.Arrays.fill(reports, start + length, start + reportBytes, (byte) 0x7F);
         headers.add(header);
     }
 
     /** Returns whether this round and the report in {@code result} confirm it. Overwrites {@code quorum}. */
     boolean confirmsResult(RecallReply result, int namespaceIndex, ProbeQuorum quorum) {
+        return confirmsIndex(result.getIndex(), result, namespaceIndex, quorum);
+    }
+
+    /** Returns whether {@code result} would be confirmed if its node had applied more writes. Overwrites {@code quorum}. */
+    boolean confirmsNewerResult(RecallReply result, int namespaceIndex, ProbeQuorum quorum) {
+        return confirmsIndex(ReportHeader.NO_INDEX - 1, result, namespaceIndex, quorum);
+    }
+
+    private boolean confirmsIndex(long index, RecallReply result, int namespaceIndex, ProbeQuorum quorum) {
         quorum.clear();
         for (int i = 0; i < headers.size(); i++) {
             quorum.addReport(headers.get(i), ReportHeader.decodeIndex(reports, i * reportBytes, namespaceIndex));
         }
         quorum.addReport(result.getReportHeader(), result.getReportedIndex());
-        return quorum.confirmsResult(result.getReportHeader(), result.getIndex());
+        return quorum.confirmsResult(result.getReportHeader(), index);
     }
 
     /** Returns whether further reports are worth waiting for. After those of the leader and a majority, they rarely help. */

@@ -12,6 +12,7 @@ final class ProbeSender {
     private final HedgePolicy hedgePolicy;
     private final ProbeNamespaces namespaces = new ProbeNamespaces();
     private final OutputBuffer command = new OutputBuffer();
+    private final OutputBuffer emptyCommand = new OutputBuffer();
 
     /** The sent rounds that may still time out, oldest first. */
     private final ArrayDeque<ProbeRound> sentRounds = new ArrayDeque<>();
@@ -25,6 +26,7 @@ final class ProbeSender {
         this.nodes = nodes;
         this.policy = policy;
         this.hedgePolicy = hedgePolicy;
+        RespEncoder.encodeProbe(List.of(), emptyCommand);
     }
 
     /** Returns the next attempt of {@code call}. A recall that {@code node} and a majority can report on joins the round. */
@@ -32,8 +34,13 @@ final class ProbeSender {
         if (!call.path.usesProbes()) {
             return new Attempt(call, nowNanos);
         }
+        Attempt outdated = call.outdatedAttempt;
+        call.outdatedAttempt = null;
+        if (outdated != null && node.getReporter().isUsable()) {
+            return new Attempt(call, nowNanos, outdated.round(), outdated.namespaceIndex());
+        }
         if (!policy.isMajorityReachable()
-                || policy.isSuspended(nowNanos)
+                || policy.isSuspended(call, nowNanos)
                 || !node.getReporter().isUsable()) {
             call.path = RecallPath.BARRIER;
             return new Attempt(call, nowNanos);
@@ -82,8 +89,9 @@ final class ProbeSender {
         round.reserveReports(names.size());
         command.truncate(0);
         RespEncoder.encodeProbe(names, command);
+        Node leader = Variants.LEADER_NAMES ? policy.findUsableLeader() : null;
         for (Node node : round.pendingNodes) {
-            node.sendProbe(round, command);
+            node.sendProbe(round, leader == null || leader.equals(node) ? command : emptyCommand);
         }
     }
 

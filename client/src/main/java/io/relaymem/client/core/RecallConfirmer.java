@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 
 /** The only place that passes a recall's result to its callback. It holds a probed result until reports confirm it. */
 final class RecallConfirmer {
+    private static final int MAX_REPEAT_COUNT = 2;
     private static final int MAX_POOLED_COUNT = 256;
     private static final int MAX_POOLED_BYTES = 32 << 10;
 
@@ -35,12 +36,12 @@ final class RecallConfirmer {
         }
     }
 
-    void onReport(ProbeRound round, Node node, ReportHeader header, byte[] input, int offset) {
+    void onReport(ProbeRound round, Node node, ReportHeader header, byte[] input, int offset, int length) {
         // The time of the iteration's first event would understate the round trip.
         node.getReporter().recordReport(header, round, System.nanoTime());
         policy.recordReport(node, header, node.getReporter().getLastLatencyNanos());
         round.pendingNodes.remove(node);
-        round.addReport(header, input, offset);
+        round.addReport(header, input, offset, length);
         resolveHeldResults(round);
     }
 
@@ -73,7 +74,7 @@ final class RecallConfirmer {
             return true;
         }
         if (round.confirmsResult(reply, attempt.namespaceIndex(), quorum)) {
-            policy.recordConfirmation(/* confirmed= */ true, core.getNowNanos());
+            policy.recordConfirmation(attempt.call(), /* confirmed= */ true, core.getNowNanos());
             deliverResult(attempt, node, reply);
             return true;
         }
@@ -84,11 +85,30 @@ final class RecallConfirmer {
             policy.recordContextConflict(core.getNowNanos());
         }
         if (!reply.getReportHeader().provisional()) {
-            policy.recordConfirmation(/* confirmed= */ false, core.getNowNanos());
-            boolean repeatsOnLeader = attempt.call().path == RecallPath.CONFIRMED && policy.findUsableLeader() != null;
-            core.repeatRecall(attempt.call(), node, repeatsOnLeader ? RecallPath.REPEATED : RecallPath.BARRIER);
+            repeatRecall(attempt, node, round.confirmsNewerResult(reply, attempt.namespaceIndex(), quorum));
         }
         return true;
+    }
+
+    /**
+     * With sufficient reports, the same node only has to apply the writes that they name, which it has usually done by
+     * now. New reports would name newer writes. The leader is next, and then the barrier.
+     */
+    private void repeatRecall(Attempt attempt, Node node, boolean hasSufficientReports) {
+        Call call = attempt.call();
+        if (call.isSuperseded(node)) {
+            return;
+        }
+        if (hasSufficientReports || Variants.SUSPEND) {
+            policy.recordConfirmation(call, /* confirmed= */ false, core.getNowNanos());
+        }
+        boolean keepsReports = hasSufficientReports && !Variants.OLD_REPEAT;
+        boolean repeatsOnNode = ++call.repeatCount == 1 && keepsReports && !policy.isNetworkSlow();
+        boolean repeatsOnLeader = call.repeatCount <= (keepsReports ? MAX_REPEAT_COUNT : 1) && policy.findUsableLeader() != null;
+        boolean repeats = call.path.usesProbes() && (repeatsOnNode || repeatsOnLeader);
+        call.path = repeats ? RecallPath.REPEATED : RecallPath.BARRIER;
+        call.outdatedAttempt = repeats && keepsReports ? attempt : null;
+        core.repeatRecall(call);
     }
 
     private void deliverResult(Attempt attempt, Node node, RecallReply reply) {
