@@ -5,6 +5,7 @@ import io.relaymem.api.NamespaceHash;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.Request;
 import io.relaymem.api.WriteRequest;
+import io.relaymem.api.probe.ReportHeader;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
@@ -23,7 +24,15 @@ final class Call {
     final Callback callback;
     final long deadlineNanos;
     final boolean write;
+
+    /** Whether this is a recall whose cost can grow with its namespace. */
+    final boolean scan;
+
     final long namespaceHash;
+
+    /** The limit that counts this call's attempts, if it is a slow scan. It changes only while none is open. */
+    @Nullable
+    NamespaceScans namespaceScans;
 
     /** How the next attempt is made linearizable. It never returns to an earlier value. */
     RecallPath path;
@@ -31,6 +40,12 @@ final class Call {
     /** The attempt whose result was too old, if its reports can confirm the next one. They never become outdated. */
     @Nullable
     Attempt outdatedAttempt;
+
+    /** The report that came with the latest unconfirmed result. Its node may have had no probe. */
+    @Nullable
+    ReportHeader earlierReport;
+
+    long earlierReportedIndex;
 
     /** The number of results that were not confirmed. */
     int repeatCount;
@@ -65,6 +80,7 @@ final class Call {
         this.callback = callback;
         this.deadlineNanos = deadlineNanos;
         write = request instanceof WriteRequest;
+        scan = !write && !(request instanceof RecallRequest.Get) && !(request instanceof RecallRequest.ListNamespaces);
         namespaceHash = NamespaceHash.computeHash(request.namespace());
         path = chooseFirstPath(request, probes);
     }
@@ -86,9 +102,7 @@ final class Call {
      * finished from the start, so it is never repeated and reaches no callback.
      */
     Optional<Call> createLivenessCheck() {
-        if (!(request instanceof RecallRequest recall)
-                || recall instanceof RecallRequest.Get
-                || recall instanceof RecallRequest.ListNamespaces) {
+        if (!scan || !(request instanceof RecallRequest recall)) {
             return Optional.empty();
         }
         Request get = new RecallRequest.Get(
@@ -96,6 +110,16 @@ final class Call {
         Call check = new Call(get, routingSlot, quota, callback, deadlineNanos, /* probes= */ false);
         check.finished = true;
         return Optional.of(check);
+    }
+
+    /** Returns whether this recall may have to examine each memory of its namespace. */
+    boolean isExhaustive() {
+        return switch (request) {
+            case RecallRequest.Count _ -> true;
+            case RecallRequest.ListByTags list -> list.filter() != null;
+            case RecallRequest.Search search -> search.filter() != null;
+            default -> false;
+        };
     }
 
     /** An attempt that a hedge has superseded is not retried, so that the attempts of a call do not multiply. */

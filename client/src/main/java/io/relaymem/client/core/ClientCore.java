@@ -349,19 +349,24 @@ public final class ClientCore {
         scheduleFlush();
     }
 
-    void onRefused(Call call, Node node, Refusal refusal) {
+    /** The retries of a slow scan are bounded by its namespace's limit, and must not use up the shared budget. */
+    void onRefused(Call call, Node node, Refusal refusal, boolean isSlowScan) {
         ErrorCode code = refusal.code();
         call.mayCommit |= code == ErrorCode.OUTCOME_UNKNOWN;
         call.lastRefusal = refusal;
         if (!code.isRetryable()) {
-            pendingCalls.failCall(call, code, refusal.message());
+            failCall(call, refusal);
         } else if (!call.isSuperseded(node)) {
-            retryWithinBudget(call, refusal);
+            retryWithinBudget(call, refusal, isSlowScan);
         }
     }
 
-    private void retryWithinBudget(Call call, Refusal refusal) {
-        if (!call.quota.retryBudget.tryAcquireToken()) {
+    void failCall(Call call, Refusal refusal) {
+        pendingCalls.failCall(call, refusal.code(), refusal.message());
+    }
+
+    private void retryWithinBudget(Call call, Refusal refusal, boolean isSlowScan) {
+        if (!isSlowScan && !call.quota.retryBudget.tryAcquireToken()) {
             pendingCalls.failCall(
                     call, refusal.code(), "the retry budget is exhausted; last error: " + refusal.message());
         } else if (refusal.code() == ErrorCode.OVERLOADED) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class ClusterRouter {
     private static final long LEADER_SEARCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final int AFFINITY_BONUS = 8;
+    private static final int SLOW_SCAN_LOAD = 1 << 8;
     private static final int LATE_REPORT_PENALTY = 1 << 8;
     private static final int PREVIOUS_NODE_PENALTY = 1 << 22;
     private static final int SILENCE_PENALTY = 1 << 24;
@@ -27,6 +28,7 @@ final class ClusterRouter {
     private final HedgePolicy hedgePolicy = new HedgePolicy();
     private final ArrayDeque<Call> leaderQueue = new ArrayDeque<>();
     private final ArrayDeque<Call> anyNodeQueue = new ArrayDeque<>();
+    private final SlowNamespaces slowNamespaces;
     private final ProbePolicy probePolicy;
     private final ProbeSender probeSender;
     private final RecallConfirmer confirmer;
@@ -35,9 +37,11 @@ final class ClusterRouter {
 
     ClusterRouter(ClientCore core, long nowNanos) {
         this.core = core;
+        slowNamespaces = new SlowNamespaces(
+                nodes, hedgePolicy, Math.ceilDiv(core.getOptions().maxPendingRequests(), 2));
         probePolicy = new ProbePolicy(nodes, nowNanos);
         probeSender = new ProbeSender(nodes, probePolicy, hedgePolicy);
-        confirmer = new RecallConfirmer(core, probePolicy, hedgePolicy);
+        confirmer = new RecallConfirmer(core, probePolicy, hedgePolicy, slowNamespaces);
         nextLeaderSearchNanos = nowNanos;
     }
 
@@ -69,7 +73,11 @@ final class ClusterRouter {
 
     /** Queues an attempt of {@code call} for the next {@link #flushCalls}. */
     void enqueueCall(Call call) {
-        (call.write && !core.getProtocol().isWriteForwarded() ? leaderQueue : anyNodeQueue).addLast(call);
+        if (call.write && !core.getProtocol().isWriteForwarded()) {
+            leaderQueue.addLast(call);
+        } else if (!call.scan || !slowNamespaces.tryEnqueueCall(call)) {
+            anyNodeQueue.addLast(call);
+        }
     }
 
     /** Sends the queued calls for which a node has capacity. */
@@ -78,10 +86,13 @@ final class ClusterRouter {
             return;
         }
         drainQueue(leaderQueue, call -> selectWriteNode(call, nowNanos), nowNanos);
-        if (!anyNodeQueue.isEmpty()) {
+        if (!anyNodeQueue.isEmpty() || slowNamespaces.hasWaitingCalls()) {
             probePolicy.updateReachability();
             hedgePolicy.setRoundTrip(probePolicy.getRoundTripNanos());
+            slowNamespaces.releaseFastCalls(anyNodeQueue::addLast);
             drainQueue(anyNodeQueue, call -> selectServingNode(call, nowNanos), nowNanos);
+            slowNamespaces.sendCalls(call -> trySendCall(call, selectNode(call, nowNanos), nowNanos), nowNanos);
+            slowNamespaces.removeExcessCalls(call -> core.failCall(call, SlowNamespaces.QUEUED));
             probeSender.sendOpenRound(nowNanos);
         }
         if (core.getProtocol().usesProbes()) {
@@ -98,15 +109,18 @@ final class ClusterRouter {
 
     private void drainQueue(ArrayDeque<Call> queue, Function<Call, @Nullable Node> selector, long nowNanos) {
         for (Call call = queue.pollFirst(); call != null; call = queue.pollFirst()) {
-            if (!call.finished) {
-                Node node = selector.apply(call);
-                if (node == null) {
-                    queue.addFirst(call);
-                    return;
-                }
-                node.sendAttempt(probeSender.createAttempt(call, node, nowNanos));
+            if (!call.finished && !trySendCall(call, selector.apply(call), nowNanos)) {
+                queue.addFirst(call);
+                return;
             }
         }
+    }
+
+    private boolean trySendCall(Call call, @Nullable Node node, long nowNanos) {
+        if (node != null) {
+            node.sendAttempt(probeSender.createAttempt(call, node, nowNanos));
+        }
+        return node != null;
     }
 
     /**
@@ -145,7 +159,7 @@ final class ClusterRouter {
         int preferredIndex = choosePreferredIndex(call);
         for (int i = preferredIndex; i < preferredIndex + nodeCount; i++) {
             Node node = nodes.get(i < nodeCount ? i : i - nodeCount);
-            int load = node.getRecallLoad();
+            int load = call.namespaceScans == null ? node.getRecallLoad() : SLOW_SCAN_LOAD * node.getSlowScanCount();
             int failurePenalty =
                     node.getHealth().drawFailurePenalty(nowNanos) + (node.isResponsive() ? 0 : SILENCE_PENALTY);
             int cost = (i == preferredIndex ? load : load + load / 2 + AFFINITY_BONUS)
@@ -184,9 +198,15 @@ final class ClusterRouter {
         }
     }
 
-    /** Repeats an overdue call if {@code slowNode} is silent, or if it is a recall and the hedge budget allows. */
-    void hedgeCall(Call call, Node slowNode) {
-        if (call.finished || !slowNode.equals(call.lastNode) || !hasAlternative(slowNode)) {
+    /**
+     * Repeats an overdue call if {@code slowNode} is silent, or if it is a recall and the hedge budget allows. A scan that
+     * is slow by itself would be as slow on another node.
+     *
+     * @param overtaken whether the node has answered a request that was sent later
+     */
+    void hedgeCall(Call call, Node slowNode, boolean overtaken) {
+        boolean isSlowScan = (overtaken && call.isExhaustive()) || slowNamespaces.isSlow(call);
+        if (call.isSuperseded(slowNode) || (isSlowScan && !slowNode.isSilent()) || !hasAlternative(slowNode)) {
             return;
         }
         if (!call.write) {
@@ -223,10 +243,23 @@ final class ClusterRouter {
         }
     }
 
-    void onRefused(Node node, Call call, ErrorCode code) {
-        if (!code.isRetryable()) {
-            return;
+    void onRecallServed(Node node, Attempt attempt) {
+        slowNamespaces.recordAttempt(attempt, /* served= */ true, core.getNowNanos());
+        node.getThroughput().recordRecall();
+        node.getHealth().recordServedRecall();
+    }
+
+    /** Returns true if the refusal concerns only the slow scans of one namespace. */
+    boolean onRefused(Node node, Attempt attempt, ErrorCode code) {
+        boolean isSlowScan = code == ErrorCode.OVERLOADED
+                && slowNamespaces.recordAttempt(attempt, /* served= */ false, core.getNowNanos());
+        if (code.isRetryable() && !isSlowScan) {
+            recordRefusal(node, attempt.call(), code);
         }
+        return isSlowScan;
+    }
+
+    private void recordRefusal(Node node, Call call, ErrorCode code) {
         node.getHealth().recordRefusal();
         if (code == ErrorCode.OVERLOADED) {
             node.getLimit(call).recordOverload(core.getNowNanos());

@@ -15,12 +15,21 @@ final class ConcurrencyLimit {
     private static final int REPLIES_PER_INCREMENT = 256;
 
     private int inFlightCount;
+    private int maxLimit = Integer.MAX_VALUE;
     private int limit = Integer.MAX_VALUE;
     private int replyCount;
     private long nextDecreaseNanos;
 
     ConcurrencyLimit(long nowNanos) {
         nextDecreaseNanos = nowNanos;
+    }
+
+    /** Creates a limit that stays at {@code fixedLimit}. */
+    static ConcurrencyLimit ofFixed(int fixedLimit) {
+        ConcurrencyLimit fixed = new ConcurrencyLimit(0);
+        fixed.maxLimit = fixedLimit;
+        fixed.limit = fixedLimit;
+        return fixed;
     }
 
     int getInFlightCount() {
@@ -37,7 +46,7 @@ final class ConcurrencyLimit {
 
     void removeAttempt() {
         inFlightCount--;
-        if (limit < Integer.MAX_VALUE && ++replyCount % REPLIES_PER_INCREMENT == 0) {
+        if (limit < maxLimit && ++replyCount % REPLIES_PER_INCREMENT == 0) {
             limit++;
         }
     }
@@ -45,7 +54,7 @@ final class ConcurrencyLimit {
     void recordOverload(long nowNanos) {
         if (nowNanos - nextDecreaseNanos >= 0) {
             nextDecreaseNanos = nowNanos + DECREASE_INTERVAL_NANOS;
-            limit = Math.max(MIN_LIMIT, Math.min(limit, inFlightCount / 2));
+            limit = Math.min(maxLimit, Math.max(MIN_LIMIT, Math.min(limit, inFlightCount / 2)));
         }
     }
 }

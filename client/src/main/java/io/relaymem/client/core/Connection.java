@@ -15,7 +15,6 @@ import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One TCP connection: matches replies to attempts and reports each outcome to the core. It is never reopened. */
@@ -36,6 +35,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     private final @Nullable String token;
     private long lastTransferNanos;
     private long nextHedgeSequence;
+    private long highestAnsweredSequence;
     private int attemptCount;
     private int recallCount;
     private long nextPreloadSequence;
@@ -132,20 +132,20 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
         }
     }
 
-    /** Passes the call of each attempt sent before {@code thresholdNanos} to {@code hedger}, once per attempt. */
-    void visitOverdueCalls(long thresholdNanos, Consumer<Call> hedger) {
+    /** Passes the call of each attempt sent before {@code thresholdNanos} to the router, once per attempt. */
+    void hedgeOverdueCalls(long thresholdNanos) {
         nextHedgeSequence = Math.max(nextHedgeSequence, window.getOldestSequence());
         for (; nextHedgeSequence < window.getNextSequence(); nextHedgeSequence++) {
             if (window.findCommand(nextHedgeSequence) instanceof Attempt attempt) {
                 if (attempt.sentNanos() - thresholdNanos >= 0) {
                     return;
                 }
-                hedger.accept(attempt.call());
+                node.getRouter().hedgeCall(attempt.call(), node, nextHedgeSequence < highestAnsweredSequence);
             }
         }
     }
 
-    /** Makes {@link #visitOverdueCalls} visit the unanswered attempts again. */
+    /** Makes {@link #hedgeOverdueCalls} visit the unanswered attempts again. */
     void resetHedging() {
         nextHedgeSequence = 0;
     }
@@ -230,8 +230,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
         }
         if (!reply.hasReport() || !reply.getReportHeader().provisional()) {
             endAttempt(sequence);
-            node.getThroughput().recordRecall();
-            node.getHealth().recordServedRecall();
+            node.getRouter().onRecallServed(node, attempt);
         }
         node.getRouter().getConfirmer().onResult(attempt, node, reply);
     }
@@ -280,9 +279,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
             node.getRouter().getConfirmer().onProbeFailed(round, node, refusal);
             return;
         }
-        Call call = endAttempt(sequence).call();
-        node.getRouter().onRefused(node, call, refusal.code());
-        core.onRefused(call, node, refusal);
+        Attempt attempt = endAttempt(sequence);
+        boolean isSlowScan = node.getRouter().onRefused(node, attempt, refusal.code());
+        core.onRefused(attempt.call(), node, refusal, isSlowScan);
     }
 
     private Attempt getAttempt(long sequence) {
@@ -300,6 +299,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
         boolean wasFull = isFull();
         Attempt attempt = getAttempt(sequence);
         window.removeCommand(sequence);
+        highestAnsweredSequence = Math.max(highestAnsweredSequence, sequence);
         attemptCount--;
         recallCount -= attempt.call().write ? 0 : 1;
         node.onAttemptEnded(attempt.call());

@@ -6,6 +6,7 @@ import java.util.concurrent.TimeUnit;
 final class HedgePolicy {
     private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long MIN_SLOW_SCAN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final int MEDIAN_MULTIPLE = 3;
     private static final int STEP_DIVISOR = 256;
 
@@ -26,6 +27,11 @@ final class HedgePolicy {
     long getDelayNanos() {
         return Math.max(
                 2 * roundTripNanos, Math.clamp(MEDIAN_MULTIPLE * latency.getValue(), MIN_DELAY_NANOS, MAX_DELAY_NANOS));
+    }
+
+    /** Returns the latency above which a scan counts as slow. A recall through the barrier takes two round trips. */
+    long getSlowScanNanos() {
+        return Math.max(Math.max(MIN_SLOW_SCAN_NANOS, 4 * roundTripNanos), getDelayNanos());
     }
 
     boolean tryAcquireToken() {

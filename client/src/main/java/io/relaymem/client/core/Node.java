@@ -9,7 +9,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +30,10 @@ final class Node {
     private final Reporter reporter;
     private final ConcurrencyLimit recallLimit;
     private final ConcurrencyLimit writeLimit;
+
+    /** Slow scans leave half of the connections' capacity to the other requests. */
+    private final ConcurrencyLimit slowScanLimit;
+
     private final RecallThroughput throughput = new RecallThroughput();
     private final List<Connection> connections = new ArrayList<>();
 
@@ -58,6 +61,9 @@ final class Node {
         reporter = new Reporter(nowNanos);
         recallLimit = new ConcurrencyLimit(nowNanos);
         writeLimit = new ConcurrencyLimit(nowNanos);
+        long capacity = (long) core.getOptions().connectionsPerNode()
+                * core.getOptions().pipelineDepth();
+        slowScanLimit = ConcurrencyLimit.ofFixed(Math.clamp(capacity / 2, 1, Integer.MAX_VALUE));
         nextConnectNanos = nowNanos;
     }
 
@@ -87,7 +93,14 @@ final class Node {
     }
 
     ConcurrencyLimit getLimit(Call call) {
-        return call.write ? writeLimit : recallLimit;
+        if (call.write) {
+            return writeLimit;
+        }
+        return call.namespaceScans == null ? recallLimit : slowScanLimit;
+    }
+
+    int getSlowScanCount() {
+        return slowScanLimit.getInFlightCount();
     }
 
     /** Returns true if the node has unanswered requests and has sent nothing for a long time, as when paused. */
@@ -129,7 +142,8 @@ final class Node {
                     new Refusal(
                             ErrorCode.TOO_LARGE,
                             "request has " + size + " bytes; the limit is " + Limits.MAX_REQUEST_BYTES,
-                            0));
+                            0),
+                    /* isSlowScan= */ false);
             return;
         }
         Connection connection = selectOutputConnection();
@@ -139,6 +153,9 @@ final class Node {
             lastProgressNanos = attempt.sentNanos();
         }
         getLimit(call).addAttempt();
+        if (call.namespaceScans != null) {
+            call.namespaceScans.addAttempt();
+        }
         call.inFlightCount++;
         call.lastNode = this;
         if (connection.isFull()
@@ -219,13 +236,12 @@ final class Node {
         }
         boolean becameSilent = !silent && silenceNanos > maxSilenceNanos;
         silent |= becameSilent;
-        Consumer<Call> hedger = call -> router.hedgeCall(call, this);
         for (Connection connection : connections) {
             if (becameSilent) {
                 connection.resetHedging();
             }
             if (!connection.isTransferring(nowNanos)) {
-                connection.visitOverdueCalls(nowNanos - hedgeDelayNanos, hedger);
+                connection.hedgeOverdueCalls(nowNanos - hedgeDelayNanos);
             }
             connection.checkTimeout(nowNanos);
         }
@@ -307,6 +323,9 @@ final class Node {
     void onAttemptEnded(Call call) {
         inFlightCount--;
         getLimit(call).removeAttempt();
+        if (call.namespaceScans != null) {
+            call.namespaceScans.removeAttempt();
+        }
         call.inFlightCount--;
         if (call.supersededNodes != null) {
             call.supersededNodes.remove(this);

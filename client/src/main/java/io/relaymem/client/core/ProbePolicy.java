@@ -75,7 +75,9 @@ final class ProbePolicy {
     }
 
     boolean isSuspended(Call call, long nowNanos) {
-        return Variants.SUSPEND ? backoff.isSuspended(nowNanos) : hotNamespaces.isSuspended(call.namespaceHash, nowNanos);
+        return Variants.SUSPEND
+                ? backoff.isSuspended(nowNanos)
+                : hotNamespaces.isSuspended(call.namespaceHash, nowNanos);
     }
 
     void recordConfirmation(Call call, boolean confirmed, long nowNanos) {

@@ -61,19 +61,23 @@ final class ProbeRound implements SentCommand {
     }
 
     /** Returns whether this round and the report in {@code result} confirm it. Overwrites {@code quorum}. */
-    boolean confirmsResult(RecallReply result, int namespaceIndex, ProbeQuorum quorum) {
-        return confirmsIndex(result.getIndex(), result, namespaceIndex, quorum);
+    boolean confirmsResult(RecallReply result, Attempt attempt, ProbeQuorum quorum) {
+        return confirmsIndex(result.getIndex(), result, attempt, quorum);
     }
 
     /** Returns whether {@code result} would be confirmed if its node had applied more writes. Overwrites {@code quorum}. */
-    boolean confirmsNewerResult(RecallReply result, int namespaceIndex, ProbeQuorum quorum) {
-        return confirmsIndex(ReportHeader.NO_INDEX - 1, result, namespaceIndex, quorum);
+    boolean confirmsNewerResult(RecallReply result, Attempt attempt, ProbeQuorum quorum) {
+        return confirmsIndex(ReportHeader.NO_INDEX - 1, result, attempt, quorum);
     }
 
-    private boolean confirmsIndex(long index, RecallReply result, int namespaceIndex, ProbeQuorum quorum) {
+    private boolean confirmsIndex(long index, RecallReply result, Attempt attempt, ProbeQuorum quorum) {
         quorum.clear();
         for (int i = 0; i < headers.size(); i++) {
-            quorum.addReport(headers.get(i), ReportHeader.decodeIndex(reports, i * reportBytes, namespaceIndex));
+            quorum.addReport(
+                    headers.get(i), ReportHeader.decodeIndex(reports, i * reportBytes, attempt.namespaceIndex()));
+        }
+        if (attempt.call().earlierReport != null) {
+            quorum.addReport(attempt.call().earlierReport, attempt.call().earlierReportedIndex);
         }
         quorum.addReport(result.getReportHeader(), result.getReportedIndex());
         return quorum.confirmsResult(result.getReportHeader(), index);

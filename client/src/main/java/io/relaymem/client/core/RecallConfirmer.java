@@ -13,13 +13,15 @@ final class RecallConfirmer {
     private final ClientCore core;
     private final ProbePolicy policy;
     private final HedgePolicy hedgePolicy;
+    private final SlowNamespaces slowNamespaces;
     private final ProbeQuorum quorum = new ProbeQuorum();
     private final ArrayDeque<RecallReply> replyPool = new ArrayDeque<>();
 
-    RecallConfirmer(ClientCore core, ProbePolicy policy, HedgePolicy hedgePolicy) {
+    RecallConfirmer(ClientCore core, ProbePolicy policy, HedgePolicy hedgePolicy, SlowNamespaces slowNamespaces) {
         this.core = core;
         this.policy = policy;
         this.hedgePolicy = hedgePolicy;
+        this.slowNamespaces = slowNamespaces;
     }
 
     void onResult(Attempt attempt, Node node, RecallReply reply) {
@@ -73,7 +75,7 @@ final class RecallConfirmer {
         if (attempt.call().finished) {
             return true;
         }
-        if (round.confirmsResult(reply, attempt.namespaceIndex(), quorum)) {
+        if (round.confirmsResult(reply, attempt, quorum)) {
             policy.recordConfirmation(attempt.call(), /* confirmed= */ true, core.getNowNanos());
             deliverResult(attempt, node, reply);
             return true;
@@ -85,7 +87,9 @@ final class RecallConfirmer {
             policy.recordContextConflict(core.getNowNanos());
         }
         if (!reply.getReportHeader().provisional()) {
-            repeatRecall(attempt, node, round.confirmsNewerResult(reply, attempt.namespaceIndex(), quorum));
+            attempt.call().earlierReport = reply.getReportHeader();
+            attempt.call().earlierReportedIndex = reply.getReportedIndex();
+            repeatRecall(attempt, node, round.confirmsNewerResult(reply, attempt, quorum));
         }
         return true;
     }
@@ -104,7 +108,8 @@ final class RecallConfirmer {
         }
         boolean keepsReports = hasSufficientReports && !Variants.OLD_REPEAT;
         boolean repeatsOnNode = ++call.repeatCount == 1 && keepsReports && !policy.isNetworkSlow();
-        boolean repeatsOnLeader = call.repeatCount <= (keepsReports ? MAX_REPEAT_COUNT : 1) && policy.findUsableLeader() != null;
+        boolean repeatsOnLeader =
+                call.repeatCount <= (keepsReports ? MAX_REPEAT_COUNT : 1) && policy.findUsableLeader() != null;
         boolean repeats = call.path.usesProbes() && (repeatsOnNode || repeatsOnLeader);
         call.path = repeats ? RecallPath.REPEATED : RecallPath.BARRIER;
         call.outdatedAttempt = repeats && keepsReports ? attempt : null;
@@ -114,7 +119,9 @@ final class RecallConfirmer {
     private void deliverResult(Attempt attempt, Node node, RecallReply reply) {
         Call call = attempt.call();
         if (core.finishCall(call)) {
-            hedgePolicy.recordLatency(core.getNowNanos() - attempt.sentNanos());
+            if (!slowNamespaces.isSlow(call)) {
+                hedgePolicy.recordLatency(core.getNowNanos() - attempt.sentNanos());
+            }
             reply.setPath(call.path);
             reply.setSource(node.getAddress());
             call.callback.onRecalled(reply);

@@ -1,0 +1,155 @@
+package io.relaymem.client.core;
+
+import io.relaymem.api.ErrorCode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the slow scans of one cluster from delaying other requests. Each namespace that has them gets its own queue and
+ * concurrency limit. The newest scan starts first, so that under overload the started ones still meet their deadlines.
+ * See journal/client-isolation.md.
+ */
+final class SlowNamespaces {
+    private static final int MAX_NAMESPACE_COUNT = 256;
+    private static final int MIN_SCANS_PER_NODE = 2;
+    static final Refusal QUEUED =
+            new Refusal(ErrorCode.OVERLOADED, "the namespace gets more slow scans than the nodes can serve", 0);
+
+    private final Map<Long, NamespaceScans> scansByHash = new HashMap<>();
+
+    /** The namespaces that have waiting calls, in the order of their turns. */
+    private final List<NamespaceScans> backlog = new ArrayList<>();
+
+    private final HedgePolicy hedgePolicy;
+    private final List<Node> nodes;
+    private final int maxWaitingCount;
+
+    SlowNamespaces(List<Node> nodes, HedgePolicy hedgePolicy, int maxWaitingCount) {
+        this.nodes = nodes;
+        this.hedgePolicy = hedgePolicy;
+        this.maxWaitingCount = maxWaitingCount;
+    }
+
+    boolean hasWaitingCalls() {
+        return !backlog.isEmpty();
+    }
+
+    boolean isSlow(Call call) {
+        return findSlowScans(call) != null;
+    }
+
+    private @Nullable NamespaceScans findSlowScans(Call call) {
+        NamespaceScans scans = call.scan && !scansByHash.isEmpty() ? scansByHash.get(call.namespaceHash) : null;
+        return scans != null && isSlow(scans) ? scans : null;
+    }
+
+    private boolean isSlow(NamespaceScans scans) {
+        return scans.getPeakLatencyNanos() > hedgePolicy.getSlowScanNanos();
+    }
+
+    /** Queues {@code call} if it is a slow scan. One with an open attempt keeps the class in which that was counted. */
+    boolean tryEnqueueCall(Call call) {
+        if (call.inFlightCount > 0) {
+            return false;
+        }
+        NamespaceScans scans = findSlowScans(call);
+        call.namespaceScans = scans;
+        if (scans == null) {
+            return false;
+        }
+        if (scans.waitingCalls.isEmpty() && !backlog.contains(scans)) {
+            backlog.add(scans);
+        }
+        scans.waitingCalls.addLast(call);
+        if (call.lastRefusal == null && !scans.isIdleOnNodes()) {
+            call.lastRefusal = QUEUED;
+        }
+        return true;
+    }
+
+    /** Passes the calls of the namespaces that are no longer slow to {@code queue}, oldest first. */
+    void releaseFastCalls(Consumer<Call> queue) {
+        for (NamespaceScans scans : backlog) {
+            while (!isSlow(scans) && !scans.waitingCalls.isEmpty()) {
+                Call call = scans.waitingCalls.removeFirst();
+                if (call.inFlightCount == 0) {
+                    call.namespaceScans = null;
+                }
+                queue.accept(call);
+            }
+        }
+    }
+
+    /** Passes the calls that may start to {@code sender}, one of each namespace in turn, until it returns false. */
+    void sendCalls(Predicate<Call> sender, long nowNanos) {
+        for (int blockedCount = 0; blockedCount < backlog.size(); ) {
+            NamespaceScans scans = backlog.getFirst();
+            while (!scans.waitingCalls.isEmpty() && scans.waitingCalls.getFirst().finished) {
+                scans.waitingCalls.removeFirst();
+            }
+            Call call = scans.waitingCalls.pollLast();
+            boolean started = call != null && (call.finished || scans.canStart(call, nowNanos));
+            if (call != null && (!started || (!call.finished && !sender.test(call)))) {
+                scans.waitingCalls.addLast(call);
+                if (started) {
+                    return;
+                }
+            }
+            backlog.removeFirst();
+            if (!scans.waitingCalls.isEmpty()) {
+                backlog.addLast(scans);
+                blockedCount = started ? 0 : blockedCount + 1;
+            }
+        }
+    }
+
+    /** Passes the oldest calls of the longest queues to {@code action} while too many wait. */
+    void removeExcessCalls(Consumer<Call> action) {
+        int waitingCount = 0;
+        for (NamespaceScans scans : backlog) {
+            waitingCount += scans.waitingCalls.size();
+        }
+        for (; waitingCount > maxWaitingCount; waitingCount--) {
+            action.accept(backlog.stream()
+                    .max(Comparator.comparingInt(scans -> scans.waitingCalls.size()))
+                    .orElseThrow()
+                    .waitingCalls
+                    .removeFirst());
+        }
+    }
+
+    /**
+     * Records an attempt that ended with a result, or else with {@code OVERLOADED}. Returns true if it was a slow scan,
+     * which says nothing about its node.
+     */
+    boolean recordAttempt(Attempt attempt, boolean served, long nowNanos) {
+        Call call = attempt.call();
+        if (!call.scan) {
+            return false;
+        }
+        boolean isSlowAttempt = nowNanos - attempt.sentNanos() > hedgePolicy.getSlowScanNanos();
+        NamespaceScans scans = scansByHash.isEmpty() ? null : scansByHash.get(call.namespaceHash);
+        if (scans == null) {
+            if (!isSlowAttempt || !reserveEntry()) {
+                return false;
+            }
+            scans = new NamespaceScans(attempt.sentNanos());
+            scansByHash.put(call.namespaceHash, scans);
+        }
+        scans.recordScan(served, attempt.sentNanos(), MIN_SCANS_PER_NODE * nodes.size(), nowNanos);
+        if (!isSlow(scans) && scans.isIdle()) {
+            scansByHash.remove(call.namespaceHash);
+        }
+        return isSlow(scans);
+    }
+
+    private boolean reserveEntry() {
+        return scansByHash.size() < MAX_NAMESPACE_COUNT || scansByHash.values().removeIf(NamespaceScans::isIdle);
+    }
+}
