@@ -14,6 +14,9 @@ final class ApplyProgress {
     /** All tasks of the entries up to this index are in their partitions' queues, or finished. */
     private volatile long publishedIndex;
 
+    /** At least the time in each UUIDv7 request id of the state and of the published tasks. */
+    private volatile long latestRequestTimeMs;
+
     private volatile boolean canVersion2IdsShrink;
 
     long getPublishedIndex() {
@@ -22,6 +25,14 @@ final class ApplyProgress {
 
     void publishIndex(long index) {
         publishedIndex = index;
+    }
+
+    long getLatestRequestTimeMs() {
+        return latestRequestTimeMs;
+    }
+
+    void setLatestRequestTimeMs(long timeMs) {
+        latestRequestTimeMs = timeMs;
     }
 
     boolean canVersion2IdsShrink() {

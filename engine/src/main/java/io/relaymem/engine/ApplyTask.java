@@ -2,6 +2,7 @@ package io.relaymem.engine;
 
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryStore;
+import io.relaymem.engine.store.WritePrefetch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
@@ -10,7 +11,7 @@ import java.util.function.IntToLongFunction;
  * The work of one log entry in one partition. The submitting thread creates it, the partition's writer runs it, and the
  * submitting thread then collects it. Concurrent queues order these accesses.
  */
-abstract class ApplyTask {
+abstract class ApplyTask extends TaskQueue.Node {
     /** What a task costs in time and heap apart from its command, as a command size. */
     static final int OVERHEAD_BYTES = 256;
 
@@ -43,7 +44,15 @@ abstract class ApplyTask {
     abstract boolean runStep(EngineState state, MemoryStore memories, int budgetBytes);
 
     /** Returns whether this task may run while an earlier forget by filter in {@code slot} is unfinished. */
-    abstract boolean canOvertake(int slot, int dimension);
+    abstract boolean canOvertake(int slot);
+
+    /** Adds what the task will access to {@code prefetch}. */
+    void prepare(EngineState state, MemoryStore memories, WritePrefetch prefetch) {}
+
+    /** Returns whether {@link #prepare} has been called, or is not needed. */
+    boolean isPrepared() {
+        return true;
+    }
 
     int getCommandLength() {
         return 0;
@@ -85,7 +94,7 @@ abstract class ApplyTask {
         }
 
         @Override
-        boolean canOvertake(int slot, int dimension) {
+        boolean canOvertake(int slot) {
             return Arrays.stream(slots).noneMatch(ownSlot -> ownSlot == slot);
         }
 
@@ -119,7 +128,7 @@ abstract class ApplyTask {
         }
 
         @Override
-        boolean canOvertake(int slot, int dimension) {
+        boolean canOvertake(int slot) {
             return true;
         }
 

@@ -37,6 +37,7 @@ final class EntryDispatcher {
     private long previousIndex;
     private long submittedIndex;
     private long lastVersion2Index;
+    private long latestRequestTimeMs;
     private long taskCount;
 
     /** The {@link #taskCount} that includes the last serial task. */
@@ -51,6 +52,7 @@ final class EntryDispatcher {
         this.progress = partitions.getProgress();
         this.usage = new UsageBound(state);
         this.submittedIndex = state.getAppliedIndex();
+        this.latestRequestTimeMs = progress.getLatestRequestTimeMs();
         setSettings(state.getSettings());
     }
 
@@ -70,6 +72,7 @@ final class EntryDispatcher {
         } else if (isNewSecond || submittedIndex % ApplyTask.Sweep.INTERVAL == 0) {
             addSweeps(timestampMs, Command.readVersion(command));
         }
+        latestRequestTimeMs = Math.max(latestRequestTimeMs, Command.readRequestTimeMs(command));
         bytesSinceSweep += command.capacity();
         recordTimestamp(timestampMs);
         int slot = Command.readSlot(command);
@@ -133,6 +136,7 @@ final class EntryDispatcher {
     void pollTasks() {
         state.getSignals().requireNoDamage();
         if (progress.getPublishedIndex() != submittedIndex) {
+            progress.setLatestRequestTimeMs(latestRequestTimeMs);
             progress.publishIndex(submittedIndex);
         }
         for (List<ApplyTask> finishedTasks; (finishedTasks = progress.pollFinishedTasks()) != null; ) {

@@ -164,14 +164,21 @@ public final class MemoryEngine implements AutoCloseable {
                 * getState().getStores().get(EngineState.getPartition(slot)).getMaxRecordBytes(slot);
     }
 
-    /** Returns {@code command} without its mutations if the applied state has its request id, and otherwise unchanged. */
+    /**
+     * Returns {@code command} without its mutations if the applied state has its request id. Otherwise, and during a restore,
+     * it returns {@code command}. Any thread may call this.
+     */
     public byte[] stripRepeatedCommand(byte[] command) {
-        requireOpen();
+        Partitions current = partitions;
+        // Most ids are later than all that are known, which saves them two locks and two cache misses.
+        if (Command.readRequestTimeMs(command) > current.getProgress().getLatestRequestTimeMs()) {
+            return command;
+        }
         byte[] stripped = Command.stripMutations(command);
         Command header = stripped.length < command.length
                 ? Command.decode(new UnsafeBuffer(stripped), options.dimension())
                 : null;
-        return header != null && getState().containsRequestId(header) ? stripped : command;
+        return header != null && current.getState().containsRequestId(header) ? stripped : command;
     }
 
     /** Returns the settings in force. */

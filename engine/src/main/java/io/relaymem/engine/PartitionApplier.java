@@ -1,7 +1,6 @@
 package io.relaymem.engine;
 
 import io.relaymem.api.HashSlots;
-import io.relaymem.engine.format.Command;
 import io.relaymem.engine.snapshot.SnapshotPlanner;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryStore;
@@ -35,7 +34,7 @@ final class PartitionApplier {
     private final Semaphore writerPermit = new Semaphore(1);
 
     /** A task leaves the queue after its last change, and before the locks of its changes are released. */
-    private final Queue<ApplyTask> tasks = new ConcurrentLinkedQueue<>();
+    private final TaskQueue tasks = new TaskQueue();
 
     /** The write that has left {@link #tasks} and needs more steps. Nothing is freed or moved until it is finished. */
     private volatile @Nullable WriteTask longTask;
@@ -62,7 +61,7 @@ final class PartitionApplier {
         if (task instanceof ApplyTask.Expiry expiry) {
             queuedExpiries.add(expiry);
         }
-        tasks.add(task);
+        tasks.addTask(task);
     }
 
     boolean hasLongTask() {
@@ -75,7 +74,7 @@ final class PartitionApplier {
      */
     long getAppliedIndex(int slot) {
         long publishedIndex = progress.getPublishedIndex();
-        ApplyTask firstTask = tasks.peek();
+        ApplyTask firstTask = tasks.peekTask();
         WriteTask unfinished = longTask;
         if (unfinished != null && unfinished.slot == slot) {
             return unfinished.previousIndex;
@@ -85,22 +84,30 @@ final class PartitionApplier {
         return Math.max(queueIndex, overtakingIndexes.get(slot / EngineState.PARTITION_COUNT));
     }
 
-    /** Returns whether {@link #tryRunTasks} would run a task. */
+    /** Returns whether {@link #tryAcquirePermit} would succeed. */
     boolean isRunnable() {
-        ApplyTask firstTask = tasks.peek();
+        ApplyTask firstTask = tasks.peekTask();
         return ((firstTask != null && progress.canRun(firstTask)) || longTask != null) && isAvailable();
     }
 
-    /** Runs tasks for about {@code budgetBytes}, unless the partition has a writer. Returns the cost, or 0 if none ran. */
-    int tryRunTasks(int budgetBytes) {
-        if (!isRunnable() || !writerPermit.tryAcquire()) {
-            return 0;
+    /** Makes the caller the writer, if the partition has none and has a task that can run. */
+    boolean tryAcquirePermit() {
+        return isRunnable() && writerPermit.tryAcquire();
+    }
+
+    /** Prepares the first tasks until they cost {@code budgetBytes} or {@code prefetch} is full, and returns their cost. */
+    int prepareTasks(WritePrefetch prefetch, int budgetBytes) {
+        ApplyTask task = tasks.peekTask();
+        // Serial tasks run one at a time, and would each prepare only one more.
+        if (task instanceof WriteTask && task.isPrepared()) {
+            return task.getCostBytes();
         }
-        try {
-            return runTasks(budgetBytes);
-        } finally {
-            writerPermit.release();
+        int costBytes = 0;
+        for (; task != null && costBytes < budgetBytes && !prefetch.isFull(); task = TaskQueue.getNextTask(task)) {
+            task.prepare(state, memories, prefetch);
+            costBytes += task.getCostBytes();
         }
+        return costBytes;
     }
 
     /** Frees a bounded part of the garbage. Returns false if the partition has a writer or an unfinished write. */
@@ -136,7 +143,8 @@ final class PartitionApplier {
         return writerPermit.availablePermits() > 0 && !writerPermit.hasQueuedThreads();
     }
 
-    private int runTasks(int budgetBytes) {
+    /** Runs the prepared tasks for about {@code budgetBytes}, and returns the cost. The caller is the writer. */
+    int runTasks(int budgetBytes) {
         List<ApplyTask> finishedTasks = new ArrayList<>();
         releaseSnapshotPages(partition);
         WriteTask unfinished = longTask;
@@ -149,15 +157,15 @@ final class PartitionApplier {
             }
             memories.publishChanges();
         }
-        for (ApplyTask task; costBytes <= budgetBytes && (task = tasks.peek()) != null && canStart(task); ) {
-            prepareTask(task);
+        for (ApplyTask task; costBytes <= budgetBytes && (task = tasks.peekTask()) != null && canStart(task); ) {
+            freeMemoryForTask(task);
             if (runStep(task, budgetBytes)) {
                 finishedTasks.add(task);
             } else {
                 longTask = (WriteTask) task;
             }
-            tasks.remove();
-            if (task.equals(queuedExpiries.peek())) {
+            tasks.removeTask();
+            if (task instanceof ApplyTask.Expiry && task.equals(queuedExpiries.peek())) {
                 queuedExpiries.remove();
             }
             memories.publishChanges();
@@ -189,10 +197,10 @@ final class PartitionApplier {
 
     private boolean canStart(ApplyTask task) {
         WriteTask unfinished = longTask;
-        return progress.canRun(task) && (unfinished == null || task.canOvertake(unfinished.slot, state.getDimension()));
+        return task.isPrepared() && progress.canRun(task) && (unfinished == null || task.canOvertake(unfinished.slot));
     }
 
-    private void prepareTask(ApplyTask task) {
+    private void freeMemoryForTask(ApplyTask task) {
         if (task.isSerial) {
             releaseSnapshotPages(RequestIdTable.VERSION_2_PARTITION);
         }
@@ -200,9 +208,6 @@ final class PartitionApplier {
             // A write frees more than it stores, so garbage does not accumulate on a node that is never idle.
             memories.freeGarbage(2L * task.getWrittenBytes(), RECLAIMED_BYTES_PER_TASK + 2L * task.getWrittenBytes());
             memories.compactForWrite(task.getCommandLength());
-        }
-        if (task instanceof WriteTask write && !write.isDecoded()) {
-            prefetchWrites();
         }
     }
 
@@ -241,22 +246,5 @@ final class PartitionApplier {
     private void releaseSnapshotPages(int ownedPartition) {
         snapshots.releaseFinishedSnapshot(ownedPartition);
         requestIds.freeDiscardedPages(ownedPartition, RECLAIMED_BYTES_PER_TASK);
-    }
-
-    /** Decodes the next commands, and loads the memory that they will access. */
-    private void prefetchWrites() {
-        List<WritePrefetch> prefetches = new ArrayList<>(WritePrefetch.MAX_COMMAND_COUNT);
-        int costBytes = 0;
-        for (ApplyTask task : tasks) {
-            Command command = task instanceof WriteTask write ? write.decodeCommand(state.getDimension()) : null;
-            if (command != null && !command.mutations().isEmpty() && !command.isForgetAll()) {
-                prefetches.add(new WritePrefetch(state, command));
-            }
-            costBytes += task.getCostBytes();
-            if (prefetches.size() == WritePrefetch.MAX_COMMAND_COUNT || costBytes >= MemoryEngine.STEP_BYTES) {
-                break;
-            }
-        }
-        WritePrefetch.runStages(prefetches);
     }
 }

@@ -19,6 +19,7 @@ final class Partitions {
         this.appliers = state.getStores().stream()
                 .map(memories -> new PartitionApplier(state, memories, snapshots, progress))
                 .toList();
+        progress.setLatestRequestTimeMs(state.getRequestIds().getLatestRestoredTimeMs());
         progress.publishIndex(state.getAppliedIndex());
     }
 
@@ -52,12 +53,7 @@ final class Partitions {
 
     /** See {@link MemoryEngine#runApplyStep}. */
     boolean runTasks(int firstPartition, int budgetBytes) {
-        int costBytes = 0;
-        for (int i = 0; i < EngineState.PARTITION_COUNT && costBytes < budgetBytes; i++) {
-            costBytes += appliers.get((firstPartition + i) % EngineState.PARTITION_COUNT)
-                    .tryRunTasks(budgetBytes);
-        }
-        return costBytes > 0;
+        return ApplyRun.getForCurrentThread().runStep(appliers, firstPartition, budgetBytes);
     }
 
     /** See {@link MemoryEngine#freeGarbage}. */

@@ -10,10 +10,10 @@ import io.relaymem.engine.query.FilteredDeletion;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.MemoryStore;
+import io.relaymem.engine.store.PreparedCommand;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongPredicate;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +22,7 @@ final class Transaction {
     /** The staged state of one id. */
     private static final class StagedMemory {
         final byte[] id;
+        final long idHash;
         final long storedRecord;
 
         /** 0 if the memory is absent, as in {@code if_version}. */
@@ -39,16 +40,24 @@ final class Transaction {
         UnsafeBuffer body;
 
         /** Merged into {@link #body} only when it is stored, because a batch's merged bodies can take over 100 MB. */
-        final List<Mutation> updates = new ArrayList<>(0);
+        List<Mutation> updates = List.of();
 
-        StagedMemory(byte[] id, long storedRecord) {
+        StagedMemory(byte[] id, long idHash, long storedRecord) {
             this.id = id;
+            this.idHash = idHash;
             this.storedRecord = storedRecord;
             if (storedRecord != NULL) {
                 version = MemoryRecord.getVersion(storedRecord);
                 createdAtMs = MemoryRecord.getCreatedAtMs(storedRecord);
                 expiresAtMs = MemoryRecord.getExpiresAtMs(storedRecord);
             }
+        }
+
+        void addUpdate(Mutation update) {
+            if (updates.isEmpty()) {
+                updates = new ArrayList<>();
+            }
+            updates.add(update);
         }
 
         void markAbsent() {
@@ -75,51 +84,59 @@ final class Transaction {
 
     private final EngineState state;
     private final MemoryStore memories;
-    private final byte[] namespaceName;
-    private final int slot;
-    private final int commandVersion;
+    private final PreparedCommand prepared;
+    private final Command command;
     private final long index;
     private final long timestampMs;
     private final long wallClockMs;
 
     /** By descending id, the order in which records of one version enter the version index. */
-    private final List<StagedMemory> staged = new ArrayList<>(1);
+    private final StagedMemory[] staged;
 
+    private int stagedCount;
     private long namespace;
     private int count;
     private @Nullable FilteredDeletion deletion;
 
-    Transaction(EngineState state, MemoryStore memories, Command command, long index, long timestampMs) {
+    Transaction(EngineState state, MemoryStore memories, PreparedCommand prepared, long index, long timestampMs) {
         this.state = state;
         this.memories = memories;
-        this.namespaceName = command.namespace();
-        this.slot = command.getSlot();
-        this.commandVersion = command.version();
+        this.prepared = prepared;
+        this.command = prepared.getCommand();
         this.index = index;
         this.timestampMs = timestampMs;
         this.wallClockMs = state.getWallOffset().toWallClockMs(timestampMs);
-        this.namespace = memories.findNamespace(namespaceName);
+        this.staged = new StagedMemory[command.mutations().size()];
+        this.namespace = prepared.findNamespace();
     }
 
-    /** {@code canAddBytes} tests a change of the logical bytes against max-memory. {@link #runStep} must follow. */
-    WriteStatus execute(List<Mutation> mutations, LongPredicate canAddBytes) {
+    /** Checks the operations' conditions, or begins a forget-all, which stages nothing. {@link #runStep} must follow. */
+    WriteStatus stageChanges() {
+        List<Mutation> mutations = command.mutations();
         for (int i = 0; i < mutations.size(); i++) {
-            if (mutations.get(i).isForgetAll()) {
-                forgetAll(mutations.get(i));
+            Mutation mutation = mutations.get(i);
+            if (mutation.isForgetAll()) {
+                stagedCount = 0;
+                forgetAll(mutation);
                 return WriteStatus.OK;
             }
-            WriteStatus status = stageMutation(mutations.get(i));
+            WriteStatus status = stageMutation(mutation, i == 0);
             if (status != WriteStatus.OK) {
+                stagedCount = 0;
                 count = i;
                 return status;
             }
         }
-        if (!canAddBytes.test(computeAddedBytes())) {
-            count = 0;
-            return WriteStatus.MEMORY_FULL;
-        }
-        storeChanges();
         return WriteStatus.OK;
+    }
+
+    /** If true, {@link #storeChanges} or {@link #discardChanges} must follow {@link #stageChanges}. */
+    boolean hasStagedChanges() {
+        return stagedCount > 0;
+    }
+
+    void discardChanges() {
+        count = 0;
     }
 
     /** Continues a forget by filter for about {@code budgetBytes}. Returns whether the write is complete. */
@@ -149,8 +166,10 @@ final class Transaction {
         }
     }
 
-    private WriteStatus stageMutation(Mutation mutation) {
-        StagedMemory memory = findOrStageMemory(MemoryBody.decodeId(mutation.body()));
+    private WriteStatus stageMutation(Mutation mutation, boolean isFirst) {
+        StagedMemory memory = isFirst
+                ? stageMemory(0, prepared.getFirstId(), prepared.getFirstIdHash())
+                : findOrStageMemory(MemoryBody.decodeId(mutation.body()));
         if (mutation.kind() == Mutation.Kind.UPDATE && memory.version == 0) {
             return WriteStatus.NOT_FOUND;
         }
@@ -169,20 +188,25 @@ final class Transaction {
 
     private StagedMemory findOrStageMemory(byte[] id) {
         int low = 0;
-        for (int high = staged.size(); low < high; ) {
+        for (int high = stagedCount; low < high; ) {
             int middle = (low + high) >>> 1;
-            int order = Arrays.compareUnsigned(id, staged.get(middle).id);
+            int order = Arrays.compareUnsigned(id, staged[middle].id);
             if (order == 0) {
-                return staged.get(middle);
+                return staged[middle];
             } else if (order < 0) {
                 low = middle + 1;
             } else {
                 high = middle;
             }
         }
-        StagedMemory memory = new StagedMemory(id, memories.findRecord(namespace, id));
-        staged.add(low, memory);
-        return memory;
+        System.arraycopy(staged, low, staged, low + 1, stagedCount - low);
+        return stageMemory(low, id, memories.hashId(id));
+    }
+
+    private StagedMemory stageMemory(int position, byte[] id, long idHash) {
+        stagedCount++;
+        staged[position] = new StagedMemory(id, idHash, memories.findRecord(namespace, id, idHash));
+        return staged[position];
     }
 
     private void stageContent(StagedMemory memory, Mutation mutation) {
@@ -191,11 +215,11 @@ final class Transaction {
                 memory.body = MemoryRecord.getBody(memory.storedRecord);
             }
             if (mutation.fieldMask() != 0) {
-                memory.updates.add(mutation);
+                memory.addUpdate(mutation);
             }
         } else {
             memory.body = mutation.body();
-            memory.updates.clear();
+            memory.updates = List.of();
             memory.expiresAtMs = MemoryRecord.NO_EXPIRY;
         }
         stageTimes(memory, mutation);
@@ -220,25 +244,28 @@ final class Transaction {
         memory.updatedAtMs = given.updatedAtMs() == MemoryTimes.NOT_GIVEN ? wallClockMs : given.updatedAtMs();
     }
 
-    private long computeAddedBytes() {
+    /** Returns by how much {@link #storeChanges} would change the bytes that count towards max-memory. */
+    long computeAddedBytes() {
         long addedBytes = 0;
-        for (StagedMemory memory : staged) {
+        for (int i = 0; i < stagedCount; i++) {
+            StagedMemory memory = staged[i];
             addedBytes += memory.computeLogicalBytes();
             addedBytes -= memory.storedRecord == NULL ? 0 : MemoryRecord.getLogicalBytes(memory.storedRecord);
         }
-        return namespace == NULL && addedBytes > 0 ? addedBytes + namespaceName.length : addedBytes;
+        return namespace == NULL && addedBytes > 0 ? addedBytes + command.namespace().length : addedBytes;
     }
 
     private boolean keepsVersionHistory(StagedMemory memory) {
-        return commandVersion == Command.VERSION_3 || (commandVersion > Command.VERSION_3 && !memory.wasDeleted);
+        return command.version() == Command.VERSION_3 || (command.version() > Command.VERSION_3 && !memory.wasDeleted);
     }
 
-    private void storeChanges() {
-        for (StagedMemory memory : staged) {
+    void storeChanges() {
+        for (int i = 0; i < stagedCount; i++) {
+            StagedMemory memory = staged[i];
             if (memory.body != null) {
                 UnsafeBuffer mergedBody = memory.body;
-                for (Mutation update : memory.updates) {
-                    mergedBody = update.mergeInto(mergedBody);
+                for (int updateIndex = 0; updateIndex < memory.updates.size(); updateIndex++) {
+                    mergedBody = memory.updates.get(updateIndex).mergeInto(mergedBody);
                 }
                 long record = MemoryRecord.create(
                         memories.getRecordAllocator(),
@@ -249,13 +276,13 @@ final class Transaction {
                         memory.updatedAtMs,
                         memory.expiresAtMs);
                 if (namespace == NULL) {
-                    namespace = memories.createNamespace(namespaceName);
+                    namespace = memories.createNamespace(command.namespace());
                 }
-                memories.raiseMaxRecordBytes(slot, record);
-                memories.saveDroppedVersion(namespace, memory.id, record, memory.storedRecord);
-                memories.putRecord(namespace, record, memory.storedRecord);
+                memories.raiseMaxRecordBytes(command.slot(), record);
+                memories.saveDroppedVersion(namespace, memory.idHash, record, memory.storedRecord);
+                memories.putRecord(namespace, record, memory.storedRecord, memory.idHash);
             } else if (memory.storedRecord != NULL) {
-                memories.deleteRecord(namespace, memory.storedRecord);
+                memories.deleteRecord(namespace, memory.storedRecord, memory.idHash);
             }
         }
         if (namespace != NULL) {

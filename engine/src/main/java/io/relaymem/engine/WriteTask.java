@@ -5,7 +5,9 @@ import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.EvictionPolicy;
 import io.relaymem.engine.store.FirstResult;
 import io.relaymem.engine.store.MemoryStore;
+import io.relaymem.engine.store.PreparedCommand;
 import io.relaymem.engine.store.RequestIdTable;
+import io.relaymem.engine.store.WritePrefetch;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -32,7 +34,7 @@ final class WriteTask extends ApplyTask {
     private boolean isDecoded;
 
     /** Null if the entry is malformed, and once the task is finished. */
-    private @Nullable Command decodedCommand;
+    private @Nullable PreparedCommand preparedCommand;
 
     private @Nullable Transaction transaction;
     private boolean hasPreliminaryResult;
@@ -59,22 +61,23 @@ final class WriteTask extends ApplyTask {
     }
 
     @Override
-    boolean canOvertake(int otherSlot, int dimension) {
-        return slot != otherSlot && !isLarge(decodeCommand(dimension));
+    boolean canOvertake(int otherSlot) {
+        return slot != otherSlot && !isLarge();
     }
 
-    boolean isDecoded() {
-        return isDecoded;
-    }
-
-    /** Returns null if the entry is malformed. */
-    @Nullable
-    Command decodeCommand(int dimension) {
-        if (!isDecoded) {
-            isDecoded = true;
-            decodedCommand = Command.decode(encodedCommand, dimension);
+    @Override
+    void prepare(EngineState state, MemoryStore memories, WritePrefetch prefetch) {
+        Command command = isDecoded ? null : Command.decode(encodedCommand, slot, state.getDimension());
+        isDecoded = true;
+        if (command != null) {
+            preparedCommand = new PreparedCommand(state, memories, command);
+            prefetch.addCommand(preparedCommand);
         }
-        return decodedCommand;
+    }
+
+    @Override
+    boolean isPrepared() {
+        return isDecoded;
     }
 
     /** Passes the result of the finished task to its callback. */
@@ -86,43 +89,51 @@ final class WriteTask extends ApplyTask {
 
     @Override
     boolean runStep(EngineState state, MemoryStore memories, int budgetBytes) {
-        Command command = decodeCommand(state.getDimension());
-        if (command == null) {
+        PreparedCommand prepared = preparedCommand;
+        if (prepared == null) {
             // The entry is committed, so an exception would stop every replica, also after each restart.
             result = createResult(WriteStatus.INVALID_COMMAND, 0);
             return true;
         }
-        boolean isLarge = isLarge(command);
+        boolean isLarge = isLarge();
         if (isLarge) {
-            memories.beginLargeWrite(command.namespace());
+            memories.beginLargeWrite(prepared.getCommand().namespace());
         }
-        result = applyCommand(state, memories, command, budgetBytes);
+        result = applyCommand(state, memories, prepared, budgetBytes);
         if (result == null) {
             return false;
         }
         if (isLarge) {
             memories.endLargeWrite();
         }
-        decodedCommand = null;
+        preparedCommand = null;
         transaction = null;
         return true;
     }
 
     /** Returns null if another step must follow. */
     private @Nullable ApplyResult applyCommand(
-            EngineState state, MemoryStore memories, Command command, int budgetBytes) {
+            EngineState state, MemoryStore memories, PreparedCommand prepared, int budgetBytes) {
+        Command command = prepared.getCommand();
         int fingerprintBytes = RequestIdTable.getFingerprintBytes(command);
         if (transaction == null) {
             if (command.version() != Command.VERSION_2) {
-                memories.getExpirer().expireNamespace(command.namespace(), timestampMs);
+                memories.getExpirer().expireNamespace(prepared, timestampMs);
             }
             ApplyResult earlyResult = checkRequestId(state, command);
             if (earlyResult != null) {
                 return earlyResult;
             }
-            transaction = new Transaction(state, memories, command, index, timestampMs);
-            status = transaction.execute(
-                    command.mutations(), byteCount -> canAddBytes(state, command, byteCount + fingerprintBytes));
+            transaction = new Transaction(state, memories, prepared, index, timestampMs);
+            status = transaction.stageChanges();
+            if (transaction.hasStagedChanges()) {
+                if (isSerial && !canAddBytes(state, command, transaction.computeAddedBytes() + fingerprintBytes)) {
+                    status = WriteStatus.MEMORY_FULL;
+                    transaction.discardChanges();
+                } else {
+                    transaction.storeChanges();
+                }
+            }
         }
         if (!transaction.runStep(budgetBytes)) {
             if (!isSerial && !hasPreliminaryResult) {
@@ -176,8 +187,9 @@ final class WriteTask extends ApplyTask {
         return isTableFull ? createResult(WriteStatus.OVERLOADED, 0) : null;
     }
 
-    private boolean isLarge(@Nullable Command command) {
-        return getCommandLength() > LARGE_COMMAND_BYTES || (command != null && command.hasForgetByFilter());
+    private boolean isLarge() {
+        return getCommandLength() > LARGE_COMMAND_BYTES
+                || (preparedCommand != null && preparedCommand.getCommand().hasForgetByFilter());
     }
 
     /** Frees expired request ids only if {@code byteCount} does not fit, in which case the task is serial on every node. */

@@ -97,6 +97,26 @@ final class RequestIdTest {
         }
     }
 
+    /** The lookup is skipped for an id that is later than all known ones, which a snapshot stores only to the second. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30})
+    void latestUuid7IsStrippedAfterASnapshotAndNotDuringTheRestore(int evictingWriteCount) {
+        String requestId = RequestIds.generateId(driver.nowMs + 999, new SplittableRandom(1));
+        byte[] command = WriteCodec.encode(createWrite("n", requestId, createRemember("m", "secret", null)));
+        driver.applyCommand(command);
+        for (int count = 0; count < evictingWriteCount; count++) {
+            driver.nowMs += 2 * RETENTION_MS;
+            driver.applyOperations("n", FORGET);
+        }
+        assertThat(driver.engine.stripRepeatedCommand(command)).hasSizeLessThan(command.length);
+
+        SnapshotCopy snapshot = new SnapshotCopy(driver.engine, null).readAll();
+        driver.engine.beginRestore(1);
+        assertThat(driver.engine.stripRepeatedCommand(command)).isEqualTo(command);
+        snapshot.restoreInto(driver.engine, 1_000);
+        assertThat(driver.engine.stripRepeatedCommand(command)).hasSizeLessThan(command.length);
+    }
+
     private ApplyResult applyStripped(byte[] command) {
         byte[] stripped = driver.engine.stripRepeatedCommand(command);
         assertThat(stripped).asString(StandardCharsets.ISO_8859_1).doesNotContain("secret");

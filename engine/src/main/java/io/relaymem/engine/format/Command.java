@@ -11,16 +11,18 @@ import org.jspecify.annotations.Nullable;
  * A write as the log stores it: a header, the namespace, and the mutations.
  *
  * @param version the format version, which also selects the rules by which the command is applied
- * @param requestKey a fingerprint of the namespace and the request id
- * @param slottedKey {@code requestKey}, with the namespace's hash slot in the low 14 bits of its first two bytes
+ * @param slot the hash slot of {@code namespace}
+ * @param keyPrefix the first 8 bytes of the request key, which is a fingerprint of the namespace and the request id
+ * @param keySuffix the other 4 bytes of the request key
  * @param requestTimeMs the time in a UUIDv7 request id, or {@link #NO_REQUEST_TIME}
  * @param contentHash a hash of the encoded mutations, which detects a request id that is reused with other contents
  */
 public record Command(
         int version,
         byte[] namespace,
-        byte[] requestKey,
-        byte[] slottedKey,
+        int slot,
+        long keyPrefix,
+        int keySuffix,
         long requestTimeMs,
         long contentHash,
         List<Mutation> mutations) {
@@ -70,32 +72,31 @@ public record Command(
 
     /** Returns the command, whose bodies are views of {@code input}, or null if it is malformed or truncated. */
     public static @Nullable Command decode(UnsafeBuffer input, int dimension) {
+        return decode(input, readSlot(input), dimension);
+    }
+
+    /** Like {@link #decode(UnsafeBuffer, int)}, for a caller that has the result of {@link #readSlot}. */
+    public static @Nullable Command decode(UnsafeBuffer input, int slot, int dimension) {
         if (input.capacity() < HEADER_BYTES || input.getByte(0) < VERSION_2 || input.getByte(0) > FORMAT_VERSION) {
             return null;
         }
         int namespaceLength = input.getChar(NAMESPACE_LENGTH);
-        List<Mutation> mutations = new ArrayList<>(1);
-        for (int offset = HEADER_BYTES + namespaceLength; offset != input.capacity(); ) {
-            Mutation mutation = Mutation.decode(input, offset, dimension);
-            if (mutation == null || mutations.size() == MAX_MUTATION_COUNT) {
-                return null;
-            }
-            mutations.add(mutation);
-            offset += mutation.getEncodedSize();
+        List<Mutation> mutations = decodeMutations(input, HEADER_BYTES + namespaceLength, dimension);
+        if (mutations == null) {
+            return null;
         }
-        byte[] namespace = Buffers.copyRange(input, HEADER_BYTES, namespaceLength);
-        byte[] requestKey = Buffers.copyRange(input, REQUEST_KEY, REQUEST_KEY_BYTES);
         return new Command(
                 input.getByte(0),
-                namespace,
-                requestKey,
-                toSlottedKey(requestKey, HashSlots.computeSlot(namespace)),
+                Buffers.copyRange(input, HEADER_BYTES, namespaceLength),
+                slot,
+                input.getLong(REQUEST_KEY),
+                input.getInt(REQUEST_KEY + Long.BYTES),
                 input.getLong(REQUEST_TIME),
                 input.getLong(CONTENT_HASH),
                 mutations);
     }
 
-    /** Returns the {@link #getSlot} of an encoded command. For a malformed one, it returns any slot. */
+    /** Returns the {@link #slot} of an encoded command. For a malformed one, it returns any slot. */
     public static int readSlot(UnsafeBuffer input) {
         if (input.capacity() < HEADER_BYTES || input.getChar(NAMESPACE_LENGTH) > input.capacity() - HEADER_BYTES) {
             return 0;
@@ -118,7 +119,12 @@ public record Command(
 
     /** Returns the {@link #requestTimeMs} of an encoded command. */
     public static long readRequestTimeMs(byte[] command) {
-        return command.length < HEADER_BYTES ? NO_REQUEST_TIME : new UnsafeBuffer(command).getLong(REQUEST_TIME);
+        return readRequestTimeMs(new UnsafeBuffer(command));
+    }
+
+    /** Returns the {@link #requestTimeMs} of an encoded command. */
+    public static long readRequestTimeMs(UnsafeBuffer input) {
+        return input.capacity() < HEADER_BYTES ? NO_REQUEST_TIME : input.getLong(REQUEST_TIME);
     }
 
     /** Returns whether a mutation of an encoded command has a TTL, or given times, which can include an expiry time. */
@@ -162,8 +168,22 @@ public record Command(
         return false;
     }
 
-    public int getSlot() {
-        return ((slottedKey[1] << Byte.SIZE) | Byte.toUnsignedInt(slottedKey[0])) & (HashSlots.SLOT_COUNT - 1);
+    /** Returns {@link #keyPrefix} with the slot in its low 14 bits. */
+    public long getSlottedKeyPrefix() {
+        return (keyPrefix & -HashSlots.SLOT_COUNT) | slot;
+    }
+
+    private static @Nullable List<Mutation> decodeMutations(UnsafeBuffer input, int startOffset, int dimension) {
+        List<Mutation> mutations = new ArrayList<>(1);
+        for (int offset = startOffset; offset != input.capacity(); ) {
+            Mutation mutation = Mutation.decode(input, offset, dimension);
+            if (mutation == null || mutations.size() == MAX_MUTATION_COUNT) {
+                return null;
+            }
+            mutations.add(mutation);
+            offset += mutation.getEncodedSize();
+        }
+        return mutations;
     }
 
     /** Reads only the headers, and accepts a malformed command. */
@@ -179,13 +199,5 @@ public record Command(
             count += condition.test(input, (int) offset) ? 1 : 0;
         }
         return count;
-    }
-
-    private static byte[] toSlottedKey(byte[] requestKey, int slot) {
-        int prefix = ((requestKey[1] << Byte.SIZE) & -HashSlots.SLOT_COUNT) | slot;
-        byte[] key = requestKey.clone();
-        key[0] = (byte) prefix;
-        key[1] = (byte) (prefix >>> Byte.SIZE);
-        return key;
     }
 }

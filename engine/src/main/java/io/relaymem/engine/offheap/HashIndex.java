@@ -1,26 +1,22 @@
 package io.relaymem.engine.offheap;
 
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
-import static io.relaymem.engine.offheap.NativeMemory.equalsBytes;
 import static io.relaymem.engine.offheap.NativeMemory.getInt;
 import static io.relaymem.engine.offheap.NativeMemory.getLong;
-import static io.relaymem.engine.offheap.NativeMemory.hashBytes;
 import static io.relaymem.engine.offheap.NativeMemory.putInt;
 import static io.relaymem.engine.offheap.NativeMemory.putLong;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
 import java.util.function.LongConsumer;
-import java.util.function.LongToIntFunction;
 
 /**
- * Operations on off-heap hash sets of items that contain their own byte-string key. An item is an 8-byte aligned
+ * Operations on off-heap hash sets of items that contain their own key. An item is an 8-byte aligned
  * address. A table is the address of {@link #HEADER_BYTES} bytes, which are zero for an empty table.
  *
  * <p>This is extendible hashing: the high bits of a hash select a segment through a directory, and the low bits select
  * a slot in it by linear probing. A full segment doubles or splits alone, so no insertion rehashes more than
  * {@link #MAX_SEGMENT_SLOTS} items. A slot holds the item and the low hash bits, so probes rarely read other items.
  */
-public final class HashIndex {
+public abstract sealed class HashIndex permits ByteKeyIndex, FixedKeyIndex {
     public static final int HEADER_BYTES = 12;
 
     // Header: the directory's address, or at depth 0 its only entry; then the directory's depth.
@@ -38,42 +34,14 @@ public final class HashIndex {
     private static final long SLOT_HASH_MASK = (1L << (ITEM_SHIFT + 3)) - 1;
 
     private final Allocator allocator;
-    private final Hasher64 hasher;
     private final int keyOffset;
-    private final LongToIntFunction keyLength;
 
-    public HashIndex(Allocator allocator, Hasher64 hasher, int keyOffset, LongToIntFunction keyLength) {
+    HashIndex(Allocator allocator, int keyOffset) {
         this.allocator = allocator;
-        this.hasher = hasher;
         this.keyOffset = keyOffset;
-        this.keyLength = keyLength;
     }
 
-    public long hashKey(byte[] key) {
-        return hasher.hashBytesToLong(key);
-    }
-
-    /** Returns the item with {@code key}, or null. */
-    public long findItem(long table, byte[] key) {
-        return findItem(table, key, hashKey(key));
-    }
-
-    /** Returns the item with {@code key}, whose {@link #hashKey} is {@code hash}, or null. */
-    public long findItem(long table, byte[] key, long hash) {
-        long segment = getSegment(table, hash);
-        if (segment == NULL) {
-            return NULL;
-        }
-        for (long position = hash; ; position++) {
-            long slot = getLong(getSlotAddress(segment, position));
-            long item = getItem(slot);
-            if (item == NULL
-                    || (((slot ^ hash) & SLOT_HASH_MASK) == 0
-                            && equalsBytes(item + keyOffset, keyLength.applyAsInt(item), key))) {
-                return item;
-            }
-        }
-    }
+    public abstract long hashItem(long item);
 
     /** Queues the first read of an operation on {@code hash}. */
     public static void prefetchDirectory(long table, long hash, Prefetcher prefetcher) {
@@ -105,8 +73,8 @@ public final class HashIndex {
             return NULL;
         }
         for (long position = hash; ; position++) {
-            long slot = getLong(getSlotAddress(segment, position));
-            if (slot == 0 || ((slot ^ hash) & SLOT_HASH_MASK) == 0) {
+            long slot = getSlot(segment, position);
+            if (slot == 0 || mayHaveHash(slot, hash)) {
                 return getItem(slot);
             }
         }
@@ -137,7 +105,7 @@ public final class HashIndex {
         addItem(table, item, hashItem(item));
     }
 
-    /** Adds an item whose key is absent and has the {@link #hashKey} {@code hash}. */
+    /** Adds an item whose key is absent and has the {@link #hashItem} {@code hash}. */
     public void addItem(long table, long item, long hash) {
         if (getLong(table) == NULL) {
             putLong(table, allocateSegment(MIN_SEGMENT_SLOTS, 0));
@@ -156,7 +124,11 @@ public final class HashIndex {
 
     /** Removes an item that is present. */
     public void removeItem(long table, long item) {
-        long hash = hashItem(item);
+        removeItem(table, item, hashItem(item));
+    }
+
+    /** Removes an item that is present and has the {@link #hashItem} {@code hash}. */
+    public void removeItem(long table, long item, long hash) {
         long segment = getSegment(table, hash);
         deleteSlot(segment, findPosition(segment, hash, item));
         if (getItemCount(segment) < getSlotCount(segment) / 8) {
@@ -198,10 +170,6 @@ public final class HashIndex {
         if (getInt(table + DEPTH) > 0) {
             allocator.free(getLong(table));
         }
-    }
-
-    private long hashItem(long item) {
-        return hashBytes(hasher, item + keyOffset, keyLength.applyAsInt(item));
     }
 
     private void resizeSegment(long table, long hash, int slotCount) {
@@ -311,7 +279,7 @@ public final class HashIndex {
         return depth == 0 ? table : getLong(table) + (hash >>> (Long.SIZE - depth)) * Long.BYTES;
     }
 
-    private static long getSegment(long table, long hash) {
+    static long getSegment(long table, long hash) {
         return getLong(getDirectoryEntry(table, hash));
     }
 
@@ -324,7 +292,15 @@ public final class HashIndex {
         return getAddress(segment) + SLOTS + (position & (getSlotCount(segment) - 1)) * Long.BYTES;
     }
 
-    private static long getItem(long slot) {
+    static long getSlot(long segment, long position) {
+        return getLong(getSlotAddress(segment, position));
+    }
+
+    static boolean mayHaveHash(long slot, long hash) {
+        return ((slot ^ hash) & SLOT_HASH_MASK) == 0;
+    }
+
+    static long getItem(long slot) {
         return (slot & ~SLOT_HASH_MASK) >>> ITEM_SHIFT;
     }
 

@@ -84,6 +84,8 @@ final class SerialMemoryLoader implements MemoryLoader {
                     "version " + MemoryRecord.getVersion(record) + " is out of order in the snapshot");
         }
         memories.raiseMaxRecordBytes(slot, record);
-        memories.putRecord(namespace, record, memories.findRecord(namespace, MemoryRecord.copyId(record)));
+        byte[] id = MemoryRecord.copyId(record);
+        long idHash = memories.hashId(id);
+        memories.putRecord(namespace, record, memories.findRecord(namespace, id, idHash), idHash);
     }
 }

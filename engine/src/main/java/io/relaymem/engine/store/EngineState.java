@@ -46,7 +46,7 @@ public final class EngineState implements AutoCloseable {
                 .mapToObj(partition -> new MemoryStore(this, partition, tableHasher))
                 .toList();
         sections.addSection(SummarySection.Id.CLOCK, wallOffset);
-        this.requestIds = new RequestIdTable(this::createAllocator, tableHasher);
+        this.requestIds = new RequestIdTable(this::createAllocator, tableHasher.hashLongToLong(0));
         sections.addSection(SummarySection.Id.REQUEST_IDS, requestIds);
     }
 
@@ -174,6 +174,7 @@ public final class EngineState implements AutoCloseable {
     @Override
     public void close() {
         stores.forEach(MemoryStore::close);
+        requestIds.close();
         allocators.forEach(Allocator::close);
         chunks.close();
     }

@@ -59,6 +59,10 @@ final class EvictedIntervals {
         }
     }
 
+    long getLatestSecond() {
+        return latestSecond;
+    }
+
     long getDigest() {
         return digest;
     }

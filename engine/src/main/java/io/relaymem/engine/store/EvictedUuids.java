@@ -5,8 +5,6 @@ import static io.relaymem.engine.offheap.NativeMemory.getLong;
 import static io.relaymem.engine.offheap.NativeMemory.putLong;
 import static io.relaymem.engine.store.ResultLayout.MS_PER_SECOND;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.offheap.Allocator;
 
 /**
@@ -22,9 +20,9 @@ final class EvictedUuids {
     private final IndexedLog deferredIds;
     private final EvictedIntervals intervals = new EvictedIntervals();
 
-    EvictedUuids(Allocator allocator, Hasher64 tableHasher, ResultLayout layout) {
+    EvictedUuids(Allocator allocator, long hashSeed, ResultLayout layout) {
         this.layout = layout;
-        deferredIds = new IndexedLog(allocator, tableHasher, ENTRY_BYTES, ENTRY_BYTES);
+        deferredIds = new IndexedLog(allocator, hashSeed, ENTRY_BYTES, ENTRY_BYTES);
     }
 
     IndexedLog getDeferredIds() {
@@ -33,6 +31,12 @@ final class EvictedUuids {
 
     EvictedIntervals getIntervals() {
         return intervals;
+    }
+
+    /** Returns the start of the latest second of an id, or a negative value. */
+    long findLatestTimeMs() {
+        return Math.max(intervals.getLatestSecond(), deferredIds.findMaximum(entry -> getLong(entry + SECOND)))
+                * MS_PER_SECOND;
     }
 
     boolean containsId(long fingerprint, long timeMs) {
@@ -70,13 +74,6 @@ final class EvictedUuids {
     }
 
     private boolean isDeferred(long fingerprint, long timeMs) {
-        return deferredIds.getEntryCount() > 0 && deferredIds.findEntry(encodeKey(fingerprint, timeMs)) != NULL;
-    }
-
-    private static byte[] encodeKey(long fingerprint, long timeMs) {
-        return Buffers.allocate(ENTRY_BYTES)
-                .putLong(fingerprint)
-                .putLong(timeMs / MS_PER_SECOND)
-                .array();
+        return deferredIds.findEntry(fingerprint, timeMs / MS_PER_SECOND) != NULL;
     }
 }

@@ -89,11 +89,11 @@ public final class Expirer {
     }
 
     /** Expires one namespace up to the timestamp of a write to it. The others in its slot do not change. */
-    public void expireNamespace(byte[] name, long timestampMs) {
+    public void expireNamespace(PreparedCommand command, long timestampMs) {
         if (index.getFirstExpiryMs() > timestampMs) {
             return;
         }
-        long namespace = store.findNamespace(name);
+        long namespace = command.findNamespace();
         long header = namespace == NULL ? NULL : Namespace.getExpiryHeader(namespace);
         if (header == NULL || ExpiryHeader.getFirstExpiryMs(header) > timestampMs) {
             return;

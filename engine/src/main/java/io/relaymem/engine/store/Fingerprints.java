@@ -5,8 +5,6 @@ import static io.relaymem.engine.offheap.NativeMemory.getLong;
 import static io.relaymem.engine.offheap.NativeMemory.putLong;
 import static io.relaymem.engine.store.ResultLayout.MS_PER_SECOND;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.format.StableHash;
 import io.relaymem.engine.offheap.Allocator;
 import java.nio.ByteBuffer;
@@ -25,8 +23,8 @@ final class Fingerprints {
     private long removedMarkerSecond;
     private long addedMarkerSecond;
 
-    Fingerprints(Allocator allocator, Hasher64 tableHasher) {
-        log = new IndexedLog(allocator, tableHasher, BYTES, BYTES);
+    Fingerprints(Allocator allocator, long hashSeed) {
+        log = new IndexedLog(allocator, hashSeed, BYTES, BYTES);
     }
 
     IndexedLog getLog() {
@@ -34,11 +32,7 @@ final class Fingerprints {
     }
 
     boolean containsFingerprint(long fingerprint) {
-        return log.getEntryCount() > 0
-                && log.findEntry(Buffers.allocate(BYTES)
-                                .putLong(toEntryValue(fingerprint))
-                                .array())
-                        != NULL;
+        return log.findEntry(toEntryValue(fingerprint), 0) != NULL;
     }
 
     void addFingerprint(long fingerprint, long writtenAtMs, EvictionPolicy policy) {
@@ -47,6 +41,10 @@ final class Fingerprints {
             appendValue(addedMarkerSecond);
         }
         appendValue(toEntryValue(fingerprint));
+    }
+
+    boolean hasExpiredEntry(EvictionPolicy policy) {
+        return log.getEntryCount() > 0 && policy.isFingerprintRetentionOver(removedMarkerSecond * MS_PER_SECOND);
     }
 
     /** Removes up to {@code maxCount} entries that are past a finite retention, and returns how many were fingerprints. */

@@ -4,14 +4,15 @@ import static io.relaymem.engine.offheap.NativeMemory.NULL;
 import static io.relaymem.engine.offheap.NativeMemory.copyFromArray;
 import static io.relaymem.engine.offheap.NativeMemory.hashBytes;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
 import io.relaymem.engine.format.StableHash;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.ByteLog;
+import io.relaymem.engine.offheap.FixedKeyIndex;
 import io.relaymem.engine.offheap.HashIndex;
 import io.relaymem.engine.offheap.Prefetcher;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /** A FIFO of fixed-size entries that start with their key, and its hash index. The bytes are the snapshot format. */
 public final class IndexedLog {
@@ -20,15 +21,15 @@ public final class IndexedLog {
 
     private final int entryBytes;
     private final ByteLog entries;
-    private final HashIndex keys;
+    private final FixedKeyIndex keys;
     private final long table;
     private long entryCount;
     private long digest;
 
-    IndexedLog(Allocator allocator, Hasher64 tableHasher, int keyBytes, int entryBytes) {
+    IndexedLog(Allocator allocator, long hashSeed, int keyBytes, int entryBytes) {
         this.entryBytes = entryBytes;
         entries = new ByteLog(allocator);
-        keys = new HashIndex(allocator, tableHasher, 0, _ -> keyBytes);
+        keys = new FixedKeyIndex(allocator, hashSeed, keyBytes);
         table = allocator.allocateZeroed(HashIndex.HEADER_BYTES);
     }
 
@@ -61,6 +62,18 @@ public final class IndexedLog {
         entries.unpinRanges();
     }
 
+    /** Returns the highest {@code value} of an entry, or {@link Long#MIN_VALUE}. No snapshot is open. */
+    long findMaximum(LongUnaryOperator value) {
+        long maximum = Long.MIN_VALUE;
+        for (ByteLog.Range range : entries.pinRanges(0)) {
+            for (int offset = 0; offset < range.length(); offset += entryBytes) {
+                maximum = Math.max(maximum, value.applyAsLong(range.address() + offset));
+            }
+        }
+        entries.unpinRanges();
+        return maximum;
+    }
+
     /**
      * Pins the current entries. Until they are unpinned, any thread may run the result, which throws {@link
      * DamagedStateException} unless they match the current digest.
@@ -89,8 +102,8 @@ public final class IndexedLog {
     }
 
     /** Returns the address of the entry, or null. */
-    long findEntry(byte[] key) {
-        return entryCount == 0 ? NULL : keys.findItem(table, key);
+    long findEntry(long keyPrefix, long keySuffix) {
+        return entryCount == 0 ? NULL : keys.findItem(table, keyPrefix, keySuffix);
     }
 
     /** Returns an uninitialized entry, which the caller fills and passes to {@link #indexEntry}. */
@@ -123,12 +136,13 @@ public final class IndexedLog {
         entryCount--;
     }
 
-    long getTable() {
-        return table;
+    /** Queues the first read of {@link #prefetchAddition}. */
+    void prefetchDirectory(long keyPrefix, Prefetcher prefetcher) {
+        HashIndex.prefetchDirectory(table, keys.hashPrefix(keyPrefix), prefetcher);
     }
 
-    long hashKey(byte[] key) {
-        return keys.hashKey(key);
+    void prefetchAddition(long keyPrefix, Prefetcher prefetcher) {
+        HashIndex.prefetchSlots(table, keys.hashPrefix(keyPrefix), prefetcher);
     }
 
     private void indexEntries(long start, long end, Prefetcher prefetcher) {

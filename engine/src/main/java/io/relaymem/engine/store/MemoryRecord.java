@@ -58,6 +58,7 @@ public final class MemoryRecord {
     private static final int FLAG_BITS = 2;
     private static final int LOW_VERSION_BITS = 48;
 
+    static final int ID_LENGTH = BODY + MemoryBody.ID_LENGTH;
     static final int ID = BODY + MemoryBody.HEADER_BYTES;
 
     /** Prefetching this much does not have to wait for the lengths in the header. */
@@ -140,7 +141,7 @@ public final class MemoryRecord {
     }
 
     public static int getIdLength(long record) {
-        return getUnsignedShort(record + BODY + MemoryBody.ID_LENGTH);
+        return getUnsignedShort(record + ID_LENGTH);
     }
 
     public static byte[] copyId(long record) {

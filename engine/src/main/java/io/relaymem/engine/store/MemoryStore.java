@@ -6,6 +6,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import io.relaymem.api.HashSlots;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.ByteLog;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;
 
@@ -84,16 +85,20 @@ public final class MemoryStore {
 
     /** Returns a seeded 64-bit hash that identifies the memory {@code id} within this store. */
     public long computeMemoryKey(long namespace, byte[] id) {
-        return hashId(id) ^ namespace;
+        return computeMemoryKey(namespace, hashId(id));
     }
 
-    /** Must precede a write's {@link #putRecord} of {@code record}, the memory {@code id}. */
-    public void saveDroppedVersion(long namespace, byte[] id, long record, long replacedRecord) {
+    private static long computeMemoryKey(long namespace, long idHash) {
+        return idHash ^ namespace;
+    }
+
+    /** Must precede a write's {@link #putRecord} of {@code record}. */
+    public void saveDroppedVersion(long namespace, long idHash, long record, long replacedRecord) {
         long version = replacedRecord == NULL
                 ? VersionHistory.ABSENT
                 : VersionHistory.findDroppedVersion(replacedRecord, record);
         if (version != VersionHistory.ABSENT) {
-            droppedVersions.addVersion(computeMemoryKey(namespace, id), version, MemoryRecord.getVersion(record));
+            droppedVersions.addVersion(computeMemoryKey(namespace, idHash), version, MemoryRecord.getVersion(record));
         }
     }
 
@@ -175,7 +180,12 @@ public final class MemoryStore {
 
     /** Returns the record, or null if it is absent or expired, or if {@code namespace} is null. */
     public long findRecord(long namespace, byte[] id) {
-        long record = namespace == NULL ? NULL : indexes.ids().findItem(Namespace.getIdTable(namespace), id);
+        return findRecord(namespace, id, hashId(id));
+    }
+
+    /** Like {@link #findRecord(long, byte[])}, for a caller that has the result of {@link #hashId}. */
+    public long findRecord(long namespace, byte[] id, long idHash) {
+        long record = namespace == NULL ? NULL : indexes.ids().findItem(Namespace.getIdTable(namespace), id, idHash);
         return record == NULL || isExpired(namespace, record) ? NULL : record;
     }
 
@@ -234,18 +244,27 @@ public final class MemoryStore {
     }
 
     /** Inserts a record that sorts last in its namespace, in place of {@code replacedRecord} from {@link #findRecord}. */
-    public void putRecord(long namespace, long record, long replacedRecord) {
+    public void putRecord(long namespace, long record, long replacedRecord, long idHash) {
         long storedRecord = replacedRecord == NULL && getExpiryTimeMs(namespace) != Expiry.NOTHING_EXPIRED
-                ? indexes.ids().findItem(Namespace.getIdTable(namespace), MemoryRecord.copyId(record))
+                ? indexes.ids().findItem(Namespace.getIdTable(namespace), MemoryRecord.copyId(record), idHash)
                 : replacedRecord;
-        changeRecord(namespace, storedRecord, record);
-        insertedBytes += MemoryRecord.getLogicalBytes(record);
+        prepareChange(namespace);
+        if (storedRecord != NULL) {
+            removeRecord(namespace, storedRecord, idHash);
+        }
+        addRecord(namespace, record, idHash);
     }
 
     /** Deletes a memory. {@link #finishChanges} must follow the entry's last change to the namespace. */
     public void deleteRecord(long namespace, long record) {
+        deleteRecord(namespace, record, indexes.ids().hashItem(record));
+    }
+
+    /** Like {@link #deleteRecord(long, long)}, for a caller that has the result of {@link #hashId}. */
+    public void deleteRecord(long namespace, long record, long idHash) {
         logDeletion(namespace, MemoryRecord.getIdAddress(record), MemoryRecord.getIdLength(record));
-        changeRecord(namespace, record, NULL);
+        prepareChange(namespace);
+        removeRecord(namespace, record, idHash);
     }
 
     /** Deletes all memories of a namespace, without visiting them. */
@@ -316,7 +335,7 @@ public final class MemoryStore {
         }
     }
 
-    long hashId(byte[] id) {
+    public long hashId(byte[] id) {
         return indexes.ids().hashKey(id);
     }
 
@@ -353,41 +372,51 @@ public final class MemoryStore {
         digest += change.digest();
     }
 
-    private void changeRecord(long namespace, long removedRecord, long addedRecord) {
-        prepareChange(namespace);
-        if (removedRecord != NULL) {
-            removeRecord(namespace, removedRecord);
-        }
-        if (addedRecord != NULL) {
-            addRecord(namespace, addedRecord);
-        }
+    private void addRecordTotals(int count, long recordBytes, long recordDigest) {
+        memoryCount += count;
+        logicalBytes += recordBytes;
+        digest += recordDigest;
     }
 
-    private void addRecord(long namespace, long record) {
-        Totals previous = Totals.ofNamespace(namespace);
-        indexes.addRecord(namespace, record);
-        Totals change = Totals.ofNamespace(namespace).minus(previous);
-        addTotals(change);
+    private void addRecord(long namespace, long record, long idHash) {
+        long previousBytes = Namespace.getLogicalBytes(namespace);
+        long previousDigest = Namespace.getDigest(namespace);
+        indexes.addRecord(namespace, record, idHash);
+        long recordBytes = Namespace.getLogicalBytes(namespace) - previousBytes;
+        long recordDigest = Namespace.getDigest(namespace) - previousDigest;
+        addRecordTotals(1, recordBytes, recordDigest);
+        insertedBytes += recordBytes;
         if (MemoryRecord.hasExpiry(record)) {
-            expiryAccounting.addRecord(namespace, MemoryRecord.getExpiresAtMs(record), change, expirer.getSlotTimes());
+            expiryAccounting.addRecord(
+                    namespace,
+                    MemoryRecord.getExpiresAtMs(record),
+                    new Totals(1, 0, recordBytes, recordDigest),
+                    expirer.getSlotTimes());
         }
     }
 
-    private void removeRecord(long namespace, long record) {
+    private void removeRecord(long namespace, long record, long idHash) {
         boolean isExpired = isExpired(namespace, record);
-        Totals previous = Totals.ofNamespace(namespace);
-        indexes.removeRecord(namespace, record);
-        Totals change = Totals.ofNamespace(namespace).minus(previous);
+        long previousBytes = Namespace.getLogicalBytes(namespace);
+        long previousDigest = Namespace.getDigest(namespace);
+        indexes.removeRecord(namespace, record, idHash);
+        long bytesChange = Namespace.getLogicalBytes(namespace) - previousBytes;
+        long digestChange = Namespace.getDigest(namespace) - previousDigest;
         if (isExpired) {
             expiredRecordCount--;
         } else {
-            addTotals(change);
+            addRecordTotals(-1, bytesChange, digestChange);
         }
         if (MemoryRecord.hasExpiry(record)) {
-            expiryAccounting.removeRecord(namespace, MemoryRecord.getExpiresAtMs(record), change, isExpired);
+            expiryAccounting.removeRecord(
+                    namespace,
+                    MemoryRecord.getExpiresAtMs(record),
+                    new Totals(-1, 0, bytesChange, digestChange),
+                    isExpired);
         }
-        for (Pin pin : namespaces.getShardOf(namespace).getPins(namespace)) {
-            pin.retainIfVisible(record);
+        List<Pin> pins = namespaces.getShardOf(namespace).getPins(namespace);
+        for (int i = 0; i < pins.size(); i++) {
+            pins.get(i).retainIfVisible(record);
         }
         MemoryRecord.release(recordAllocator, record);
     }

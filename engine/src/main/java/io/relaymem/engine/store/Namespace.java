@@ -33,8 +33,8 @@ public final class Namespace {
     private static final int CAPTURE_ID = VERSION_INDEX + VersionIndex.HEADER_BYTES;
     private static final int SHARD_INDEX = CAPTURE_ID + Integer.BYTES;
     private static final int DROPPED = SHARD_INDEX + 1;
-    private static final int NAME_LENGTH = DROPPED + 1;
 
+    static final int NAME_LENGTH = DROPPED + 1;
     static final int NAME = NAME_LENGTH + Short.BYTES;
 
     private Namespace() {}

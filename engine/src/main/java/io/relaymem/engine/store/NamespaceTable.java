@@ -2,6 +2,7 @@ package io.relaymem.engine.store;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import io.relaymem.engine.offheap.Allocator;
+import io.relaymem.engine.offheap.ByteKeyIndex;
 import io.relaymem.engine.offheap.HashIndex;
 import java.util.Arrays;
 
@@ -17,14 +18,14 @@ public final class NamespaceTable {
     private final NamespaceTree[] trees = new NamespaceTree[SHARD_COUNT];
     private final NamespaceChanges changes;
     private final Allocator allocator;
-    private final HashIndex names;
+    private final ByteKeyIndex names;
     private final long tables;
     private long lockedShards;
 
     NamespaceTable(Allocator allocator, Hasher64 tableHasher, NamespaceChanges changes) {
         this.changes = changes;
         this.allocator = allocator;
-        this.names = new HashIndex(allocator, tableHasher, Namespace.NAME, Namespace::getNameLength);
+        this.names = new ByteKeyIndex(allocator, tableHasher, Namespace.NAME, Namespace.NAME_LENGTH);
         this.tables = allocator.allocateZeroed(SHARD_COUNT * HashIndex.HEADER_BYTES);
         Arrays.setAll(shards, _ -> new Shard());
         Arrays.setAll(trees, _ -> new NamespaceTree());

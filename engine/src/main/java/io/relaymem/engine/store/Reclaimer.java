@@ -56,7 +56,7 @@ final class Reclaimer {
     private int shrinkNamespace(long namespace) {
         if (Namespace.getMemoryCount(namespace) > 0) {
             long record = VersionIndex.getRecord(namespace, VersionIndex.getLastPosition(namespace));
-            indexes.removeRecord(namespace, record);
+            indexes.removeRecord(namespace, record, indexes.ids().hashItem(record));
             return releaseRecord(record);
         }
         indexes.ids().freeTable(Namespace.getIdTable(namespace));

@@ -4,23 +4,23 @@ import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import io.relaymem.engine.offheap.Allocator;
-import io.relaymem.engine.offheap.HashIndex;
+import io.relaymem.engine.offheap.ByteKeyIndex;
 
 /** Keeps a namespace's totals and its four indexes (id, version, vector and expiry) consistent with each other. */
-record RecordIndexes(HashIndex ids, VersionIndex versions, VectorIndex vectors, ExpiryIndex expiries) {
+record RecordIndexes(ByteKeyIndex ids, VersionIndex versions, VectorIndex vectors, ExpiryIndex expiries) {
     static RecordIndexes create(Allocator allocator, Hasher64 tableHasher, int dimension) {
         return new RecordIndexes(
-                new HashIndex(allocator, tableHasher, MemoryRecord.ID, MemoryRecord::getIdLength),
+                new ByteKeyIndex(allocator, tableHasher, MemoryRecord.ID, MemoryRecord.ID_LENGTH),
                 new VersionIndex(allocator),
                 new VectorIndex(allocator, dimension),
                 new ExpiryIndex(allocator));
     }
 
-    void addRecord(long namespace, long record) {
+    void addRecord(long namespace, long record, long idHash) {
         MemoryRecord.setNamespace(record, namespace);
         int signature = Tags.computeSignature(record);
         Namespace.updateTotals(namespace, record, 1);
-        ids.addItem(Namespace.getIdTable(namespace), record);
+        ids.addItem(Namespace.getIdTable(namespace), record, idHash);
         versions.appendRecord(namespace, record, signature);
         vectors.addRecord(namespace, record, signature);
         if (MemoryRecord.hasExpiry(record)) {
@@ -37,10 +37,10 @@ record RecordIndexes(HashIndex ids, VersionIndex versions, VectorIndex vectors, 
         }
     }
 
-    void removeRecord(long namespace, long record) {
+    void removeRecord(long namespace, long record, long idHash) {
         Namespace.updateTotals(namespace, record, -1);
         MemoryRecord.setNamespace(record, NULL);
-        ids.removeItem(Namespace.getIdTable(namespace), record);
+        ids.removeItem(Namespace.getIdTable(namespace), record, idHash);
         versions.removeRecord(namespace, record);
         vectors.removeRecord(namespace, record);
         if (MemoryRecord.hasExpiry(record)) {

@@ -1,17 +1,16 @@
 package io.relaymem.engine.store;
 
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
-import static io.relaymem.engine.offheap.NativeMemory.copyFromArray;
 import static io.relaymem.engine.offheap.NativeMemory.getLong;
+import static io.relaymem.engine.offheap.NativeMemory.putInt;
+import static io.relaymem.engine.offheap.NativeMemory.putLong;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.offheap.Allocator;
+import io.relaymem.engine.offheap.Prefetcher;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,16 +31,17 @@ final class RequestIdPartition {
     /** Excludes {@link #containsId} while the writer adds or removes an id. */
     private final ShardLock lock = new ShardLock();
 
+    private boolean isClosed;
     private long oldestTimestampMs = Long.MAX_VALUE;
 
     /** Snapshots and digests hold only the sum over all partitions, so this is a change since the state was loaded. */
     private long fingerprintCount;
 
-    RequestIdPartition(Allocator allocator, Hasher64 tableHasher, ResultLayout layout) {
+    RequestIdPartition(Allocator allocator, long hashSeed, ResultLayout layout) {
         this.layout = layout;
-        results = new IndexedLog(allocator, tableHasher, Command.REQUEST_KEY_BYTES, ResultLayout.ENTRY_BYTES);
-        evictedUuids = new EvictedUuids(allocator, tableHasher, layout);
-        fingerprints = new Fingerprints(allocator, tableHasher);
+        results = new IndexedLog(allocator, hashSeed, Command.REQUEST_KEY_BYTES, ResultLayout.ENTRY_BYTES);
+        evictedUuids = new EvictedUuids(allocator, hashSeed, layout);
+        fingerprints = new Fingerprints(allocator, hashSeed);
     }
 
     /** Returns {@link RequestIdTable#LOGS_PER_PARTITION} logs, in an order that is part of the snapshot format. */
@@ -96,8 +96,12 @@ final class RequestIdPartition {
 
     @Nullable
     FirstResult findResult(Command command) {
-        long entry = results.findEntry(layout.getKey(command));
+        long entry = findEntry(command);
         return entry == NULL ? null : layout.readResult(entry, command);
+    }
+
+    private long findEntry(Command command) {
+        return results.findEntry(layout.getKeyPrefix(command), command.keySuffix());
     }
 
     /** The id of a stripped command was known to its leader, even if a finite retention has freed it since. */
@@ -106,7 +110,7 @@ final class RequestIdPartition {
     }
 
     private boolean containsEvictedId(Command command) {
-        long fingerprint = Buffers.wrap(layout.getKey(command)).getLong(0);
+        long fingerprint = layout.getKeyPrefix(command);
         return EvictedIntervals.canRepresent(command.requestTimeMs())
                 ? evictedUuids.containsId(fingerprint, command.requestTimeMs())
                 : fingerprints.containsFingerprint(fingerprint);
@@ -116,7 +120,7 @@ final class RequestIdPartition {
     boolean containsId(Command command) {
         lock.lockRead();
         try {
-            return results.findEntry(layout.getKey(command)) != NULL || containsEvictedId(command);
+            return !isClosed && (findEntry(command) != NULL || containsEvictedId(command));
         } finally {
             lock.unlockRead();
         }
@@ -126,7 +130,8 @@ final class RequestIdPartition {
         lock.lockWrite();
         try {
             long entry = results.appendEntry();
-            copyFromArray(layout.getKey(command), 0, entry, Command.REQUEST_KEY_BYTES);
+            putLong(entry, layout.getKeyPrefix(command));
+            putInt(entry + Long.BYTES, command.keySuffix());
             layout.writeResult(entry, command, status, epoch, index, count);
             ResultLayout.setTimestampMs(entry, timestampMs);
             results.indexEntry(entry);
@@ -139,7 +144,7 @@ final class RequestIdPartition {
     }
 
     void replaceResult(Command command, long timestampMs, int status, long epoch, long index, int count) {
-        long entry = results.findEntry(layout.getKey(command));
+        long entry = findEntry(command);
         if (entry != NULL) {
             results.updateEntry(entry, () -> {
                 layout.writeResult(entry, command, status, epoch, index, count);
@@ -148,9 +153,22 @@ final class RequestIdPartition {
         }
     }
 
-    /** Evicts up to {@code maxCount} results beyond {@code capacity}, and returns how many became fingerprints. */
-    int evictResults(int maxCount, long capacity, EvictionPolicy policy) {
-        return runLocked(() -> moveResultsToEvictedIds(maxCount, capacity, policy));
+    /**
+     * Evicts up to {@code maxCount} results beyond {@code capacity}, and removes the fingerprints that are past a finite
+     * retention. Returns how many results became fingerprints. It takes the lock only if it has work.
+     */
+    int evictIds(int maxCount, long capacity, EvictionPolicy policy) {
+        if (!canEvict(capacity, policy) && getDeferredCount() == 0 && !fingerprints.hasExpiredEntry(policy)) {
+            return 0;
+        }
+        lock.lockWrite();
+        try {
+            int addedCount = moveResultsToEvictedIds(maxCount, capacity, policy);
+            fingerprintCount -= fingerprints.removeExpired(maxCount * FINGERPRINTS_PER_EVICTION, policy);
+            return addedCount;
+        } finally {
+            lock.unlockWrite();
+        }
     }
 
     private int moveResultsToEvictedIds(int maxCount, long capacity, EvictionPolicy policy) {
@@ -170,11 +188,6 @@ final class RequestIdPartition {
         return fingerprintCount;
     }
 
-    /** Removes fingerprints that are past a finite retention, and returns their number. */
-    int removeExpiredFingerprints(int evictionCount, EvictionPolicy policy) {
-        return runLocked(() -> fingerprints.removeExpired(evictionCount * FINGERPRINTS_PER_EVICTION, policy));
-    }
-
     boolean canEvict(long capacity, EvictionPolicy policy) {
         return policy.isResultRetentionOver(oldestTimestampMs)
                 && (results.getEntryCount() > capacity || policy.isEvictionForced(oldestTimestampMs));
@@ -182,13 +195,9 @@ final class RequestIdPartition {
 
     /** Removes the oldest result without a record of its id. Returns the time in that id, or {@link Command#NO_REQUEST_TIME}. */
     long discardOldestResult() {
-        return runLocked(this::removeOldestResult);
-    }
-
-    private <T> T runLocked(Supplier<T> change) {
         lock.lockWrite();
         try {
-            return change.get();
+            return removeOldestResult();
         } finally {
             lock.unlockWrite();
         }
@@ -201,7 +210,21 @@ final class RequestIdPartition {
         return requestTimeMs;
     }
 
-    void updateOldestTimestamp() {
+    /** Builds the hash tables, and returns the end of the latest second that a UUIDv7 has, or {@link Command#NO_REQUEST_TIME}. */
+    long indexRestoredEntries(Prefetcher prefetcher) {
+        getLogs().forEach(log -> log.indexRestoredEntries(prefetcher));
+        updateOldestTimestamp();
+        long latestMs = Math.max(results.findMaximum(layout::getRequestTimeMs), evictedUuids.findLatestTimeMs());
+        return latestMs < 0 ? Command.NO_REQUEST_TIME : latestMs + ResultLayout.MS_PER_SECOND - 1;
+    }
+
+    void close() {
+        lock.lockWrite();
+        isClosed = true;
+        lock.unlockWrite();
+    }
+
+    private void updateOldestTimestamp() {
         oldestTimestampMs =
                 results.getEntryCount() == 0 ? Long.MAX_VALUE : ResultLayout.getTimestampMs(results.getFirstEntry());
     }

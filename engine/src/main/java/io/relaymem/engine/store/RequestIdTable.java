@@ -1,6 +1,5 @@
 package io.relaymem.engine.store;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
 import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Settings;
@@ -52,13 +51,15 @@ public final class RequestIdTable implements SummarySection {
     /** The current commands applied while version 2 results exist. Each reduces the capacity for those by one. */
     private long displacedResultCount;
 
+    private long latestRestoredTimeMs = Command.NO_REQUEST_TIME;
+
     /** The blocks have few sizes and leave in order, so each partition has an allocator apart from its indexes. */
-    RequestIdTable(Supplier<Allocator> allocators, Hasher64 tableHasher) {
-        version2Ids = new Version2RequestIds(allocators.get(), tableHasher);
+    RequestIdTable(Supplier<Allocator> allocators, long hashSeed) {
+        version2Ids = new Version2RequestIds(allocators.get(), hashSeed);
         ResultLayout layout = new SlottedResultLayout();
         for (int i = 0; i < partitions.length; i++) {
             partitions[i] =
-                    i == 0 ? version2Ids.getPartition() : new RequestIdPartition(allocators.get(), tableHasher, layout);
+                    i == 0 ? version2Ids.getPartition() : new RequestIdPartition(allocators.get(), hashSeed, layout);
             logs.addAll(partitions[i].getLogs());
         }
     }
@@ -146,7 +147,7 @@ public final class RequestIdTable implements SummarySection {
 
     /** Runs the evictions of a current command in its own partition. */
     public void evictResults(Command command, EvictionPolicy policy) {
-        evictFromPartition(getSlotPartition(command), EVICTIONS_PER_WRITE, policy.getPartitionCapacity(), policy);
+        getSlotPartition(command).evictIds(EVICTIONS_PER_WRITE, policy.getPartitionCapacity(), policy);
     }
 
     /**
@@ -159,7 +160,7 @@ public final class RequestIdTable implements SummarySection {
                 || policy.settings().fingerprintRetentionMs() == Settings.UNLIMITED_RETENTION) {
             return false;
         }
-        int firstPartition = EngineState.getPartition(command.getSlot());
+        int firstPartition = EngineState.getPartition(command.slot());
         for (int i = 0; i < EngineState.PARTITION_COUNT; i++) {
             if (evictBatch(partitions[1 + (firstPartition + i) % EngineState.PARTITION_COUNT], policy)) {
                 return true;
@@ -173,7 +174,7 @@ public final class RequestIdTable implements SummarySection {
         synchronized (partition) {
             long resultCount = partition.getResults().getEntryCount();
             long fingerprintCount = partition.getFingerprintCount();
-            evictFromPartition(partition, EVICTIONS_PER_BATCH, policy.getPartitionCapacity(), policy);
+            partition.evictIds(EVICTIONS_PER_BATCH, policy.getPartitionCapacity(), policy);
             return partition.getResults().getEntryCount() < resultCount
                     || partition.getFingerprintCount() < fingerprintCount;
         }
@@ -181,7 +182,7 @@ public final class RequestIdTable implements SummarySection {
 
     /** Evicts up to {@code maxCount} results without a write to {@code partition}. */
     public void sweepPartition(int partition, int maxCount, EvictionPolicy policy) {
-        evictFromPartition(partitions[1 + partition], maxCount, policy.getPartitionCapacity(), policy);
+        partitions[1 + partition].evictIds(maxCount, policy.getPartitionCapacity(), policy);
     }
 
     /** Returns whether {@link #displaceVersion2Results} can have an effect under {@code settings}. */
@@ -197,7 +198,7 @@ public final class RequestIdTable implements SummarySection {
         }
         long capacity = policy.getResultCapacity() - displacedResultCount;
         // A version 2 id did not count towards max-memory when it was written.
-        partition.addFingerprintCount(evictFromPartition(partition, EVICTIONS_PER_WRITE, capacity, policy));
+        partition.addFingerprintCount(partition.evictIds(EVICTIONS_PER_WRITE, capacity, policy));
     }
 
     /** Runs the evictions of a version 2 command that is no repeat. */
@@ -218,10 +219,14 @@ public final class RequestIdTable implements SummarySection {
     /** Builds the hash tables after the last {@link IndexedLog#restoreEntries}. It uses nothing that the memories use. */
     public void indexRestoredEntries() {
         Prefetcher prefetcher = new Prefetcher();
-        logs.forEach(log -> log.indexRestoredEntries(prefetcher));
         for (RequestIdPartition partition : partitions) {
-            partition.updateOldestTimestamp();
+            latestRestoredTimeMs = Math.max(latestRestoredTimeMs, partition.indexRestoredEntries(prefetcher));
         }
+    }
+
+    /** Returns at least the time of each UUIDv7 that the loaded snapshot knows, or {@link Command#NO_REQUEST_TIME}. */
+    public long getLatestRestoredTimeMs() {
+        return latestRestoredTimeMs;
     }
 
     @Override
@@ -264,20 +269,19 @@ public final class RequestIdTable implements SummarySection {
         return digest;
     }
 
+    /** Waits for the running lookups, and lets the later ones find nothing. */
+    void close() {
+        for (RequestIdPartition partition : partitions) {
+            partition.close();
+        }
+    }
+
     boolean hasGarbage(int partition) {
         return partitions[1 + partition].hasGarbage();
     }
 
     RequestIdPartition getSlotPartition(Command command) {
-        return partitions[1 + EngineState.getPartition(command.getSlot())];
-    }
-
-    /** Returns the number of results that became fingerprints. */
-    private static int evictFromPartition(
-            RequestIdPartition partition, int maxCount, long capacity, EvictionPolicy policy) {
-        int addedCount = partition.evictResults(maxCount, capacity, policy);
-        partition.addFingerprintCount(-partition.removeExpiredFingerprints(maxCount, policy));
-        return addedCount;
+        return partitions[1 + EngineState.getPartition(command.slot())];
     }
 
     private long sumPartitions(ToLongFunction<RequestIdPartition> value) {

@@ -14,7 +14,7 @@ sealed interface ResultLayout permits SlottedResultLayout, Version2ResultLayout 
     int TIMESTAMP_SECONDS = 36;
     long MS_PER_SECOND = 1000;
 
-    byte[] getKey(Command command);
+    long getKeyPrefix(Command command);
 
     /** Returns the hash slot of a key whose first bytes are {@code fingerprint}. */
     int getSlot(long fingerprint);

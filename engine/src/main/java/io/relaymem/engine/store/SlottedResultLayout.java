@@ -32,8 +32,8 @@ final class SlottedResultLayout implements ResultLayout {
     private static final int COUNT_SHIFT = 7;
 
     @Override
-    public byte[] getKey(Command command) {
-        return command.slottedKey();
+    public long getKeyPrefix(Command command) {
+        return command.getSlottedKeyPrefix();
     }
 
     @Override

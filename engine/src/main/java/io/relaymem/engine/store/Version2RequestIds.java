@@ -1,6 +1,5 @@
 package io.relaymem.engine.store;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.format.StableHash;
@@ -16,8 +15,8 @@ public final class Version2RequestIds {
     private final RequestIdPartition partition;
     private long watermarkMs = Command.NO_REQUEST_TIME;
 
-    Version2RequestIds(Allocator allocator, Hasher64 tableHasher) {
-        partition = new RequestIdPartition(allocator, tableHasher, new Version2ResultLayout());
+    Version2RequestIds(Allocator allocator, long hashSeed) {
+        partition = new RequestIdPartition(allocator, hashSeed, new Version2ResultLayout());
     }
 
     public long getHeadOffset() {

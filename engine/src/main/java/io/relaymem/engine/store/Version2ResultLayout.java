@@ -28,8 +28,8 @@ final class Version2ResultLayout implements ResultLayout {
     private static final long HASH_MASK = -1L << (COUNT_SHIFT + 10);
 
     @Override
-    public byte[] getKey(Command command) {
-        return command.requestKey();
+    public long getKeyPrefix(Command command) {
+        return command.keyPrefix();
     }
 
     @Override

@@ -1,11 +1,10 @@
 package io.relaymem.engine.offheap;
 
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
+import static io.relaymem.engine.offheap.NativeMemory.getLong;
 import static io.relaymem.engine.offheap.NativeMemory.putLong;
-import static io.relaymem.engine.offheap.NativeMemory.readBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.relaymem.engine.format.StableHash;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -18,7 +17,7 @@ final class HashIndexTest {
     @AutoClose
     private final Allocator allocator = new Allocator();
 
-    private final HashIndex index = new HashIndex(allocator, StableHash.HASHER, 0, _ -> Long.BYTES);
+    private final FixedKeyIndex index = new FixedKeyIndex(allocator, 1, Long.BYTES);
     private final long table = allocator.allocateZeroed(HashIndex.HEADER_BYTES);
     private final List<Long> items = new ArrayList<>();
 
@@ -36,10 +35,10 @@ final class HashIndexTest {
         assertThat(visited.stream().filter(expected::contains).sorted().toList())
                 .isEqualTo(expected.stream().sorted().toList());
         for (long item : items) {
-            byte[] key = readBytes(item, Long.BYTES);
-            assertThat(index.findItem(table, key)).isEqualTo(item);
+            long key = getLong(item);
+            assertThat(index.findItem(table, key, 0)).isEqualTo(item);
             index.removeItem(table, item);
-            assertThat(index.findItem(table, key)).isEqualTo(NULL);
+            assertThat(index.findItem(table, key, 0)).isEqualTo(NULL);
         }
     }
 

@@ -1,0 +1,60 @@
+package io.relaymem.engine;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The FIFO of one partition's tasks. The submitting thread adds, the partition's writer removes, and any thread peeks. The
+ * tasks are the links, and no operation needs an atomic instruction, which would wait for the cache misses of earlier stores.
+ */
+final class TaskQueue {
+    private static final VarHandle NEXT = findHandle(Node.class, "next");
+    private static final VarHandle HEAD = findHandle(TaskQueue.class, "head");
+
+    static class Node {
+        /** It refers to this node once that has left the queue, so that an old object retains no young one. */
+        private volatile @Nullable Node next;
+    }
+
+    /** The last removed node. */
+    private volatile Node head = new Node();
+
+    private Node tail = head;
+
+    void addTask(ApplyTask task) {
+        NEXT.setRelease(tail, (Node) task);
+        tail = task;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    @Nullable
+    ApplyTask peekTask() {
+        while (true) {
+            Node removed = head;
+            Node first = removed.next;
+            if (first != removed) {
+                return (ApplyTask) first;
+            }
+        }
+    }
+
+    /** Returns the successor of a queued task. Only the partition's writer may call this. */
+    static @Nullable ApplyTask getNextTask(Node task) {
+        return (ApplyTask) task.next;
+    }
+
+    void removeTask() {
+        Node removed = head;
+        HEAD.setRelease(this, removed.next);
+        NEXT.setRelease(removed, removed);
+    }
+
+    private static VarHandle findHandle(Class<?> owner, String fieldName) {
+        try {
+            return MethodHandles.lookup().findVarHandle(owner, fieldName, Node.class);
+        } catch (ReflectiveOperationException cause) {
+            throw new LinkageError(owner + " has no field " + fieldName, cause);
+        }
+    }
+}
