@@ -59,7 +59,7 @@
   test: scenario.ExpiryTest#writeExpiresOnlyItsOwnNamespace(int)
   edits:
     - in: engine.store.Expirer
-      from: "if (index.getFirstExpiryMs() > timestampMs)"
+      from: "if (schedule.getNextExpiryMs() > timestampMs && store.getExpiredRecordCount() == 0)"
       to: "if (timestampMs > 0)"
 
 - name: freeing_discards_write_time

@@ -3,13 +3,12 @@ package io.relaymem.engine;
 import io.relaymem.api.HashSlots;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Settings;
+import io.relaymem.engine.store.EarliestRecords;
 import io.relaymem.engine.store.EngineState;
-import io.relaymem.engine.store.Expirer;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.MemoryStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -86,19 +85,31 @@ final class EntryDispatcher {
 
     void submitExpiry(long timestampMs, int[] slots) {
         recordTimestamp(timestampMs);
-        Arrays.stream(slots).map(EngineState::getPartition).distinct().forEach(partition -> {
-            int[] ownSlots = Arrays.stream(slots)
-                    .filter(slot -> EngineState.getPartition(slot) == partition)
-                    .toArray();
-            pendingExpiryCounts[partition]++;
-            long[] requiredIndexes =
-                    Arrays.stream(ownSlots).mapToLong(this::getLastChangeIndex).toArray();
-            addTask(new ApplyTask.Expiry(partition, submittedIndex, timestampMs, ownSlots, requiredIndexes));
-        });
+        for (int partition = 0; partition < EngineState.PARTITION_COUNT; partition++) {
+            addExpiryTask(partition, timestampMs, slots);
+        }
         for (int expiredSlot : slots) {
             lastChangeIndexes[expiredSlot] = submittedIndex;
             lastExpiryIndexes[expiredSlot] = submittedIndex;
         }
+    }
+
+    private void addExpiryTask(int partition, long timestampMs, int[] slots) {
+        IntArrayList ownSlots = new IntArrayList();
+        for (int slot : slots) {
+            if (EngineState.getPartition(slot) == partition) {
+                ownSlots.add(slot);
+            }
+        }
+        if (ownSlots.isEmpty()) {
+            return;
+        }
+        long[] requiredIndexes = new long[ownSlots.size()];
+        for (int i = 0; i < requiredIndexes.length; i++) {
+            requiredIndexes[i] = getLastChangeIndex(ownSlots.getInt(i));
+        }
+        pendingExpiryCounts[partition]++;
+        addTask(new ApplyTask.Expiry(partition, submittedIndex, timestampMs, ownSlots.toIntArray(), requiredIndexes));
     }
 
     /** Applies an expiry entry without slots on the calling thread. No task is pending. */
@@ -107,7 +118,8 @@ final class EntryDispatcher {
         var _ = partitions.runExclusively(() -> {
             state.getStores()
                     .forEach(memories -> memories.getNamespaces().getChanges().setChangeIndex(submittedIndex));
-            Expirer.deleteEarliest(state, timestampMs, state.getSettings().maxExpiriesPerEntry());
+            EarliestRecords.deleteRecords(
+                    state, timestampMs, state.getSettings().maxExpiriesPerEntry());
             progress.publishIndex(submittedIndex);
             state.getStores().forEach(MemoryStore::publishChanges);
             state.getStores().forEach(MemoryStore::signalGarbage);

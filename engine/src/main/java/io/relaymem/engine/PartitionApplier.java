@@ -22,9 +22,6 @@ final class PartitionApplier {
     /** What each task frees of forgotten namespaces, in addition to a multiple of what a write can allocate. */
     private static final int RECLAIMED_BYTES_PER_TASK = 8 << 10;
 
-    /** What one call of {@link #tryFreeGarbage} frees of expired memories: at most 16 of them. */
-    private static final int EXPIRED_BYTES_PER_STEP = 2 << 10;
-
     private final EngineState state;
     private final MemoryStore memories;
     private final RequestIdTable requestIds;
@@ -121,7 +118,7 @@ final class PartitionApplier {
             }
             if (!memories.getNamespaces().hasBlockedReader()) {
                 releaseSnapshotPages(partition);
-                memories.freeGarbage(EXPIRED_BYTES_PER_STEP, RECLAIMED_BYTES_PER_TASK);
+                memories.freeGarbage(RECLAIMED_BYTES_PER_TASK);
                 memories.signalGarbage();
             }
             return true;
@@ -206,7 +203,8 @@ final class PartitionApplier {
         }
         if (longTask == null) {
             // A write frees more than it stores, so garbage does not accumulate on a node that is never idle.
-            memories.freeGarbage(2L * task.getWrittenBytes(), RECLAIMED_BYTES_PER_TASK + 2L * task.getWrittenBytes());
+            memories.freeGarbageForWrite(
+                    2L * task.getWrittenBytes(), RECLAIMED_BYTES_PER_TASK + 2L * task.getWrittenBytes());
             memories.compactForWrite(task.getCommandLength());
         }
     }

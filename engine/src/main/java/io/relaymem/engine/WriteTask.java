@@ -70,7 +70,7 @@ final class WriteTask extends ApplyTask {
         Command command = isDecoded ? null : Command.decode(encodedCommand, slot, state.getDimension());
         isDecoded = true;
         if (command != null) {
-            preparedCommand = new PreparedCommand(state, memories, command);
+            preparedCommand = new PreparedCommand(state, memories, command, timestampMs);
             prefetch.addCommand(preparedCommand);
         }
     }

@@ -175,8 +175,13 @@ final class PinnedScanTest {
             dispatcher.beginEntry(index);
             dispatcher.submitWrite(1, nowMs, new UnsafeBuffer(WriteCodec.encode(write)), null);
             applyPendingTasks();
-            long expiredBytes = random.nextInt(8) == 0 ? 1_000 : 0;
-            state.getStores().forEach(store -> store.freeGarbage(expiredBytes, Long.MAX_VALUE));
+            boolean freesExpired = random.nextInt(8) == 0;
+            state.getStores().forEach(store -> {
+                if (freesExpired) {
+                    store.freeGarbage(0);
+                }
+                store.reclaimBytes(Long.MAX_VALUE);
+            });
             memories.compactForWrite(Limits.MAX_REQUEST_BYTES);
         }
         if (random.nextBoolean()) {

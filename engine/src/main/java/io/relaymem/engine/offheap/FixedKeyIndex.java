@@ -16,7 +16,7 @@ public final class FixedKeyIndex extends HashIndex {
     public FixedKeyIndex(Allocator allocator, long seed, int keyBytes) {
         super(allocator, 0);
         this.seed = seed;
-        this.suffixMask = keyBytes == 2 * Long.BYTES ? -1 : (1L << (keyBytes - Long.BYTES) * Byte.SIZE) - 1;
+        this.suffixMask = keyBytes == 2 * Long.BYTES ? -1 : (1L << ((keyBytes - Long.BYTES) * Byte.SIZE)) - 1;
     }
 
     public long hashPrefix(long prefix) {

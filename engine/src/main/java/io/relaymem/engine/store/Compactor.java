@@ -19,8 +19,10 @@ final class Compactor {
     private final Allocator recordAllocator;
     private final NamespaceTable namespaces;
     private final RecordIndexes indexes;
+    private final ExpiryAccounting expiries;
 
-    Compactor(Allocator recordAllocator, NamespaceTable namespaces, RecordIndexes indexes) {
+    Compactor(Allocator recordAllocator, NamespaceTable namespaces, RecordIndexes indexes, ExpiryAccounting expiries) {
+        this.expiries = expiries;
         this.recordAllocator = recordAllocator;
         this.namespaces = namespaces;
         this.indexes = indexes;
@@ -44,7 +46,11 @@ final class Compactor {
     private void moveRecord(long namespace, long record) {
         namespaces.lockShardOf(namespace);
         if (namespaces.getShardOf(namespace).getPins(namespace).isEmpty()) {
-            indexes.relocateRecord(namespace, record, recordAllocator.slideBlock(record));
+            long moved = recordAllocator.slideBlock(record);
+            indexes.relocateRecord(namespace, record, moved);
+            if (MemoryRecord.hasExpiry(moved) && !Namespace.isDropped(namespace)) {
+                expiries.relocateRecord(namespace, record, moved);
+            }
         }
         namespaces.unlockShards();
     }

@@ -31,7 +31,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * store, never changes; a write replaces the whole record.
  *
  * <pre>
- * namespace (6) | reference count (2) | vector slot (4) | checksum (4) | image | position in the expiry heap (4, if it expires)
+ * namespace (6) | reference count (2) | vector slot (4) | checksum (4) | image
  * image: flags (1) | version (6) | created (6) | updated (6) | body | expiry time (8, if it expires) | history
  * </pre>
  *
@@ -83,7 +83,7 @@ public final class MemoryRecord {
         byte[] history =
                 predecessor == NULL ? VersionHistory.EMPTY : VersionHistory.encodeSuccessor(predecessor, version);
         int historyOffset = BODY + body.capacity() + (expires ? Long.BYTES : 0);
-        long record = allocator.allocate(historyOffset + history.length + (expires ? Integer.BYTES : 0));
+        long record = allocator.allocate(historyOffset + history.length);
         putShort(record + REFERENCE_COUNT, 1);
         int flags = (expires ? HAS_EXPIRY : 0) | (predecessor == NULL ? 0 : HAS_HISTORY);
         putByte(record + FLAGS, flags | ((int) (version >>> LOW_VERSION_BITS) << FLAG_BITS));
@@ -108,8 +108,7 @@ public final class MemoryRecord {
         if (!isWellFormedImage(bytes, start, length, dimension)) {
             throw new IllegalArgumentException("malformed memory of " + length + " bytes for dimension " + dimension);
         }
-        boolean expires = (bytes[start + FLAGS - IMAGE] & HAS_EXPIRY) != 0;
-        long record = allocator.allocate(IMAGE + length + (expires ? Integer.BYTES : 0));
+        long record = allocator.allocate(IMAGE + length);
         putShort(record + REFERENCE_COUNT, 1);
         copyFromArray(bytes, start, record + IMAGE, length);
         return record;
@@ -306,10 +305,6 @@ public final class MemoryRecord {
 
     static void setVectorSlot(long record, int slot) {
         putInt(record + VECTOR_SLOT, slot);
-    }
-
-    static long getExpiryPositionField(long record) {
-        return getImageEnd(record);
     }
 
     /** Returns the address of the {@link VersionHistory}, or null if the record has none. */

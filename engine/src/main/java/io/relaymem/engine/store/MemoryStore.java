@@ -33,6 +33,7 @@ public final class MemoryStore {
     private final Reclaimer reclaimer;
     private final ExpiryAccounting expiryAccounting;
     private final Expirer expirer;
+    private final ExpiredRecords expiredRecords;
     private final ByteLog deletions;
     private final DroppedVersions droppedVersions = new DroppedVersions();
 
@@ -59,11 +60,11 @@ public final class MemoryStore {
         this.recordAllocator = state.createAllocator();
         this.namespaces = new NamespaceTable(indexAllocator, tableHasher, new NamespaceChanges(state::getAppliedIndex));
         this.indexes = RecordIndexes.create(indexAllocator, tableHasher, state.getDimension());
-        this.reclaimer = new Reclaimer(indexAllocator, recordAllocator, indexes);
-        this.compactor = new Compactor(recordAllocator, namespaces, indexes);
-        this.expiryAccounting = new ExpiryAccounting(
-                indexes.expiries(), new SlotSchedule(indexAllocator, partition, state.getSignals()));
+        this.expiryAccounting = ExpiryAccounting.create(indexAllocator, partition, state.getSignals());
+        this.reclaimer = new Reclaimer(indexAllocator, recordAllocator, indexes, expiryAccounting);
+        this.compactor = new Compactor(recordAllocator, namespaces, indexes, expiryAccounting);
         this.expirer = new Expirer(this, expiryAccounting);
+        this.expiredRecords = new ExpiredRecords(this, expiryAccounting.schedule());
         this.deletions = new ByteLog(indexAllocator);
     }
 
@@ -199,7 +200,7 @@ public final class MemoryStore {
     }
 
     public int countExpiredRecords(long namespace) {
-        return expiryAccounting.countExpiredRecords(namespace, getExpiryTimeMs(namespace));
+        return ExpiryAccounting.countExpiredRecords(namespace, getExpiryTimeMs(namespace));
     }
 
     /** Returns the number of the namespace's records that have not expired. */
@@ -257,7 +258,7 @@ public final class MemoryStore {
 
     /** Deletes a memory. {@link #finishChanges} must follow the entry's last change to the namespace. */
     public void deleteRecord(long namespace, long record) {
-        deleteRecord(namespace, record, indexes.ids().hashItem(record));
+        deleteRecord(namespace, record, hashId(record));
     }
 
     /** Like {@link #deleteRecord(long, long)}, for a caller that has the result of {@link #hashId}. */
@@ -303,16 +304,22 @@ public final class MemoryStore {
     public void signalGarbage() {
         boolean hasDiscardedPages =
                 deletions.hasGarbage() || state.getRequestIds().hasGarbage(partition);
-        state.getSignals().setGarbage(partition, hasDiscardedPages || expirer.hasGarbage() || reclaimer.hasGarbage());
+        state.getSignals().setGarbage(partition, hasDiscardedPages || expiredRecordCount > 0 || reclaimer.hasGarbage());
         // A reader may have released a pin after that check.
         if (reclaimer.hasGarbage()) {
             state.getSignals().setGarbage(partition, true);
         }
     }
 
-    /** Frees about {@code expiredBytes} of expired memories, then calls {@link #reclaimBytes}. It precedes an entry's changes. */
-    public void freeGarbage(long expiredBytes, long reclaimedBytes) {
-        expirer.freeExpired(expiredBytes);
+    /** Frees a few expired memories, then calls {@link #reclaimBytes}. No entry has an unpublished change. */
+    public void freeGarbage(long reclaimedBytes) {
+        var _ = expiredRecords.freeBatch();
+        reclaimBytes(reclaimedBytes);
+    }
+
+    /** Like {@link #freeGarbage}, for about {@code expiredBytes} of expired memories. It precedes an entry's changes. */
+    public void freeGarbageForWrite(long expiredBytes, long reclaimedBytes) {
+        expiredRecords.freeForWrite(expiredBytes);
         reclaimBytes(reclaimedBytes);
     }
 
@@ -337,6 +344,10 @@ public final class MemoryStore {
 
     public long hashId(byte[] id) {
         return indexes.ids().hashKey(id);
+    }
+
+    long hashId(long record) {
+        return indexes.ids().hashItem(record);
     }
 
     long getDigest() {
@@ -388,10 +399,7 @@ public final class MemoryStore {
         insertedBytes += recordBytes;
         if (MemoryRecord.hasExpiry(record)) {
             expiryAccounting.addRecord(
-                    namespace,
-                    MemoryRecord.getExpiresAtMs(record),
-                    new Totals(1, 0, recordBytes, recordDigest),
-                    expirer.getSlotTimes());
+                    namespace, record, new Totals(1, 0, recordBytes, recordDigest), expirer.getSlotTimes());
         }
     }
 
@@ -408,11 +416,7 @@ public final class MemoryStore {
             addRecordTotals(-1, bytesChange, digestChange);
         }
         if (MemoryRecord.hasExpiry(record)) {
-            expiryAccounting.removeRecord(
-                    namespace,
-                    MemoryRecord.getExpiresAtMs(record),
-                    new Totals(-1, 0, bytesChange, digestChange),
-                    isExpired);
+            expiryAccounting.removeRecord(namespace, record, new Totals(-1, 0, bytesChange, digestChange));
         }
         List<Pin> pins = namespaces.getShardOf(namespace).getPins(namespace);
         for (int i = 0; i < pins.size(); i++) {
@@ -424,7 +428,6 @@ public final class MemoryStore {
     private void dropNamespace(long namespace) {
         prepareChange(namespace);
         namespaces.removeNamespace(namespace);
-        indexes.expiries().removeNamespace(namespace);
         Namespace.markDropped(namespace);
         namespaces.getChanges().publishChange(namespace, /* isCreation= */ false);
         Totals expired = Namespace.getExpiryHeader(namespace) == NULL

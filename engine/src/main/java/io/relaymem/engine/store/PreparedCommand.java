@@ -28,11 +28,14 @@ public final class PreparedCommand {
 
     private final boolean insertsVector;
 
+    /** The expiry time that a TTL gives the inserted record, or {@link MemoryRecord#NO_EXPIRY}. */
+    private final long expiresAtMs;
+
     // The probable namespace and record during the prefetch.
     private long namespace;
     private long record;
 
-    public PreparedCommand(EngineState state, MemoryStore memories, Command command) {
+    public PreparedCommand(EngineState state, MemoryStore memories, Command command, long timestampMs) {
         this.command = command;
         this.memories = memories;
         results = state.getRequestIds().getSlotPartition(command).getResults();
@@ -45,6 +48,7 @@ public final class PreparedCommand {
         insertedBodyLength = mutation == null || mutation.kind() == Mutation.Kind.FORGET
                 ? 0
                 : mutation.body().capacity();
+        expiresAtMs = mutation != null && mutation.hasTtl() ? timestampMs + mutation.ttlMs() : MemoryRecord.NO_EXPIRY;
         insertsVector = mutation != null && MemoryBody.hasVector(mutation.body());
     }
 
@@ -90,6 +94,9 @@ public final class PreparedCommand {
     void queueDirectories(Prefetcher prefetcher) {
         HashIndex.prefetchDirectory(Namespace.getIdTable(namespace), idHash, prefetcher);
         VersionIndex.prefetchDirectory(namespace, prefetcher);
+        if (Namespace.getExpiryHeader(namespace) != NULL) {
+            ExpiryHeader.prefetchFields(Namespace.getExpiryHeader(namespace), prefetcher);
+        }
         memories.getVectorIndex().prefetchDirectories(namespace, insertsVector, prefetcher);
     }
 
@@ -97,6 +104,9 @@ public final class PreparedCommand {
         HashIndex.prefetchSlots(Namespace.getIdTable(namespace), idHash, prefetcher);
         if (insertedBodyLength > 0) {
             VersionIndex.prefetchAppend(namespace, prefetcher);
+        }
+        if (Namespace.getExpiryHeader(namespace) != NULL) {
+            ExpiryGroup.prefetchFields(ExpiryHeader.getGroup(Namespace.getExpiryHeader(namespace)), prefetcher);
         }
     }
 
@@ -115,5 +125,33 @@ public final class PreparedCommand {
             VersionIndex.prefetchVersion(namespace, MemoryRecord.getVersion(record), prefetcher);
             memories.getVectorIndex().prefetchRemoval(namespace, record, insertsVector, prefetcher);
         }
+    }
+
+    /** Queues the nodes at {@code depth} of the expiry trees that the write changes. Returns whether one has children. */
+    boolean queueExpiryNodes(int depth, Prefetcher prefetcher) {
+        long header = Namespace.getExpiryHeader(namespace);
+        boolean removesExpiry = header != NULL && record != NULL && MemoryRecord.hasExpiry(record);
+        if (header == NULL || (expiresAtMs == MemoryRecord.NO_EXPIRY && !removesExpiry)) {
+            return false;
+        }
+        // All paths start at the root, and the record's end is not loaded yet.
+        if (depth == 0) {
+            return queueExpiryPaths(header, expiresAtMs, depth, prefetcher);
+        }
+        boolean hasChildren =
+                expiresAtMs != MemoryRecord.NO_EXPIRY && queueExpiryPaths(header, expiresAtMs, depth, prefetcher);
+        if (removesExpiry) {
+            hasChildren |= queueExpiryPaths(header, MemoryRecord.getExpiresAtMs(record), depth, prefetcher);
+        }
+        return hasChildren;
+    }
+
+    private boolean queueExpiryPaths(long header, long timeMs, int depth, Prefetcher prefetcher) {
+        boolean hasChildren = ExpiryTree.prefetchPath(ExpiryHeader.getTree(header), timeMs, record, depth, prefetcher);
+        if (!ExpiryAccounting.isDedicated(header)) {
+            long sharedTree = ExpiryGroup.getTree(ExpiryHeader.getGroup(header));
+            hasChildren |= ExpiryTree.prefetchPath(sharedTree, timeMs, namespace, depth, prefetcher);
+        }
+        return hasChildren;
     }
 }

@@ -1,5 +1,7 @@
 package io.relaymem.engine.store;
 
+import static io.relaymem.engine.offheap.NativeMemory.NULL;
+
 import io.relaymem.engine.offheap.Allocator;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Queue;
@@ -13,10 +15,12 @@ final class Reclaimer {
     private final Allocator indexAllocator;
     private final Allocator recordAllocator;
     private final RecordIndexes indexes;
+    private final ExpiryAccounting expiries;
     private final Queue<LongArrayList> recordLists = new ConcurrentLinkedQueue<>();
     private final Queue<Long> namespaces = new ConcurrentLinkedQueue<>();
 
-    Reclaimer(Allocator indexAllocator, Allocator recordAllocator, RecordIndexes indexes) {
+    Reclaimer(Allocator indexAllocator, Allocator recordAllocator, RecordIndexes indexes, ExpiryAccounting expiries) {
+        this.expiries = expiries;
         this.indexAllocator = indexAllocator;
         this.recordAllocator = recordAllocator;
         this.indexes = indexes;
@@ -52,15 +56,18 @@ final class Reclaimer {
         }
     }
 
-    /** Frees the namespace's last record, or the namespace if it is empty, and returns the size. */
+    /** Frees the namespace's last record, a part of its expiry tree, or at last the namespace, and returns the size. */
     private int shrinkNamespace(long namespace) {
         if (Namespace.getMemoryCount(namespace) > 0) {
             long record = VersionIndex.getRecord(namespace, VersionIndex.getLastPosition(namespace));
             indexes.removeRecord(namespace, record, indexes.ids().hashItem(record));
             return releaseRecord(record);
         }
+        if (Namespace.getExpiryHeader(namespace) != NULL) {
+            expiries.freeHeaderStep(namespace);
+            return Namespace.NAME;
+        }
         indexes.ids().freeTable(Namespace.getIdTable(namespace));
-        indexes.expiries().freeHeaderIfEmpty(namespace);
         indexAllocator.free(namespace);
         namespaces.remove();
         return Namespace.NAME;

@@ -6,14 +6,13 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.ByteKeyIndex;
 
-/** Keeps a namespace's totals and its four indexes (id, version, vector and expiry) consistent with each other. */
-record RecordIndexes(ByteKeyIndex ids, VersionIndex versions, VectorIndex vectors, ExpiryIndex expiries) {
+/** Keeps a namespace's totals and its indexes (id, version and vector) consistent with each other. */
+record RecordIndexes(ByteKeyIndex ids, VersionIndex versions, VectorIndex vectors) {
     static RecordIndexes create(Allocator allocator, Hasher64 tableHasher, int dimension) {
         return new RecordIndexes(
                 new ByteKeyIndex(allocator, tableHasher, MemoryRecord.ID, MemoryRecord.ID_LENGTH),
                 new VersionIndex(allocator),
-                new VectorIndex(allocator, dimension),
-                new ExpiryIndex(allocator));
+                new VectorIndex(allocator, dimension));
     }
 
     void addRecord(long namespace, long record, long idHash) {
@@ -23,18 +22,12 @@ record RecordIndexes(ByteKeyIndex ids, VersionIndex versions, VectorIndex vector
         ids.addItem(Namespace.getIdTable(namespace), record, idHash);
         versions.appendRecord(namespace, record, signature);
         vectors.addRecord(namespace, record, signature);
-        if (MemoryRecord.hasExpiry(record)) {
-            expiries.addRecord(namespace, record);
-        }
     }
 
     void relocateRecord(long namespace, long previousAddress, long record) {
         ids.relocateItem(Namespace.getIdTable(namespace), previousAddress, record);
         VersionIndex.relocateRecord(namespace, previousAddress, record);
         vectors.relocateRecord(namespace, record);
-        if (MemoryRecord.hasExpiry(record)) {
-            expiries.relocateRecord(namespace, record);
-        }
     }
 
     void removeRecord(long namespace, long record, long idHash) {
@@ -43,8 +36,5 @@ record RecordIndexes(ByteKeyIndex ids, VersionIndex versions, VectorIndex vector
         ids.removeItem(Namespace.getIdTable(namespace), record, idHash);
         versions.removeRecord(namespace, record);
         vectors.removeRecord(namespace, record);
-        if (MemoryRecord.hasExpiry(record)) {
-            expiries.removeRecord(namespace, record);
-        }
     }
 }

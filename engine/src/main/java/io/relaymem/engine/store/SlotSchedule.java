@@ -1,36 +1,34 @@
 package io.relaymem.engine.store;
 
+import static io.relaymem.engine.offheap.NativeMemory.NULL;
+
 import io.relaymem.api.HashSlots;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.IndexedHeap;
 import io.relaymem.engine.offheap.PagedArray;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the {@link ExpiryGroup}s of each hash slot of a partition, and orders groups and slots by their next expiry. */
 final class SlotSchedule {
+    private static final int SLOT_COUNT = HashSlots.SLOT_COUNT / EngineState.PARTITION_COUNT;
+    private static final int ROOT = 1;
+
     private static final class Slot {
-        final int number;
         final long sharedGroup;
 
-        /** The shared group and the dedicated ones. */
+        /** The dedicated groups. */
         final long groupHeap;
-
-        long nextExpiryMs = MemoryRecord.NO_EXPIRY;
 
         /** Has the bit of each shard that holds a memory of this slot that will expire, and possibly more bits. */
         long shardMask;
 
-        Slot(int number, long sharedGroup, long groupHeap) {
-            this.number = number;
+        Slot(long sharedGroup, long groupHeap) {
             this.sharedGroup = sharedGroup;
             this.groupHeap = groupHeap;
         }
@@ -39,32 +37,32 @@ final class SlotSchedule {
     private final Allocator allocator;
     private final int partition;
     private final PartitionSignals signals;
-    private final TotalsTree trees;
+    private final ExpiryTree trees;
     private final IndexedHeap groups;
-    private final Int2ObjectMap<Slot> slots = new Int2ObjectOpenHashMap<>();
 
-    /** The slots in which something will expire. */
-    private final NavigableSet<Slot> pendingSlots = new TreeSet<>(
-            Comparator.comparingLong((Slot slot) -> slot.nextExpiryMs).thenComparingInt(slot -> slot.number));
+    /** Includes each group that stores an expired entry, in the order in which they are freed. */
+    private final LongSortedSet expiredGroups = new LongLinkedOpenHashSet(0);
+
+    /** By the position of a slot in the partition. It is empty until a memory has an expiry time. */
+    private @Nullable Slot[] slots = new Slot[0];
+
+    /**
+     * A binary tree of minimums, in which the element {@code i} has the children {@code 2 * i} and {@code 2 * i + 1}. Its leaves
+     * are the slots' next expiry times. Other threads read it. It is null until a memory has an expiry time.
+     */
+    private volatile @Nullable AtomicLongArray nextTimesMs;
 
     private long nextExpiryMs = MemoryRecord.NO_EXPIRY;
 
-    /** The next expiry time of each slot, for other threads. It is null until a memory has an expiry time. */
-    private volatile @Nullable AtomicLongArray publishedTimesMs;
-
-    SlotSchedule(Allocator allocator, int partition, PartitionSignals signals) {
+    SlotSchedule(Allocator allocator, ExpiryTree trees, int partition, PartitionSignals signals) {
         this.partition = partition;
         this.signals = signals;
         this.allocator = allocator;
-        this.trees = new TotalsTree(allocator);
+        this.trees = trees;
         this.groups = new IndexedHeap(
                 allocator,
                 (left, right) -> Long.compare(ExpiryGroup.getNextExpiryMs(left), ExpiryGroup.getNextExpiryMs(right)),
                 ExpiryGroup::getPositionField);
-    }
-
-    TotalsTree getTrees() {
-        return trees;
     }
 
     long getNextExpiryMs() {
@@ -73,8 +71,8 @@ final class SlotSchedule {
 
     /** Any thread may call this. */
     long getNextExpiryMs(int slotNumber) {
-        AtomicLongArray timesMs = publishedTimesMs;
-        return timesMs == null ? MemoryRecord.NO_EXPIRY : timesMs.get(slotNumber / EngineState.PARTITION_COUNT);
+        AtomicLongArray timesMs = nextTimesMs;
+        return timesMs == null ? MemoryRecord.NO_EXPIRY : timesMs.get(SLOT_COUNT + getPosition(slotNumber));
     }
 
     /** Returns the next expiry time of the slots that meet {@code condition}. Any thread may call this. */
@@ -91,12 +89,32 @@ final class SlotSchedule {
 
     /** Adds the slots in which something expires at or before {@code timeMs}. Any thread may call this. */
     void collectDueSlots(long timeMs, IntList dueSlots) {
-        AtomicLongArray timesMs = publishedTimesMs;
-        for (int position = 0; timesMs != null && position < timesMs.length(); position++) {
-            if (timesMs.get(position) <= timeMs) {
-                dueSlots.add(position * EngineState.PARTITION_COUNT + partition);
-            }
+        AtomicLongArray timesMs = nextTimesMs;
+        if (timesMs != null) {
+            collectDueSlots(timesMs, ROOT, timeMs, dueSlots);
         }
+    }
+
+    /** Passes each entry of the slot's groups that has not expired to {@code visitor}, which can skip the rest of a group. */
+    void visitEntries(int slotNumber, ExpiryTree.Visitor sharedVisitor, ExpiryTree.Visitor dedicatedVisitor) {
+        Slot slot = getSlot(slotNumber);
+        visitEntries(slot.sharedGroup, sharedVisitor);
+        for (int position = 0; position < PagedArray.getSize(slot.groupHeap); position++) {
+            visitEntries(groups.getItem(slot.groupHeap, position), dedicatedVisitor);
+        }
+    }
+
+    /** Returns the groups that may store an expired entry. */
+    LongSortedSet getExpiredGroups() {
+        return expiredGroups;
+    }
+
+    /** Returns the first of the {@link #getExpiredGroups} that stores an expired entry, or null. */
+    long findExpiredGroup() {
+        while (!expiredGroups.isEmpty() && !ExpiryGroup.hasExpiredEntry(expiredGroups.firstLong())) {
+            expiredGroups.remove(expiredGroups.firstLong());
+        }
+        return expiredGroups.isEmpty() ? NULL : expiredGroups.firstLong();
     }
 
     long getShardMask(int slotNumber) {
@@ -111,86 +129,127 @@ final class SlotSchedule {
         return getSlot(slotNumber).sharedGroup;
     }
 
-    long createDedicatedGroup(int slotNumber) {
-        long group = ExpiryGroup.create(allocator, /* isDedicated= */ true);
+    /** Schedules the own tree of {@code namespace}, whose records have expired up to {@code expiryTimeMs}. */
+    long createDedicatedGroup(int slotNumber, long namespace, long expiryTimeMs) {
+        long group = ExpiryGroup.create(allocator, namespace);
         groups.addItem(getSlot(slotNumber).groupHeap, group);
+        advanceGroup(slotNumber, group, expiryTimeMs);
+        if (expiryTimeMs != Expiry.NOTHING_EXPIRED) {
+            expiredGroups.add(group);
+        }
         return group;
     }
 
-    /** Frees the group and discards the totals in its tree. */
+    /** Cancels what the group has scheduled, and frees it without its tree. */
     void freeDedicatedGroup(int slotNumber, long group) {
-        var _ = expireGroup(slotNumber, group, MemoryRecord.NO_EXPIRY);
         groups.removeItem(getSlot(slotNumber).groupHeap, group);
+        publishTime(slotNumber);
+        expiredGroups.remove(group);
         allocator.free(group);
     }
 
-    /** Schedules {@code change} to expire at {@code timeMs}. A negative change cancels an earlier one. */
-    void addTotals(int slotNumber, long group, long timeMs, Totals change) {
-        ExpiryGroup.setTree(group, trees.addTotals(ExpiryGroup.getTree(group), timeMs, change));
-        if (timeMs <= ExpiryGroup.getNextExpiryMs(group)) {
-            reorderGroup(getSlot(slotNumber), group);
+    /** Schedules {@code change} for a time that has not expired. A negative change cancels an earlier one, expired or not. */
+    void addTotals(int slotNumber, long group, long timeMs, long item, Totals change) {
+        ExpiryGroup.setTree(group, trees.addTotals(ExpiryGroup.getTree(group), timeMs, item, change));
+        long nextMs = ExpiryGroup.getNextExpiryMs(group);
+        if (change.isPositive() ? timeMs < nextMs : timeMs == nextMs) {
+            advanceGroup(slotNumber, group, timeMs - 1);
         }
     }
 
-    /** Removes and returns the slot's totals up to {@code timeMs}. It visits only the groups that have any. */
+    /** Expires the slot up to {@code timeMs}, and returns the totals. It visits only the groups that have any. */
     Totals expireSlot(int slotNumber, long timeMs) {
         Slot slot = getSlot(slotNumber);
-        Totals expired = Totals.ZERO;
-        while (slot.nextExpiryMs <= timeMs) {
+        Totals expired = expireGroup(slotNumber, slot.sharedGroup, timeMs);
+        while (getNextExpiryMs(slotNumber) <= timeMs) {
             expired = expired.plus(expireGroup(slotNumber, groups.getFirst(slot.groupHeap), timeMs));
         }
-        if (slot.nextExpiryMs == MemoryRecord.NO_EXPIRY) {
+        if (getNextExpiryMs(slotNumber) == MemoryRecord.NO_EXPIRY) {
             slot.shardMask = 0;
         }
         return expired;
     }
 
-    /** Removes and returns the group's totals up to {@code timeMs}, in logarithmic time. */
+    /** Expires the group up to {@code timeMs} in logarithmic time, and returns the totals. */
     Totals expireGroup(int slotNumber, long group, long timeMs) {
-        Totals previousSum = TotalsTree.getSum(ExpiryGroup.getTree(group));
-        long tree = trees.removeThrough(ExpiryGroup.getTree(group), timeMs);
-        Totals expired = previousSum.minus(TotalsTree.getSum(tree));
-        ExpiryGroup.setTree(group, tree);
-        ExpiryGroup.addExpiredTotals(group, expired);
-        reorderGroup(getSlot(slotNumber), group);
-        return expired;
+        long nextMs = ExpiryGroup.getNextExpiryMs(group);
+        if (nextMs > timeMs) {
+            return Totals.ZERO;
+        }
+        long tree = ExpiryGroup.getTree(group);
+        advanceGroup(slotNumber, group, timeMs);
+        expiredGroups.add(group);
+        return ExpiryTree.sumThrough(tree, timeMs).minus(ExpiryTree.sumThrough(tree, nextMs - 1));
     }
 
-    private void reorderGroup(Slot slot, long group) {
-        ExpiryGroup.setNextExpiryMs(group, TotalsTree.findFirstTimeMs(ExpiryGroup.getTree(group)));
-        groups.updateItem(slot.groupHeap, group);
-        long slotExpiryMs = ExpiryGroup.getNextExpiryMs(groups.getFirst(slot.groupHeap));
-        if (slotExpiryMs != slot.nextExpiryMs) {
-            pendingSlots.remove(slot);
-            slot.nextExpiryMs = slotExpiryMs;
-            if (slotExpiryMs != MemoryRecord.NO_EXPIRY) {
-                pendingSlots.add(slot);
-            }
-            nextExpiryMs = pendingSlots.isEmpty() ? MemoryRecord.NO_EXPIRY : pendingSlots.first().nextExpiryMs;
-            publishTimes(slot);
+    private static void visitEntries(long group, ExpiryTree.Visitor visitor) {
+        var _ = ExpiryTree.visitEntriesAfter(
+                ExpiryGroup.getTree(group), ExpiryGroup.getNextExpiryMs(group) - 1, visitor);
+    }
+
+    private void collectDueSlots(AtomicLongArray timesMs, int index, long timeMs, IntList dueSlots) {
+        if (timesMs.get(index) > timeMs) {
+            return;
+        }
+        if (index >= SLOT_COUNT) {
+            dueSlots.add((index - SLOT_COUNT) * EngineState.PARTITION_COUNT + partition);
+        } else {
+            collectDueSlots(timesMs, 2 * index, timeMs, dueSlots);
+            collectDueSlots(timesMs, 2 * index + 1, timeMs, dueSlots);
         }
     }
 
-    private void publishTimes(Slot slot) {
-        AtomicLongArray timesMs = publishedTimesMs;
+    /** Makes the earliest time above {@code timeMs} the group's next expiry. */
+    private void advanceGroup(int slotNumber, long group, long timeMs) {
+        ExpiryGroup.setNextExpiryMs(group, ExpiryTree.findTimeAfter(ExpiryGroup.getTree(group), timeMs));
+        if (ExpiryGroup.isDedicated(group)) {
+            groups.updateItem(getSlot(slotNumber).groupHeap, group);
+        }
+        publishTime(slotNumber);
+    }
+
+    private void publishTime(int slotNumber) {
+        Slot slot = getSlot(slotNumber);
+        long firstGroup = groups.getFirst(slot.groupHeap);
+        long timeMs = Math.min(
+                ExpiryGroup.getNextExpiryMs(slot.sharedGroup),
+                firstGroup == NULL ? MemoryRecord.NO_EXPIRY : ExpiryGroup.getNextExpiryMs(firstGroup));
+        AtomicLongArray timesMs = getOrCreateNextTimes();
+        for (int index = SLOT_COUNT + getPosition(slotNumber); timesMs.getPlain(index) != timeMs; index /= 2) {
+            timesMs.setRelease(index, timeMs);
+            if (index == ROOT) {
+                nextExpiryMs = timeMs;
+                signals.setNextExpiryMs(partition, timeMs);
+                return;
+            }
+            timeMs = Math.min(timeMs, timesMs.getPlain(index ^ 1));
+        }
+    }
+
+    private AtomicLongArray getOrCreateNextTimes() {
+        AtomicLongArray timesMs = nextTimesMs;
         if (timesMs == null) {
-            long[] initialTimesMs = new long[HashSlots.SLOT_COUNT / EngineState.PARTITION_COUNT];
+            long[] initialTimesMs = new long[2 * SLOT_COUNT];
             Arrays.fill(initialTimesMs, MemoryRecord.NO_EXPIRY);
             timesMs = new AtomicLongArray(initialTimesMs);
-            publishedTimesMs = timesMs;
+            nextTimesMs = timesMs;
         }
-        timesMs.setRelease(slot.number / EngineState.PARTITION_COUNT, slot.nextExpiryMs);
-        signals.setNextExpiryMs(partition, nextExpiryMs);
+        return timesMs;
     }
 
     private Slot getSlot(int number) {
-        Slot slot = slots.get(number);
+        if (slots.length == 0) {
+            slots = new Slot[SLOT_COUNT];
+        }
+        Slot slot = slots[getPosition(number)];
         if (slot == null) {
-            long sharedGroup = ExpiryGroup.create(allocator, /* isDedicated= */ false);
-            slot = new Slot(number, sharedGroup, allocator.allocateZeroed(PagedArray.HEADER_BYTES));
-            groups.addItem(slot.groupHeap, sharedGroup);
-            slots.put(number, slot);
+            slot = new Slot(ExpiryGroup.create(allocator, NULL), allocator.allocateZeroed(PagedArray.HEADER_BYTES));
+            slots[getPosition(number)] = slot;
         }
         return slot;
+    }
+
+    private static int getPosition(int slotNumber) {
+        return slotNumber / EngineState.PARTITION_COUNT;
     }
 }

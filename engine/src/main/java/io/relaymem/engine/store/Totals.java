@@ -46,6 +46,10 @@ record Totals(long memoryCount, long namespaceCount, long logicalBytes, long dig
         putLong(address + DIGEST, digest);
     }
 
+    void addTo(long address) {
+        readFrom(address).plus(this).writeTo(address);
+    }
+
     Totals plus(Totals other) {
         return new Totals(
                 memoryCount + other.memoryCount,
@@ -60,6 +64,11 @@ record Totals(long memoryCount, long namespaceCount, long logicalBytes, long dig
 
     Totals negate() {
         return new Totals(-memoryCount, -namespaceCount, -logicalBytes, -digest);
+    }
+
+    /** Returns whether these are the totals of something, and not their negative. */
+    boolean isPositive() {
+        return memoryCount + namespaceCount > 0;
     }
 
     boolean isEmpty() {

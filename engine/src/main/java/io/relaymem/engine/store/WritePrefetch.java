@@ -62,6 +62,21 @@ public final class WritePrefetch {
         for (int i = 0; i < count; i++) {
             commands[i].queueIndexEntries(prefetcher);
         }
-        prefetcher.loadLines();
+        // The roots of the expiry trees are loaded together with the index entries.
+        for (int depth = 0, remainingCount = count; remainingCount > 0; depth++) {
+            remainingCount = queueExpiryNodes(remainingCount, depth);
+            prefetcher.loadLines();
+        }
+    }
+
+    /** Moves the commands that have deeper nodes to the front, and returns their number. */
+    private int queueExpiryNodes(int count, int depth) {
+        int remainingCount = 0;
+        for (int i = 0; i < count; i++) {
+            if (commands[i].queueExpiryNodes(depth, prefetcher)) {
+                commands[remainingCount++] = commands[i];
+            }
+        }
+        return remainingCount;
     }
 }

@@ -22,8 +22,8 @@ final class ApplyBenchmark {
     private static final int WRITES_PER_ROUND = 15_360;
     private static final long START_MS = 1_800_000_000_000L;
 
-    /** A leader proposes the expiry of the due slots at this interval. */
-    private static final long EXPIRY_INTERVAL_MS = 100;
+    /** A leader proposes the expiry of the due slots once the previous such entry is applied. */
+    private static final long EXPIRY_INTERVAL_MS = 2;
 
     private static final com.sun.management.ThreadMXBean THREADS =
             (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();

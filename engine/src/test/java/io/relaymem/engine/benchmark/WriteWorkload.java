@@ -49,7 +49,7 @@ final class WriteWorkload {
         Operation operation = presentKeys.get(key)
                 ? createRemember(createName("mem", id))
                 : new Operation.Forget(createName("mem", id), Operation.ANY_VERSION);
-        UUID requestId = new UUID(nowMs << 16 | 0x7000, Long.MIN_VALUE | random.nextLong() >>> 2);
+        UUID requestId = new UUID((nowMs << 16) | 0x7000, Long.MIN_VALUE | (random.nextLong() >>> 2));
         return new WriteRequest(
                 createName("user-", namespace), requestId.toString().getBytes(UTF_8), List.of(operation));
     }
