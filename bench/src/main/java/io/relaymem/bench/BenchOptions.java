@@ -14,6 +14,7 @@ import io.relaymem.bench.workload.ClientType;
 import io.relaymem.bench.workload.Workload;
 import io.relaymem.bench.workload.Workloads;
 import io.relaymem.cluster.CpuSet;
+import io.relaymem.cluster.delay.DelayedNetwork;
 import io.relaymem.cluster.delay.RoundTripOption;
 import io.relaymem.cluster.option.OptionChecks;
 import java.io.PrintWriter;
@@ -35,6 +36,7 @@ public final class BenchOptions {
     private static final int MAX_THREAD_COUNT = 256;
     private static final long RATE_PER_THREAD = 150_000;
     private static final long PLAIN_CLIENT_RATE_PER_THREAD = 25_000;
+    private static final long INDEPENDENT_CLIENT_RATE_PER_THREAD = 2_000;
     private static final int CORES_PER_THREAD = 4;
 
     @Option(
@@ -105,7 +107,18 @@ public final class BenchOptions {
             throw new ParameterException(
                     commandLine, "--node-cpus and --round-trip-ms cannot be applied to a running cluster");
         }
-        CpuAssignment cpus = startsNodes ? assignCpus(commandLine) : CpuAssignment.SHARED;
+        boolean hasZones = workload.getZoneCount() > 0;
+        if (hasZones && (!startsNodes || roundTrip.isEnabled())) {
+            throw new ParameterException(
+                    commandLine,
+                    "the workload's zones cannot be combined with a running cluster or --round-trip-ms; add --set 'zone_round_trips_ms=[]'");
+        }
+        boolean delayed = hasZones || roundTrip.isEnabled();
+        CpuAssignment cpus = startsNodes ? assignCpus(commandLine, delayed) : CpuAssignment.SHARED;
+        if (hasZones && !RoundTripOption.isRelaunched()) {
+            return RoundTripOption.relaunchCommand(
+                    commandLine, new DelayedNetwork(workload.createNetworkModel(), cpus.forwarder()));
+        }
         if (roundTrip.needsRelaunch()) {
             return roundTrip.relaunchCommand(commandLine, cpus.forwarder());
         }
@@ -116,7 +129,7 @@ public final class BenchOptions {
                 seed,
                 chooseThreadCount(workload, cpus),
                 cpus,
-                roundTrip.isEnabled(),
+                delayed,
                 startUnixSeconds == null ? null : Instant.ofEpochSecond(startUnixSeconds),
                 errors::println);
         errors.println("Workload " + workload.name() + ", seed " + seed);
@@ -160,11 +173,11 @@ public final class BenchOptions {
         }
     }
 
-    private CpuAssignment assignCpus(CommandLine commandLine) {
+    private CpuAssignment assignCpus(CommandLine commandLine, boolean delayed) {
         CpuSet available = CpuSet.readCurrentAffinity();
         OptionChecks.requireRange(
                 commandLine, "--node-cpus", cpusPerNode, 0, CpuAssignment.computeMaxCpusPerNode(available));
-        return CpuAssignment.divideCpus(available, cpusPerNode, roundTrip.isEnabled());
+        return CpuAssignment.divideCpus(available, cpusPerNode, delayed);
     }
 
     boolean hasStartTime() {
@@ -184,7 +197,8 @@ public final class BenchOptions {
         }
         double peakRate = rate
                 * workload.bursts().stream().mapToDouble(Workload.Burst::factor).reduce(1, Math::max);
-        long ratePerThread = workload.client() == ClientType.PLAIN ? PLAIN_CLIENT_RATE_PER_THREAD : RATE_PER_THREAD;
+        long javaRatePerThread = workload.javaClientCount() > 0 ? INDEPENDENT_CLIENT_RATE_PER_THREAD : RATE_PER_THREAD;
+        long ratePerThread = workload.client() == ClientType.PLAIN ? PLAIN_CLIENT_RATE_PER_THREAD : javaRatePerThread;
         return Math.clamp((long) Math.ceil(peakRate / ratePerThread), 1, maxThreadCount);
     }
 

@@ -19,7 +19,7 @@ final class BulkStage extends Stage {
     private final Deque<Submission> failedSubmissions = new ArrayDeque<>();
 
     BulkStage(GeneratorThread thread, String purpose, Iterator<GeneratedRequest> requests) {
-        super(thread);
+        super(thread, thread.driver().selectBulkDriver());
         this.purpose = purpose;
         this.requests = requests;
     }

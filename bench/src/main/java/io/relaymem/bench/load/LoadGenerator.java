@@ -16,10 +16,8 @@ import io.relaymem.bench.data.RequestFactory;
 import io.relaymem.bench.data.RequestKind;
 import io.relaymem.bench.measure.Measurements;
 import io.relaymem.bench.spi.Driver;
-import io.relaymem.bench.spi.DriverOptions;
 import io.relaymem.bench.spi.Sharding;
 import io.relaymem.bench.spi.Target;
-import io.relaymem.bench.workload.ClientType;
 import io.relaymem.bench.workload.Workload;
 import java.lang.foreign.Arena;
 import java.util.ArrayDeque;
@@ -51,15 +49,11 @@ public final class LoadGenerator implements AutoCloseable {
         loops = new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("generator", true), EpollIoHandler.newFactory());
         Workload workload = dataset.workload();
-        DriverOptions driverOptions = new DriverOptions(
-                Math.ceilDiv(workload.connections(), threadCount), workload.pipelineDepth(), workload.probes());
         SplittableRandom seeds = new SplittableRandom(seed);
         for (int number = 0; number < threadCount; number++) {
             EventLoop loop = loops.next();
 
-            Driver driver = workload.client() == ClientType.PLAIN
-                    ? target.openPlainDriver(loop, Math.max(1, (workload.plainClientCount() + number) / threadCount))
-                    : target.openDriver(loop, driverOptions);
+            Driver driver = ClientPool.openClients(target, workload, loop, number, threadCount);
             threads.add(new GeneratorThread(
                     number,
                     loop,

@@ -1,5 +1,6 @@
 package io.relaymem.bench.load;
 
+import io.relaymem.bench.spi.Driver;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.bench.data.GeneratedRequest;
 import io.relaymem.bench.spi.Completion;
@@ -12,12 +13,13 @@ import org.jspecify.annotations.Nullable;
 /** One thread's part of a step of the benchmark. It submits requests and has every answer checked. */
 abstract class Stage {
     final GeneratorThread thread;
+private final Driver driver;
 
     private final CompletableFuture<@Nullable Void> done = new CompletableFuture<>();
     private int inFlightCount;
     private boolean issueScheduled;
 
-    Stage(GeneratorThread thread) {
+    Stage(GeneratorThread thread, Driver driver) { this.driver = driver;
         this.thread = thread;
     }
 
@@ -55,7 +57,7 @@ abstract class Stage {
         issueScheduled = false;
         try {
             boolean hasMore = !done.isDone() && issueRequests(System.nanoTime());
-            thread.driver().flush();
+            driver.flush();
             if (!hasMore && inFlightCount == 0 && !issueScheduled) {
                 done.complete(null);
             }
@@ -70,7 +72,7 @@ abstract class Stage {
 
     final void submitRequest(GeneratedRequest request, long scheduledNanos, long nowNanos) {
         inFlightCount++;
-        thread.driver().submit(request.request(), new Submission(request, scheduledNanos, nowNanos));
+        driver.submit(request.request(), new Submission(request, scheduledNanos, nowNanos));
     }
 
     /** A request in flight. An exception must not reach the driver, which would treat it as a connection failure. */
@@ -79,6 +81,7 @@ abstract class Stage {
         final long scheduledNanos;
         private final long sentNanos;
         RecallPath path = RecallPath.NONE;
+        boolean inClientZone;
 
         private Submission(GeneratedRequest request, long scheduledNanos, long sentNanos) {
             this.request = request;
@@ -96,6 +99,11 @@ abstract class Stage {
             } catch (RuntimeException e) {
                 abortStage(e);
             }
+        }
+
+        @Override
+        public void setInClientZone(boolean value) {
+            inClientZone = value;
         }
 
         @Override

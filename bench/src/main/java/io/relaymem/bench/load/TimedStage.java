@@ -12,7 +12,7 @@ abstract class TimedStage extends Stage {
     final Measurements measurements;
 
     TimedStage(GeneratorThread thread, Measurements measurements, long startNanos) {
-        super(thread);
+        super(thread, thread.driver());
         this.startNanos = startNanos;
         this.measurements = measurements;
         durationNanos = TimeUnit.SECONDS.toNanos(measurements.getDurationSeconds());
@@ -22,7 +22,7 @@ abstract class TimedStage extends Stage {
     final void onSuccess(Submission submission, long nowNanos) {
         measurements.recordSuccess(
                 submission.request.kind().isWrite(), submission.scheduledNanos - startNanos, nowNanos - startNanos);
-        measurements.recordPath(submission.path);
+        measurements.recordPath(submission.path, submission.inClientZone);
         ClusterMeasurements clusters = measurements.getClusters();
         if (clusters != null) {
             clusters.recordSuccess(

@@ -25,6 +25,7 @@ public final class Measurements {
     private final Map<String, Long> failureCounts = new TreeMap<>();
     private final long[] pathCounts = new long[RecallPath.values().length];
     private final @Nullable ClusterMeasurements clusters;
+    private long inClientZoneCount;
 
     public Measurements(int durationSeconds, @Nullable Sharding sharding) {
         clusters = sharding == null ? null : new ClusterMeasurements(sharding, durationSeconds);
@@ -63,8 +64,14 @@ public final class Measurements {
         (write ? writes : recalls).recordSuccess(scheduledNanos, finishedNanos);
     }
 
-    public void recordPath(RecallPath path) {
+    public void recordPath(RecallPath path, boolean inClientZone) {
         pathCounts[path.ordinal()]++;
+        inClientZoneCount += inClientZone ? 1 : 0;
+    }
+
+    /** Returns the number of recall results that a node of the client's zone produced. */
+    public long getInClientZoneCount() {
+        return inClientZoneCount;
     }
 
     /** Returns null if no recall went through the Java client. */
@@ -93,6 +100,7 @@ public final class Measurements {
             clusters.addMeasurements(Objects.requireNonNull(other.clusters));
         }
         Arrays.setAll(pathCounts, path -> pathCounts[path] + other.pathCounts[path]);
+        inClientZoneCount += other.inClientZoneCount;
         other.failureCounts.forEach((cause, count) -> failureCounts.merge(cause, count, Long::sum));
         return this;
     }

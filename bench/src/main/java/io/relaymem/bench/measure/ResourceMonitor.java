@@ -1,5 +1,6 @@
 package io.relaymem.bench.measure;
 
+import io.relaymem.cluster.delay.PacketCounter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.GarbageCollectorMXBean;
@@ -70,7 +71,8 @@ public final class ResourceMonitor {
                         .sum(),
                 pauses.stream()
                         .mapToLong(GarbageCollectorMXBean::getCollectionTime)
-                        .sum());
+                        .sum(),
+                PacketCounter.readCounts());
     }
 
     /** Returns the CPU time of the target's running processes, without that of their JIT compiler threads. */

@@ -1,5 +1,7 @@
 package io.relaymem.bench.measure;
 
+import io.relaymem.cluster.delay.PacketCounts;
+
 /**
  * Resource counters at one time, or their increase over an interval.
  *
@@ -17,7 +19,8 @@ public record ResourceUsage(
         long targetResidentBytes,
         long generatorResidentBytes,
         long gcPauseCount,
-        long gcPauseMs) {
+        long gcPauseMs,
+        PacketCounts packets) {
     public ResourceUsage subtractUsage(ResourceUsage earlier) {
         return new ResourceUsage(
                 targetCpuSeconds - earlier.targetCpuSeconds,
@@ -28,7 +31,8 @@ public record ResourceUsage(
                 targetResidentBytes,
                 generatorResidentBytes,
                 gcPauseCount - earlier.gcPauseCount,
-                gcPauseMs - earlier.gcPauseMs);
+                gcPauseMs - earlier.gcPauseMs,
+                packets.subtractCounts(earlier.packets));
     }
 
     public double computeStealPercent() {

@@ -1,8 +1,8 @@
 package io.relaymem.bench.measure;
 
 import io.relaymem.bench.BenchException;
+import io.relaymem.cluster.delay.ZoneAddresses;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -21,12 +21,13 @@ public final class RoundTripMeter {
 
     private RoundTripMeter() {}
 
-    /** Echoes one byte over a loopback connection 50 times a second, blocking for {@code duration}. */
+    /** Echoes one byte between the first two zones, or within the only one, 50 times a second, blocking for {@code duration}. */
     public static RoundTripSummary measureLoopback(Duration duration) {
         long startNanos = System.nanoTime();
         Histogram micros = createHistogram();
-        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-                Socket client = new Socket(listener.getInetAddress(), listener.getLocalPort());
+        try (ServerSocket listener = new ServerSocket(0, 1, ZoneAddresses.getMeterAddress(1));
+                Socket client = new Socket(
+                        listener.getInetAddress(), listener.getLocalPort(), ZoneAddresses.getMeterAddress(0), 0);
                 Socket server = listener.accept()) {
             for (Socket socket : List.of(client, server)) {
                 socket.setTcpNoDelay(true);

@@ -34,7 +34,7 @@ final class PlainCall {
         if (client.isClosed()) {
             failTry(new Refusal(ErrorCode.NO_QUORUM, "the client is closed", 0));
         } else {
-            sendTo(client.chooseConnection());
+            sendTo(client.chooseConnection(/* preferZone= */ tryCount == 1));
         }
     }
 

@@ -3,6 +3,7 @@ package io.relaymem.bench.plain;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One independent client, with one connection to every node. It does not remember the leader. */
@@ -11,6 +12,7 @@ final class PlainClient {
 
     private final PlainDriver driver;
     private final PlainConnection[] connections;
+    private final int[] zoneNodeIndexes;
     private int readyCount;
     private boolean closed;
 
@@ -18,6 +20,9 @@ final class PlainClient {
         this.driver = driver;
         connections = new PlainConnection[nodeCount];
         Arrays.setAll(connections, nodeIndex -> driver.openConnection(this, nodeIndex));
+        zoneNodeIndexes = IntStream.range(0, nodeCount)
+                .filter(nodeIndex -> connections[nodeIndex].isInClientZone())
+                .toArray();
     }
 
     /** Called outside the event loop, before the first request. Returns false if a node did not respond. */
@@ -25,25 +30,41 @@ final class PlainClient {
         return Arrays.stream(connections).allMatch(connection -> connection.waitForHandshake(timeoutMs));
     }
 
-    /** Returns a random one of the established connections, or a new connection to a random node if there is none. */
-    PlainConnection chooseConnection() {
+    /**
+     * Returns a random one of the established connections, in the client's zone if there is one and {@code preferZone} is
+     * set. Without any, it returns a new connection to a random node.
+     */
+    PlainConnection chooseConnection(boolean preferZone) {
         if (readyCount == connections.length) {
-            return connections[ThreadLocalRandom.current().nextInt(readyCount)];
+            return connections[
+                    preferZone && zoneNodeIndexes.length > 0
+                            ? zoneNodeIndexes[ThreadLocalRandom.current().nextInt(zoneNodeIndexes.length)]
+                            : ThreadLocalRandom.current().nextInt(readyCount)];
         }
-        PlainConnection choice = null;
-        int candidateCount = 0;
         for (int nodeIndex = 0; nodeIndex < connections.length; nodeIndex++) {
-            PlainConnection connection = connections[nodeIndex];
-            if (connection.isReady()) {
-                candidateCount++;
-                choice = ThreadLocalRandom.current().nextInt(candidateCount) == 0 ? connection : choice;
-            } else if (connection.getAgeNanos() > RECONNECT_INTERVAL_NANOS) {
+            if (connections[nodeIndex].isClosed() && connections[nodeIndex].getAgeNanos() > RECONNECT_INTERVAL_NANOS) {
                 reconnectIfClosed(nodeIndex);
             }
+        }
+        PlainConnection choice = chooseReadyConnection(preferZone);
+        if (choice == null) {
+            choice = chooseReadyConnection(/* onlyInZone= */ false);
         }
         return choice != null
                 ? choice
                 : reconnectIfClosed(ThreadLocalRandom.current().nextInt(connections.length));
+    }
+
+    private @Nullable PlainConnection chooseReadyConnection(boolean onlyInZone) {
+        PlainConnection choice = null;
+        int candidateCount = 0;
+        for (PlainConnection connection : connections) {
+            if (connection.isReady() && (!onlyInZone || connection.isInClientZone())) {
+                candidateCount++;
+                choice = ThreadLocalRandom.current().nextInt(candidateCount) == 0 ? connection : choice;
+            }
+        }
+        return choice;
     }
 
     /** Returns the connection to the target of a redirect, or null if that is not a node of the cluster. */

@@ -23,6 +23,7 @@ final class PlainConnection extends PlainSocket implements Protocol.ReplyListene
     private final PlainClient client;
     private final PlainDriver driver;
     private final InetSocketAddress node;
+    private final boolean inClientZone;
     private final RespProtocol.Decoder decoder;
     private final long openedNanos = System.nanoTime();
     private final CountDownLatch handshakeEnded = new CountDownLatch(1);
@@ -32,12 +33,18 @@ final class PlainConnection extends PlainSocket implements Protocol.ReplyListene
     private int pendingCount;
     private boolean handshakeComplete;
 
-    PlainConnection(PlainClient client, InetSocketAddress node) {
+    /** Without zones, {@code inClientZone} is true. */
+    PlainConnection(PlainClient client, InetSocketAddress node, boolean inClientZone) {
         super(client.getDriver().receiveBuffer);
         this.client = client;
         this.node = node;
+        this.inClientZone = inClientZone;
         driver = client.getDriver();
         decoder = driver.protocol.createDecoder(this);
+    }
+
+    boolean isInClientZone() {
+        return inClientZone;
     }
 
     boolean isReady() {
@@ -113,7 +120,10 @@ final class PlainConnection extends PlainSocket implements Protocol.ReplyListene
 
     @Override
     public void onRecalled(long sequence, RecallReply reply) {
-        finishAttempt(call -> call.completion.onRecalled(reply));
+        finishAttempt(call -> {
+            call.completion.setInClientZone(inClientZone);
+            call.completion.onRecalled(reply);
+        });
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.relaymem.bench.spi.Driver;
 import io.relaymem.client.ClientOptions;
 import io.relaymem.client.core.Addresses;
 import io.relaymem.client.core.RespProtocol;
+import io.relaymem.cluster.delay.ZoneAddresses;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,10 +32,16 @@ public final class PlainDriver implements Driver {
     final ByteBuf sendBuffer = Unpooled.directBuffer(BUFFER_BYTES);
 
     private final List<InetSocketAddress> nodes;
+    private final @Nullable InetSocketAddress sourceAddress;
     private final List<String> redirectTargets;
     private final List<PlainClient> clients = new ArrayList<>();
 
-    private PlainDriver(EventLoop loop, List<InetSocketAddress> nodes, Credentials credentials) {
+    private PlainDriver(
+            EventLoop loop,
+            List<InetSocketAddress> nodes,
+            Credentials credentials,
+            @Nullable InetSocketAddress sourceAddress) {
+        this.sourceAddress = sourceAddress;
         this.loop = (IoEventLoop) loop;
         this.nodes = nodes;
         tlsContext = credentials.tlsContext();
@@ -46,8 +53,12 @@ public final class PlainDriver implements Driver {
 
     /** Connects {@code clientCount} clients one after another, blocking, so that no request waits behind handshakes. */
     public static Driver connectClients(
-            EventLoop loop, List<InetSocketAddress> nodes, Credentials credentials, int clientCount) {
-        PlainDriver driver = new PlainDriver(loop, nodes, credentials);
+            EventLoop loop,
+            List<InetSocketAddress> nodes,
+            Credentials credentials,
+            int clientCount,
+            @Nullable InetSocketAddress sourceAddress) {
+        PlainDriver driver = new PlainDriver(loop, nodes, credentials, sourceAddress);
         boolean responsive = true;
         for (int count = 0; count < clientCount; count++) {
             PlainClient client = loop.submit(() -> new PlainClient(driver, nodes.size()))
@@ -67,9 +78,12 @@ public final class PlainDriver implements Driver {
 
     PlainConnection openConnection(PlainClient client, int nodeIndex) {
         InetSocketAddress node = nodes.get(nodeIndex);
-        PlainConnection connection = new PlainConnection(client, node);
+        PlainConnection connection = new PlainConnection(
+                client,
+                node,
+                sourceAddress == null || ZoneAddresses.areInOneZone(sourceAddress.getAddress(), node.getAddress()));
         // A refusal can be immediate, so the caller must first be able to queue its attempt.
-        loop.execute(() -> connection.connectTo(loop, node, CONNECT_TIMEOUT_MS));
+        loop.execute(() -> connection.connectTo(loop, node, sourceAddress, CONNECT_TIMEOUT_MS));
         return connection;
     }
 

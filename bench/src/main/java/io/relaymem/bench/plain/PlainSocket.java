@@ -46,12 +46,16 @@ abstract class PlainSocket implements EpollIoHandle {
         return closed;
     }
 
-    final void connectTo(IoEventLoop loop, InetSocketAddress address, long timeoutMs) {
+    final void connectTo(
+            IoEventLoop loop, InetSocketAddress address, @Nullable InetSocketAddress sourceAddress, long timeoutMs) {
         if (closed) {
             return;
         }
         try {
             socket.setTcpNoDelay(true);
+            if (sourceAddress != null) {
+                socket.bind(sourceAddress);
+            }
             socket.connect(address);
             registration = loop.register(this).syncUninterruptibly().getNow();
             registration.submit(EpollIoOps.EPOLLOUT);

@@ -1,5 +1,9 @@
 package io.relaymem.bench.relaymem;
 
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.relaymem.api.Credentials;
@@ -10,17 +14,25 @@ import io.relaymem.bench.spi.Completion;
 import io.relaymem.bench.spi.Driver;
 import io.relaymem.bench.spi.DriverOptions;
 import io.relaymem.client.ClientOptions;
+import io.relaymem.client.RelaymemClient;
 import io.relaymem.client.core.Callback;
 import io.relaymem.client.core.ClientCore;
 import io.relaymem.client.core.ClusterLayout;
+import io.relaymem.client.core.KnownClusters;
 import io.relaymem.client.core.Protocol;
 import io.relaymem.client.core.RecallReply;
+import io.relaymem.cluster.delay.ZoneAddresses;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Sends the generator's requests through the core of the Java client. */
 final class ClientDriver implements Driver {
     private final ClientCore core;
+    private final @Nullable InetSocketAddress sourceAddress;
 
     ClientDriver(
             EventLoop loop,
@@ -35,12 +47,27 @@ final class ClientDriver implements Driver {
                         Math.ceilDiv(driverOptions.connectionCount(), nodeCount), driverOptions.pipelineDepth())
                 .withProbes(driverOptions.probes())
                 .withCredentials(credentials);
-        core = new ClientCore(loop, EpollSocketChannel::new, protocol.apply(options), clusters, options);
+        sourceAddress = driverOptions.findSourceAddress();
+        core = new ClientCore(loop, this::createChannel, protocol.apply(options), clusters, options);
+    }
+
+    /** Makes each connection ask for its cluster's description, as that of {@link RelaymemClient} does. */
+    ClientDriver checkIdentities() {
+        core.setKnownClusters(new KnownClusters());
+        return this;
+    }
+
+    private Channel createChannel() {
+        Channel channel = new EpollSocketChannel();
+        if (sourceAddress != null) {
+            channel.pipeline().addLast(new SourceBinder(sourceAddress));
+        }
+        return channel;
     }
 
     @Override
     public void submit(Request request, Completion completion) {
-        core.submitRequest(request, new CompletionCallback(completion));
+        core.submitRequest(request, new CompletionCallback(completion, sourceAddress));
     }
 
     @Override
@@ -48,8 +75,28 @@ final class ClientDriver implements Driver {
         core.close();
     }
 
+    /** Gives a channel its source address, and then leaves its pipeline. */
+    private static final class SourceBinder extends ChannelOutboundHandlerAdapter {
+        private final SocketAddress sourceAddress;
+
+        SourceBinder(SocketAddress sourceAddress) {
+            this.sourceAddress = sourceAddress;
+        }
+
+        @Override
+        public void connect(
+                ChannelHandlerContext context,
+                SocketAddress remoteAddress,
+                @Nullable SocketAddress localAddress,
+                ChannelPromise promise) {
+            var _ = context.connect(remoteAddress, sourceAddress, promise);
+            context.pipeline().remove(this);
+        }
+    }
+
     /** Passes the client's outcome to the generator. */
-    private record CompletionCallback(Completion completion) implements Callback {
+    private record CompletionCallback(
+            Completion completion, @Nullable InetSocketAddress sourceAddress) implements Callback {
         @Override
         public void onWritten(WriteResult result) {
             completion.onWritten(result.index(), result.count());
@@ -57,6 +104,11 @@ final class ClientDriver implements Driver {
 
         @Override
         public void onRecalled(RecallReply reply) {
+            if (sourceAddress != null) {
+                completion.setInClientZone(ZoneAddresses.areInOneZone(
+                        sourceAddress.getAddress(),
+                        Objects.requireNonNull(reply.getSource()).getAddress()));
+            }
             completion.onRecalled(reply);
         }
 

@@ -1,5 +1,6 @@
 package io.relaymem.bench.relaymem;
 
+import com.google.common.primitives.Ints;
 import io.netty.channel.EventLoop;
 import io.relaymem.api.Limits;
 import io.relaymem.bench.BenchException;
@@ -19,9 +20,11 @@ import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.admin.DigestReport;
 import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.admin.StorageClient;
+import io.relaymem.cluster.delay.ZoneAddresses;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.view.Phase;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -75,6 +78,13 @@ public final class ClusterTarget implements Target {
                 .phase(Phase.valueOf(workload.phase().toUpperCase(Locale.ROOT)))
                 .maxMemoryBytes(Math.max(MIN_MEMORY_BYTES, workload.estimateDataBytes() * 6 / 5))
                 .dimension(workload.dimension() == 0 ? Limits.DEFAULT_DIMENSION : workload.dimension());
+        options.tls(workload.tls());
+        if (workload.getZoneCount() > 0) {
+            options.hosts(IntStream.range(0, options.build().nodeCount())
+                    .mapToObj(index -> ZoneAddresses.getNodeAddress(index % workload.getZoneCount(), index + 1)
+                            .getHostAddress())
+                    .toList());
+        }
         if (ioThreadCount != null) {
             options.ioThreadCount(ioThreadCount);
         }
@@ -131,7 +141,8 @@ public final class ClusterTarget implements Target {
     @Override
     public Driver openDriver(EventLoop loop, DriverOptions driverOptions) {
         // Like common HTTP clients, the driver does not pipeline.
-        DriverOptions httpOptions = new DriverOptions(driverOptions.connectionCount(), 1, /* probes= */ false);
+        DriverOptions httpOptions =
+                new DriverOptions(driverOptions.connectionCount(), 1, /* probes= */ false, driverOptions.zoneIndex());
         return openPipelinedDriver(
                 loop,
                 protocol,
@@ -140,10 +151,10 @@ public final class ClusterTarget implements Target {
     }
 
     @Override
-    public Driver openPlainDriver(EventLoop loop, int clientCount) {
+    public Driver openPlainDriver(EventLoop loop, DriverOptions driverOptions, int clientCount) {
         return protocol == ClientProtocol.RESP
-                ? endpoint.openPlainDriver(loop, clientCount)
-                : Target.super.openPlainDriver(loop, clientCount);
+                ? endpoint.openPlainDriver(loop, driverOptions, clientCount)
+                : Target.super.openPlainDriver(loop, driverOptions, clientCount);
     }
 
     @Override
@@ -173,6 +184,8 @@ public final class ClusterTarget implements Target {
             case STOP_LEADER -> "stopped the leader, node " + stopNode(findLeader());
             case KILL_LEADER -> "killed the leader, node " + killNode(findLeader());
             case KILL_FOLLOWER -> "killed a follower, node " + killNode(findFollower());
+            case KILL_LEADER_ZONE -> "killed the leader's zone, nodes " + killZone(findLeader());
+            case KILL_FOLLOWER_ZONE -> "killed a zone of followers, nodes " + killZone(findNodeOutsideLeaderZone());
             case PAUSE_LEADER -> "paused the leader, node " + pauseNode(findLeader());
             case PAUSE_FOLLOWER -> "paused a follower, node " + pauseNode(findFollower());
             case WIPE_LEADER -> "wiped the leader, node " + wipeNode(findLeader());
@@ -221,6 +234,31 @@ public final class ClusterTarget implements Target {
                 .filter(node -> node != leader)
                 .findFirst()
                 .orElseThrow(() -> new BenchException("the cluster has no running follower"));
+    }
+
+    /** Zones are assigned in turn, so the node with the lowest id is in the largest. */
+    private int findNodeOutsideLeaderZone() {
+        List<Integer> leaderZone = listZoneNodes(findLeader());
+        return cluster.getNodeIds().stream()
+                .filter(nodeId -> !leaderZone.contains(nodeId))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private List<Integer> listZoneNodes(int nodeId) {
+        InetAddress address = cluster.getNode(nodeId).getRespAddress().getAddress();
+        return cluster.getNodes().stream()
+                .filter(node -> ZoneAddresses.areInOneZone(
+                        address, node.getRespAddress().getAddress()))
+                .map(ClusterNode::id)
+                .toList();
+    }
+
+    private List<Integer> killZone(int nodeId) {
+        List<Integer> nodeIds = listZoneNodes(nodeId);
+        killedNodes.addAll(nodeIds);
+        cluster.killNodes(Ints.toArray(nodeIds));
+        return nodeIds;
     }
 
     private int stopNode(int nodeId) {

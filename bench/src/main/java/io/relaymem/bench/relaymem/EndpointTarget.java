@@ -46,15 +46,18 @@ public final class EndpointTarget implements Target {
 
     @Override
     public Driver openDriver(EventLoop loop, DriverOptions driverOptions) {
-        return new ClientDriver(loop, clusters, options.credentials(), driverOptions, RespProtocol::new);
+
+        return new ClientDriver(loop, clusters, options.credentials(), driverOptions, RespProtocol::new)
+                .checkIdentities();
     }
 
     @Override
-    public Driver openPlainDriver(EventLoop loop, int clientCount) {
+    public Driver openPlainDriver(EventLoop loop, DriverOptions driverOptions, int clientCount) {
         if (clusters.size() > 1) {
             throw new BenchException("client=plain needs one cluster, but the fleet has " + clusters.size());
         }
-        return PlainDriver.connectClients(loop, listRemoteNodes(), options.credentials(), clientCount);
+        return PlainDriver.connectClients(
+                loop, listRemoteNodes(), options.credentials(), clientCount, driverOptions.findSourceAddress());
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.support.Programs;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -26,17 +27,22 @@ public final class ExternalBuild {
 
     /** Leaves a stopped cluster in {@code directory}, in the file formats of {@code launcher}'s build. */
     static void createCluster(Path launcher, Path directory, ClusterOptions options, int ioThreadCount) {
-        Programs.runProgram(List.of(
+        List<String> command = new ArrayList<>(List.of(
                 launcher.toString(),
                 "cluster",
                 "up",
                 "--dir=" + directory,
                 "--nodes=" + options.nodeCount(),
                 "--base-port=" + options.basePort(),
+                "--hosts=" + String.join(",", options.hosts()),
                 "--phase=" + options.phase().name().toLowerCase(Locale.ROOT),
                 "--max-memory=" + options.maxMemoryBytes(),
                 "--dimension=" + options.dimension(),
                 "--io-threads=" + ioThreadCount));
+        if (options.tls()) {
+            command.add("--tls");
+        }
+        Programs.runProgram(command);
         LocalCluster.open(directory).stop();
     }
 }

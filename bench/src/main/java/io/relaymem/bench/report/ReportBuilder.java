@@ -2,6 +2,7 @@ package io.relaymem.bench.report;
 
 import io.relaymem.bench.check.CheckResult;
 import io.relaymem.bench.load.Traffic;
+import io.relaymem.bench.measure.LatencySummary;
 import io.relaymem.bench.measure.Measurements;
 import io.relaymem.bench.measure.ResourceUsage;
 import io.relaymem.bench.measure.RunData;
@@ -13,6 +14,7 @@ import io.relaymem.bench.spi.ReplicaComparison;
 import io.relaymem.bench.workload.Action;
 import io.relaymem.bench.workload.Workload.Burst;
 import io.relaymem.bench.workload.Workload.Event;
+import io.relaymem.cluster.delay.PacketCounts;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -54,6 +56,7 @@ public final class ReportBuilder {
                 warmup,
                 total,
                 data.roundTrip() == null ? null : NetworkReport.convertLatencies(data.roundTrip(), total),
+                summarizePackets(total),
                 measurements.summarizePaths(),
                 measurements.getFailureCounts(),
                 summarizeEvents(),
@@ -65,6 +68,24 @@ public final class ReportBuilder {
                 checks,
                 replicas,
                 timeline);
+    }
+
+    private @Nullable PacketReport summarizePackets(IntervalReport total) {
+        PacketCounts counts = data.usageSamples()
+                .getLast()
+                .subtractUsage(data.usageSamples().getFirst())
+                .packets();
+        if (counts.totalCount() == 0) {
+            return null;
+        }
+        LatencySummary recalls = total.recalls();
+        long resultCount = recalls == null ? 0 : recalls.count() - recalls.failedCount() - recalls.unsentCount();
+        return PacketReport.divideCounts(
+                counts,
+                (double) total.goodput() * durationSeconds,
+                setup.workload().getZoneCount() == 0
+                        ? null
+                        : (double) measurements.getInClientZoneCount() / Math.max(1, resultCount));
     }
 
     private boolean isWithinLimits() {

@@ -9,7 +9,7 @@ import io.relaymem.bench.report.RunReport.EventReport;
 import io.relaymem.bench.report.RunReport.ResourceReport;
 import io.relaymem.bench.spi.CpuAssignment;
 import io.relaymem.bench.spi.ReplicaComparison;
-import io.relaymem.bench.workload.ClientType;
+import io.relaymem.bench.workload.Workload;
 import io.relaymem.cluster.CpuSet;
 import io.relaymem.cluster.support.JsonFiles;
 import java.util.ArrayList;
@@ -58,6 +58,9 @@ public final class ReportFormatter {
         if (report.network() != null) {
             lines.add(report.network().formatText());
         }
+        if (report.packets() != null) {
+            lines.add(report.packets().formatText());
+        }
         if (report.recallPaths() != null) {
             lines.add(report.recallPaths().formatText());
         }
@@ -87,15 +90,20 @@ public final class ReportFormatter {
                 Locale.ROOT,
                 "%s%s on %s for %d s %s; seed %d, %d cores, generator threads: %d",
                 setup.workload().name(),
-                setup.workload().client() == ClientType.PLAIN
-                        ? " from " + setup.workload().plainClientCount() + " plain clients"
-                        : "",
+                formatClients(setup.workload()),
                 setup.target(),
                 setup.workload().durationSeconds(),
                 formatLoad(setup.offeredRate()),
                 setup.seed(),
                 setup.cores(),
                 setup.generatorThreads());
+    }
+
+    private static String formatClients(Workload workload) {
+        return switch (workload.client()) {
+            case PLAIN -> " from " + workload.plainClientCount() + " plain clients";
+            case JAVA -> workload.javaClientCount() == 0 ? "" : " from " + workload.javaClientCount() + " Java clients";
+        };
     }
 
     private static String formatCpus(CpuAssignment cpus) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param correct no answer was wrong, and the replicas are equal or cannot be compared
  * @param withinLimits the run was correct and met both latency limits
  * @param network null on loopback without a delay
+ * @param packets null unless the network is delayed
  * @param recallPaths null unless recalls went through the Java client
  * @param failures the number of failed requests by cause
  * @param clusters empty unless the target is a fleet
@@ -30,6 +31,7 @@ public record RunReport(
         @Nullable IntervalReport warmup,
         IntervalReport total,
         @Nullable NetworkReport network,
+        @Nullable PacketReport packets,
         @Nullable RecallPaths recallPaths,
         Map<String, Long> failures,
         List<EventReport> events,

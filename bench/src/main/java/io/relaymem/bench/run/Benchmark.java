@@ -196,8 +196,13 @@ public final class Benchmark implements AutoCloseable {
                 .toList()) {
             switch (event.action()) {
                 case PAUSE_LEADER, PAUSE_FOLLOWER -> required.add(Action.RESUME);
-                case STOP_LEADER, KILL_LEADER, KILL_FOLLOWER, WIPE_LEADER, WIPE_FOLLOWER ->
-                    required.add(Action.RESTART);
+                case STOP_LEADER,
+                        KILL_LEADER,
+                        KILL_FOLLOWER,
+                        KILL_LEADER_ZONE,
+                        KILL_FOLLOWER_ZONE,
+                        WIPE_LEADER,
+                        WIPE_FOLLOWER -> required.add(Action.RESTART);
                 case RESUME, RESTART, HANDOFF, WAIT_UNTIL_SERVING, COMPACT_LEADER, BAD_INPUT ->
                     required.remove(event.action());
             }

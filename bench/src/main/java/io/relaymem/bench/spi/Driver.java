@@ -13,5 +13,10 @@ public interface Driver {
     /** Called after each batch of submissions. */
     default void flush() {}
 
+    /** Returns the part of this driver that loads and reads back the data, which is fastest in large batches. */
+    default Driver selectBulkDriver() {
+        return this;
+    }
+
     void close();
 }

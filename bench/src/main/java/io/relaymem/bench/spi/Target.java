@@ -16,14 +16,14 @@ public interface Target extends AutoCloseable {
     List<Long> getProcessIds();
 
     /**
-     * Opens the driver of one generator thread. It is called on the main thread and may block.
+     * Opens one client for a generator thread. It is called on the main thread and may block.
      *
      * @param loop the thread's epoll event loop
      */
     Driver openDriver(EventLoop loop, DriverOptions driverOptions);
 
-    /** Like {@link #openDriver}, for the thread's share of the plain clients. */
-    default Driver openPlainDriver(EventLoop loop, int clientCount) {
+    /** Like {@link #openDriver}, for {@code clientCount} plain clients. */
+    default Driver openPlainDriver(EventLoop loop, DriverOptions driverOptions, int clientCount) {
         throw new BenchException("client=plain is not supported for " + getName());
     }
 

@@ -7,6 +7,10 @@ public enum Action {
     STOP_LEADER,
     KILL_LEADER,
     KILL_FOLLOWER,
+    /** Kills all nodes of the leader's zone at once. The zone's clients continue. */
+    KILL_LEADER_ZONE,
+    /** Kills the largest zone that does not hold the leader. */
+    KILL_FOLLOWER_ZONE,
     PAUSE_LEADER,
     PAUSE_FOLLOWER,
     /** Kills the leader and deletes its data. */

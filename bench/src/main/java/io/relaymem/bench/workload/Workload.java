@@ -1,7 +1,14 @@
 package io.relaymem.bench.workload;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.relaymem.api.Limits;
+import io.relaymem.cluster.delay.NetworkModel;
+import io.relaymem.cluster.delay.RoundTripOption;
+import io.relaymem.cluster.delay.ZoneAddresses;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 
 /** The parameters of a benchmark. docs/benchmarking.md describes each field, and {@code steady.json} holds the defaults. */
 public record Workload(
@@ -31,6 +38,11 @@ public record Workload(
         double vectorSpread,
         ClientType client,
         int plainClientCount,
+        int javaClientCount,
+        boolean tls,
+        List<List<Double>> zoneRoundTripsMs,
+        double nodePacketCostMicros,
+        double clientPacketCostMicros,
         int connections,
         int pipelineDepth,
         boolean probes,
@@ -51,6 +63,7 @@ public record Workload(
     private static final int MEMORY_OVERHEAD_BYTES = 64;
     private static final int TAG_BYTES = 8;
     private static final int NOISY_USER_BYTES = 400 << 20;
+    private static final int MAX_PACKET_COST_MICROS = 10_000;
     private static final int MAX_WEIGHT = 1_000_000;
     private static final int MAX_TTL_MS = 86_400_000;
 
@@ -114,6 +127,12 @@ public record Workload(
         requireRange("vector_clusters", vectorClusters, 1, 10_000);
         requireRange("vector_spread", vectorSpread, 0, 1_000);
         requireRange("plain_client_count", plainClientCount, 1, 10_000);
+        requireRange("java_client_count", javaClientCount, 0, 10_000);
+        validateZones(zoneRoundTripsMs);
+        int maxPacketCostMicros = zoneRoundTripsMs.isEmpty() ? 0 : MAX_PACKET_COST_MICROS;
+        String condition = zoneRoundTripsMs.isEmpty() ? " without zone_round_trips_ms" : "";
+        requireRange("node_packet_cost_micros" + condition, nodePacketCostMicros, 0, maxPacketCostMicros);
+        requireRange("client_packet_cost_micros" + condition, clientPacketCostMicros, 0, maxPacketCostMicros);
         requireRange("unjudged_pause_seconds", unjudgedPauseSeconds, 0, MAX_DURATION_SECONDS);
         requireRange("noisy_user_scale", noisyUserScale, 0, 1);
         requireRange("connections", connections, 1, 50_000);
@@ -122,7 +141,25 @@ public record Workload(
         requireRange("send_interval_micros", sendIntervalMicros, 1, 100_000);
         requireRange("exact_check_fraction", exactCheckFraction, 0.01, 1);
         bursts.forEach(burst -> requireRange("bursts.at_seconds", burst.atSeconds(), 0, durationSeconds));
+        if (zoneRoundTripsMs.size() < 2
+                && events.stream()
+                        .map(Event::action)
+                        .anyMatch(Set.of(Action.KILL_LEADER_ZONE, Action.KILL_FOLLOWER_ZONE)::contains)) {
+            throw new IllegalArgumentException(
+                    "kill_leader_zone and kill_follower_zone need two or more zones in zone_round_trips_ms");
+        }
         events.forEach(event -> requireRange("events.at_seconds", event.atSeconds(), 0, durationSeconds));
+    }
+
+    private static void validateZones(List<List<Double>> roundTripsMs) {
+        requireRange("the number of rows of zone_round_trips_ms", roundTripsMs.size(), 0, ZoneAddresses.MAX_ZONE_COUNT);
+        for (List<Double> row : roundTripsMs) {
+            if (row == null || row.size() != roundTripsMs.size() || row.stream().anyMatch(Objects::isNull)) {
+                throw new IllegalArgumentException(
+                        "zone_round_trips_ms must be a square matrix of numbers, got " + roundTripsMs);
+            }
+            row.forEach(ms -> requireRange("zone_round_trips_ms", ms, 0, RoundTripOption.MAX_ROUND_TRIP_MS));
+        }
     }
 
     private static void requireRange(String field, double value, double min, double max) {
@@ -140,6 +177,26 @@ public record Workload(
         return groups.stream()
                 .mapToLong(group -> (long) group.count() * group.memories())
                 .sum();
+    }
+
+    @JsonIgnore
+    public int getZoneCount() {
+        return zoneRoundTripsMs.size();
+    }
+
+    /** Requires at least one zone. */
+    public NetworkModel createNetworkModel() {
+        return new NetworkModel(
+                zoneRoundTripsMs.stream()
+                        .map(row ->
+                                row.stream().map(ms -> convertMicros(ms * 1e3)).toList())
+                        .toList(),
+                convertMicros(nodePacketCostMicros),
+                convertMicros(clientPacketCostMicros));
+    }
+
+    private static Duration convertMicros(double micros) {
+        return Duration.ofNanos(Math.round(micros * 1e3));
     }
 
     /** Returns the approximate logical size of all memories. */

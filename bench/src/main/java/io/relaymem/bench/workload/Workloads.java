@@ -35,7 +35,8 @@ public final class Workloads {
             "heavy-writes",
             "noisy-user",
             "embeddings",
-            "expiring");
+            "expiring",
+            "fleet-share");
 
     private static final ObjectMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

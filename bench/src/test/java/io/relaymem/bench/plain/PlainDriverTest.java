@@ -135,7 +135,7 @@ class PlainDriverTest {
         List<InetSocketAddress> nodes = listeners.stream()
                 .map(listener -> new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), listener.getLocalPort()))
                 .toList();
-        return PlainDriver.connectClients(loops.next(), nodes, Credentials.NONE, clientCount);
+        return PlainDriver.connectClients(loops.next(), nodes, Credentials.NONE, clientCount, null);
     }
 
     private String sendWrite(Driver driver) {

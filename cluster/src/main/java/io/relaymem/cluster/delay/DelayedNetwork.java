@@ -12,12 +12,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Runs a command and its children in a new network namespace, in which every IPv4 loopback packet is delayed by half of
- * {@code roundTrip}. The namespace has no other network. See journal/network-delay.md.
+ * Runs a command and its children in a new network namespace, in which every IPv4 loopback packet is delayed as
+ * {@code model} says. The namespace has no other network. See journal/network-delay.md.
  *
  * @param forwarderCpus CPUs that each run a busy-polling forwarder; if empty, there is one forwarder, which sleeps
  */
-public record DelayedNetwork(Duration roundTrip, CpuSet forwarderCpus) {
+public record DelayedNetwork(NetworkModel model, CpuSet forwarderCpus) {
     private static final List<String> FORWARDER_JVM_OPTIONS = List.of(
             "--enable-native-access=ALL-UNNAMED",
             "-XX:+UseSerialGC",
@@ -27,16 +27,15 @@ public record DelayedNetwork(Duration roundTrip, CpuSet forwarderCpus) {
             "-XX:PerBytecodeTrapLimit=0");
 
     public DelayedNetwork(Duration roundTrip) {
-        this(roundTrip, CpuSet.UNRESTRICTED);
+        this(NetworkModel.ofRoundTrip(roundTrip), CpuSet.UNRESTRICTED);
     }
 
     /** Returns a command that runs {@code command} in the network, with the same output and exit status. */
     public List<String> wrapCommand(List<String> command) {
         List<String> wrapped = new ArrayList<>(selectUnshareCommand());
-        wrapped.addAll(buildJavaCommand(
-                FORWARDER_JVM_OPTIONS,
-                ForwarderMain.class,
-                List.of(Long.toString(roundTrip.toNanos()), forwarderCpus.formatList())));
+        wrapped.addAll(
+                buildJavaCommand(FORWARDER_JVM_OPTIONS, ForwarderMain.class, List.of(forwarderCpus.formatList())));
+        wrapped.addAll(model.formatArguments());
         wrapped.addAll(command);
         return wrapped;
     }

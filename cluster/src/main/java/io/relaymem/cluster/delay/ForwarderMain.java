@@ -7,12 +7,12 @@ import java.io.IOException;
 import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * The first process of a {@link DelayedNetwork}. It routes 127.0.0.0/8 through a TUN device, and forwards packets until
- * its command exits. Its arguments are the round trip in nanoseconds, its own CPUs, and the command.
+ * its command exits. Its arguments are its own CPUs, the {@link NetworkModel}, and the command.
  */
 public final class ForwarderMain {
     static final String DEVICE_NAME = "relaymem0";
@@ -26,28 +26,31 @@ public final class ForwarderMain {
             System.err.println("error: " + (error instanceof ClusterException ? error.getMessage() : error));
             System.exit(1);
         });
-        long delayNanos = Long.parseLong(arguments[0]) / 2;
-        CpuSet cpus = CpuSet.parseList(arguments[1]);
-        for (TunQueue queue : createDevice(Math.max(1, cpus.getCpuCount()))) {
-            Thread.ofPlatform()
-                    .name("forwarder")
-                    .daemon()
-                    .start(new PacketForwarder(queue, delayNanos, !cpus.isEmpty()));
-        }
-        List<String> command =
-                CpuSet.readCurrentAffinity().wrapCommand(List.of(arguments).subList(2, arguments.length));
+        CpuSet cpus = CpuSet.parseList(arguments[0]);
+        List<String> modelAndCommand = List.of(arguments).subList(1, arguments.length);
+        Path countsFile = startForwarders(NetworkModel.parseArguments(modelAndCommand), cpus);
+        List<String> command = new ArrayList<>(List.of("env", PacketCounter.FILE_VARIABLE + "=" + countsFile));
+        command.addAll(CpuSet.readCurrentAffinity()
+                .wrapCommand(modelAndCommand.subList(NetworkModel.ARGUMENT_COUNT, modelAndCommand.size())));
         cpus.applyToCurrentProcess();
         System.exit(DelayedNetwork.runChildProcess(command));
     }
 
-    private static List<TunQueue> createDevice(int queueCount) {
+    /** Returns the file with the packet counts. */
+    private static Path startForwarders(NetworkModel model, CpuSet cpus) {
         try {
             requireNewNamespace();
-            List<TunQueue> queues = Stream.generate(() -> new TunQueue(DEVICE_NAME))
-                    .limit(queueCount)
-                    .toList();
+            Path countsFile = Files.createTempFile("relaymem-packets-", "");
+            countsFile.toFile().deleteOnExit();
+            LinkScheduler links = new LinkScheduler(model);
+            List<PacketForwarder> forwarders = new ArrayList<>();
+            for (int index = 0; index < Math.max(1, cpus.getCpuCount()); index++) {
+                forwarders.add(new PacketForwarder(
+                        new TunQueue(DEVICE_NAME), links, new PacketCounter(countsFile, index), !cpus.isEmpty()));
+            }
             configureRouting();
-            return queues;
+            forwarders.forEach(Thread.ofPlatform().name("forwarder").daemon()::start);
+            return countsFile;
         } catch (IOException e) {
             throw ClusterException.fromIoFailure("configure the network namespace", e);
         }

@@ -12,7 +12,7 @@ import picocli.CommandLine.ParameterException;
 /** The option {@code --round-trip-ms}, with which a command runs itself again in a {@link DelayedNetwork}. */
 public final class RoundTripOption {
     private static final String RELAUNCHED_VARIABLE = "RELAYMEM_IN_DELAYED_NETWORK";
-    private static final int MAX_ROUND_TRIP_MS = 100;
+    public static final int MAX_ROUND_TRIP_MS = 100;
 
     @Option(
             names = "--round-trip-ms",
@@ -30,7 +30,11 @@ public final class RoundTripOption {
 
     /** Returns whether the caller must call {@link #relaunchCommand} instead of doing its work. */
     public boolean needsRelaunch() {
-        return isEnabled() && System.getenv(RELAUNCHED_VARIABLE) == null;
+        return isEnabled() && !isRelaunched();
+    }
+
+    public static boolean isRelaunched() {
+        return System.getenv(RELAUNCHED_VARIABLE) != null;
     }
 
     /** Runs the main class of {@code commandLine} with the same arguments and the delay, and returns its exit status. */
@@ -39,12 +43,18 @@ public final class RoundTripOption {
             throw new ParameterException(
                     commandLine, "--round-trip-ms must be from 0 to " + MAX_ROUND_TRIP_MS + ", got " + roundTripMs);
         }
+        NetworkModel model = NetworkModel.ofRoundTrip(Duration.ofNanos(Math.round(roundTripMs * 1e6)));
+        return relaunchCommand(commandLine, new DelayedNetwork(model, forwarderCpus));
+    }
+
+    /** Like {@link #relaunchCommand(CommandLine, CpuSet)}, in a network that the option does not describe. */
+    public static int relaunchCommand(CommandLine commandLine, DelayedNetwork network) {
         CommandSpec root = commandLine.getCommandSpec().root();
         List<String> command = new ArrayList<>(List.of("env", RELAUNCHED_VARIABLE + "=1"));
         command.addAll(DelayedNetwork.buildJavaCommand(
                 root.userObject().getClass(),
                 root.commandLine().getParseResult().originalArgs()));
-        DelayedNetwork network = new DelayedNetwork(Duration.ofNanos(Math.round(roundTripMs * 1e6)), forwarderCpus);
+
         return DelayedNetwork.runChildProcess(network.wrapCommand(command));
     }
 }

@@ -2,7 +2,10 @@ package io.relaymem.cluster.delay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.cluster.CpuSet;
 import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -25,9 +28,25 @@ class DelayedNetworkTest {
     @Test
     @Timeout(120)
     void delaysPacketsWithoutChangingThem(@TempDir Path directory) throws Exception {
+        runScenario(new DelayedNetwork(ROUND_TRIP), EchoScenario.class, directory);
+    }
+
+    @Test
+    @Timeout(120)
+    void delaysAndCountsPacketsByZone(@TempDir Path directory) throws Exception {
+        NetworkModel model = new NetworkModel(
+                List.of(
+                        List.of(Duration.ZERO, ZoneScenario.LONG_ROUND_TRIP),
+                        List.of(ZoneScenario.LONG_ROUND_TRIP, Duration.ZERO)),
+                ZoneScenario.PACKET_COST,
+                ZoneScenario.PACKET_COST.multipliedBy(2));
+        runScenario(new DelayedNetwork(model, CpuSet.UNRESTRICTED), ZoneScenario.class, directory);
+    }
+
+    private static void runScenario(DelayedNetwork network, Class<?> scenario, Path directory) throws Exception {
         Path outputFile = directory.resolve("output");
-        List<String> command = DelayedNetwork.buildJavaCommand(EchoScenario.class, List.of());
-        Process process = new ProcessBuilder(new DelayedNetwork(ROUND_TRIP).wrapCommand(command))
+        List<String> command = DelayedNetwork.buildJavaCommand(scenario, List.of());
+        Process process = new ProcessBuilder(network.wrapCommand(command))
                 .redirectErrorStream(true)
                 .redirectOutput(outputFile.toFile())
                 .start();
@@ -35,6 +54,43 @@ class DelayedNetworkTest {
             assertThat(process.waitFor()).as(Files.readString(outputFile)).isEqualTo(EXPECTED_EXIT_STATUS);
         } finally {
             process.destroy();
+        }
+    }
+
+    static final class ZoneScenario {
+        static final Duration LONG_ROUND_TRIP = Duration.ofSeconds(4);
+        static final Duration PACKET_COST = Duration.ofMillis(5);
+        private static final int BURST_LENGTH = 10;
+
+        public static void main(String[] arguments) throws IOException {
+            try (DatagramSocket client = new DatagramSocket(0, ZoneAddresses.getClientAddress(0));
+                    DatagramSocket distantNode = new DatagramSocket(0, ZoneAddresses.getNodeAddress(1, 2));
+                    DatagramSocket node = new DatagramSocket(0, ZoneAddresses.getNodeAddress(0, 1))) {
+                long startNanos = System.nanoTime();
+                distantNode.send(new DatagramPacket(new byte[] {-1}, 1, node.getLocalSocketAddress()));
+                for (byte value = 0; value < BURST_LENGTH; value++) {
+                    client.send(new DatagramPacket(new byte[] {value}, 1, node.getLocalSocketAddress()));
+                }
+                for (byte value = 0; value < BURST_LENGTH; value++) {
+                    assertThat(receiveByte(node))
+                            .as("the burst overtakes the distant packet, in order")
+                            .isEqualTo(value);
+                }
+                assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                        .isGreaterThanOrEqualTo(PACKET_COST.multipliedBy(2 * BURST_LENGTH + 1));
+                assertThat(receiveByte(node)).isNegative();
+                assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                        .isGreaterThanOrEqualTo(LONG_ROUND_TRIP.dividedBy(2));
+            }
+            // A datagram has 28 bytes of headers.
+            assertThat(PacketCounter.readCounts()).isEqualTo(new PacketCounts(BURST_LENGTH + 1, BURST_LENGTH, 1, 29));
+            System.exit(EXPECTED_EXIT_STATUS);
+        }
+
+        private static byte receiveByte(DatagramSocket socket) throws IOException {
+            DatagramPacket packet = new DatagramPacket(new byte[1], 1);
+            socket.receive(packet);
+            return packet.getData()[0];
         }
     }
 
