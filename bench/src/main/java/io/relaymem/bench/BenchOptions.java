@@ -192,6 +192,10 @@ public final class BenchOptions {
         int maxThreadCount = cpus.generator().isEmpty()
                 ? Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD)
                 : Math.max(1, cpus.generator().getCpuCount() - 1);
+        if (workload.client() == ClientType.API) {
+            // Each client has an I/O thread of its own.
+            maxThreadCount = Math.ceilDiv(maxThreadCount, 2);
+        }
         if (rate == null) {
             return maxThreadCount;
         }

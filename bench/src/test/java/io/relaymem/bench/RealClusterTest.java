@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** Runs the Java client and the load generator against node processes. */
@@ -126,7 +127,7 @@ class RealClusterTest {
     @ParameterizedTest
     @EnumSource
     void mainJobHasNoWrongAnswer(ClientProtocol protocol) throws IOException {
-        JsonNode report = runCorrectBenchmark("--workload=main-job", "--protocol=" + protocol);
+        JsonNode report = runCorrectBenchmark(6, "--workload=main-job", "--protocol=" + protocol);
 
         assertThat(report.get("epoch_after").asLong())
                 .isGreaterThan(report.get("epoch_before").asLong());
@@ -135,6 +136,7 @@ class RealClusterTest {
     @Test
     void plainClientsSurviveHeavyWritesAndAPausedLeader() throws IOException {
         JsonNode report = runCorrectBenchmark(
+                6,
                 "--workload=heavy-writes",
                 "--set=client=plain",
                 "--set=plain_client_count=20",
@@ -142,6 +144,20 @@ class RealClusterTest {
                 "--set=events=[{\"at_seconds\":20,\"action\":\"pause_leader\"},{\"at_seconds\":40,\"action\":\"resume\"}]");
 
         assertThat(report.at("/events/0/description").asText()).startsWith("paused the leader");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--set=client=api", "--set=client=plain", "--set=java_client_count=4", "--protocol=HTTP"})
+    void everyClientSendsTtlsAndTaggedSearches(String clientOption) throws IOException {
+        runCorrectBenchmark(
+                2,
+                "--workload=expiring",
+                clientOption,
+                "--set=plain_client_count=4",
+                "--set=events=[]",
+                "--set=min_ttl_ms=1",
+                "--set=max_ttl_ms=500",
+                "--set=tagged_search_fraction=0.5");
     }
 
     @Test
@@ -167,7 +183,7 @@ class RealClusterTest {
         }
     }
 
-    private static JsonNode runCorrectBenchmark(String... options) throws IOException {
+    private static JsonNode runCorrectBenchmark(int durationSeconds, String... options) throws IOException {
         StringWriter output = new StringWriter();
 
         int status = new CommandLine(new BenchCommand())
@@ -178,7 +194,7 @@ class RealClusterTest {
                                         "--dir=" + cluster.getDirectory(),
                                         "--rate=500",
                                         "--json",
-                                        "--duration=6",
+                                        "--duration=" + durationSeconds,
                                         "--set=warmup_seconds=0",
                                         "--set=dimension=2",
                                         "--set=exact_check_fraction=1",

@@ -39,15 +39,7 @@ class BenchCommandTest {
                 "--set=warmup_seconds=0",
                 "--set=namespaces=[{\"count\":5,\"memories\":20,\"traffic_weight\":1}]");
 
-        Path errorFile = buildDirectory.resolve("errors");
-        Process process = new ProcessBuilder(DelayedNetwork.buildJavaCommand(Main.class, arguments))
-                .redirectError(errorFile.toFile())
-                .start();
-        JsonNode report = JsonFiles.MAPPER.readTree(process.getInputStream().readAllBytes());
-
-        assertThat(process.onExit().join().exitValue())
-                .as(Files.readString(errorFile))
-                .isZero();
+        JsonNode report = runBenchmark(arguments, buildDirectory);
 
         assertThat(report.at("/replicas").asText()).isEqualTo("EQUAL");
         assertThat(Files.readAllLines(commandLog)).containsExactly("cluster", "node", "node", "node", "node", "node");
@@ -57,6 +49,48 @@ class BenchCommandTest {
         assertThat(report.at("/network/recall_round_trips/p50").asDouble())
                 .isEqualTo(report.at("/total/recalls/p50_ms").asDouble()
                         / report.at("/network/round_trip/p50_ms").asDouble());
+    }
+
+    @Test
+    @Timeout(600)
+    void reportsPacketsAndLocalityWhileAZoneFails(@TempDir Path directory) throws IOException {
+        JsonNode report = runBenchmark(
+                List.of(
+                        "bench",
+                        "--workload=fleet-share",
+                        "--rate=200",
+                        "--json",
+                        "--node-cpus=0",
+                        "--set=duration_seconds=4",
+                        "--set=warmup_seconds=0",
+                        "--set=phase=raft",
+                        "--set=client=plain",
+                        "--set=plain_client_count=3",
+                        "--set=events=[{\"at_seconds\":3,\"action\":\"kill_follower_zone\"}]",
+                        "--set=namespaces=[{\"count\":5,\"memories\":20,\"traffic_weight\":1}]"),
+                directory);
+
+        assertThat(report.at("/events/0/description").asText())
+                .matches("killed a zone of followers, nodes \\[(1, 4|2, 5)]");
+        assertThat(report.at("/network/round_trip/min_ms").asDouble()).isGreaterThanOrEqualTo(1.5);
+        assertThat(report.at("/packets/zones/results_in_client_zone").asDouble())
+                .isGreaterThan(0.5);
+        assertThat(report.at("/packets/zones/client_packets_per_request").asDouble())
+                .isStrictlyBetween(
+                        1.0, report.at("/packets/packets_per_request").asDouble());
+    }
+
+    private static JsonNode runBenchmark(List<String> arguments, Path directory) throws IOException {
+        Path errorFile = directory.resolve("errors");
+        Process process = new ProcessBuilder(DelayedNetwork.buildJavaCommand(Main.class, arguments))
+                .redirectError(errorFile.toFile())
+                .start();
+        JsonNode report = JsonFiles.MAPPER.readTree(process.getInputStream().readAllBytes());
+
+        assertThat(process.onExit().join().exitValue())
+                .as(Files.readString(errorFile))
+                .isZero();
+        return report;
     }
 
     @ParameterizedTest

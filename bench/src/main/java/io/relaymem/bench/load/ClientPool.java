@@ -30,9 +30,12 @@ record ClientPool(List<Driver> drivers) implements Driver {
                             workload.pipelineDepth(),
                             workload.probes(),
                             zoneCount == 0 ? DriverOptions.NO_ZONE : (firstClient + index) % zoneCount);
-                    return plain
-                            ? target.openPlainDriver(loop, options, Math.ceilDiv(clientCount - index, driverCount))
-                            : target.openDriver(loop, options);
+                    return switch (workload.client()) {
+                        case JAVA -> target.openDriver(loop, options);
+                        case API -> target.openApiDriver(loop, options);
+                        case PLAIN ->
+                            target.openPlainDriver(loop, options, Math.ceilDiv(clientCount - index, driverCount));
+                    };
                 })
                 .toList();
         return drivers.size() == 1 ? drivers.getFirst() : new ClientPool(drivers);
@@ -46,9 +49,12 @@ record ClientPool(List<Driver> drivers) implements Driver {
     }
 
     @Override
-public Driver selectBulkDriver() { return drivers.getFirst(); }
+    public Driver selectBulkDriver() {
+        return drivers.getFirst();
+    }
 
-@Override public void close() {
+    @Override
+    public void close() {
         drivers.forEach(Driver::close);
     }
 }

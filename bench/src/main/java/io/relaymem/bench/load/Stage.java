@@ -1,9 +1,9 @@
 package io.relaymem.bench.load;
 
-import io.relaymem.bench.spi.Driver;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.bench.data.GeneratedRequest;
 import io.relaymem.bench.spi.Completion;
+import io.relaymem.bench.spi.Driver;
 import io.relaymem.client.core.RecallPath;
 import io.relaymem.client.core.RecallReply;
 import java.util.concurrent.CompletableFuture;
@@ -13,13 +13,14 @@ import org.jspecify.annotations.Nullable;
 /** One thread's part of a step of the benchmark. It submits requests and has every answer checked. */
 abstract class Stage {
     final GeneratorThread thread;
-private final Driver driver;
+    private final Driver driver;
 
     private final CompletableFuture<@Nullable Void> done = new CompletableFuture<>();
     private int inFlightCount;
     private boolean issueScheduled;
 
-    Stage(GeneratorThread thread, Driver driver) { this.driver = driver;
+    Stage(GeneratorThread thread, Driver driver) {
+        this.driver = driver;
         this.thread = thread;
     }
 

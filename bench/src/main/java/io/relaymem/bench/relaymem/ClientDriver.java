@@ -40,15 +40,20 @@ final class ClientDriver implements Driver {
             Credentials credentials,
             DriverOptions driverOptions,
             Function<ClientOptions, Protocol> protocol) {
+        ClientOptions options = createOptions(clusters, credentials, driverOptions);
+        sourceAddress = driverOptions.findSourceAddress();
+        core = new ClientCore(loop, this::createChannel, protocol.apply(options), clusters, options);
+    }
+
+    static ClientOptions createOptions(
+            List<ClusterLayout> clusters, Credentials credentials, DriverOptions driverOptions) {
         int nodeCount =
                 clusters.stream().mapToInt(cluster -> cluster.nodes().size()).sum();
-        ClientOptions options = ClientOptions.DEFAULTS
+        return ClientOptions.DEFAULTS
                 .withConnections(
                         Math.ceilDiv(driverOptions.connectionCount(), nodeCount), driverOptions.pipelineDepth())
                 .withProbes(driverOptions.probes())
                 .withCredentials(credentials);
-        sourceAddress = driverOptions.findSourceAddress();
-        core = new ClientCore(loop, this::createChannel, protocol.apply(options), clusters, options);
     }
 
     /** Makes each connection ask for its cluster's description, as that of {@link RelaymemClient} does. */

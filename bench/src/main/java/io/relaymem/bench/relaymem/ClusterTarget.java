@@ -158,6 +158,13 @@ public final class ClusterTarget implements Target {
     }
 
     @Override
+    public Driver openApiDriver(EventLoop loop, DriverOptions driverOptions) {
+        return protocol == ClientProtocol.RESP
+                ? endpoint.openApiDriver(loop, driverOptions)
+                : Target.super.openApiDriver(loop, driverOptions);
+    }
+
+    @Override
     public RelaymemClient connectClient() {
         return endpoint.connectClient();
     }

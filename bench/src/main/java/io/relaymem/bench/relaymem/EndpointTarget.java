@@ -61,9 +61,19 @@ public final class EndpointTarget implements Target {
     }
 
     @Override
+    public Driver openApiDriver(EventLoop loop, DriverOptions driverOptions) {
+        return new ApiDriver(
+                loop, connectClient(ClientDriver.createOptions(clusters, options.credentials(), driverOptions)));
+    }
+
+    @Override
     public RelaymemClient connectClient() {
+        return connectClient(options);
+    }
+
+    private RelaymemClient connectClient(ClientOptions clientOptions) {
         return RelaymemClient.connect(
-                options,
+                clientOptions,
                 listRemoteNodes().stream().map(Addresses::formatAddress).toArray(String[]::new));
     }
 

@@ -93,6 +93,11 @@ public final class FleetTarget implements Target {
     }
 
     @Override
+    public Driver openApiDriver(EventLoop loop, DriverOptions driverOptions) {
+        return endpoint.openApiDriver(loop, driverOptions);
+    }
+
+    @Override
     public RelaymemClient connectClient() {
         return endpoint.connectClient();
     }

@@ -102,6 +102,7 @@ public final class ReportFormatter {
     private static String formatClients(Workload workload) {
         return switch (workload.client()) {
             case PLAIN -> " from " + workload.plainClientCount() + " plain clients";
+            case API -> " through RelaymemClient";
             case JAVA -> workload.javaClientCount() == 0 ? "" : " from " + workload.javaClientCount() + " Java clients";
         };
     }

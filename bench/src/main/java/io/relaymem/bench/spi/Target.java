@@ -27,6 +27,11 @@ public interface Target extends AutoCloseable {
         throw new BenchException("client=plain is not supported for " + getName());
     }
 
+    /** Like {@link #openDriver}, through the client's public API. */
+    default Driver openApiDriver(EventLoop loop, DriverOptions driverOptions) {
+        throw new BenchException("client=api is not supported for " + getName());
+    }
+
     /** Opens a client with the whole API, for the noisy user. */
     default RelaymemClient connectClient() {
         throw new BenchException("noisy_user_scale must be 0 for " + getName());

@@ -129,6 +129,10 @@ public record Workload(
         requireRange("plain_client_count", plainClientCount, 1, 10_000);
         requireRange("java_client_count", javaClientCount, 0, 10_000);
         validateZones(zoneRoundTripsMs);
+        if (client == ClientType.API && !zoneRoundTripsMs.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "client=api cannot bind to a zone's address, so zone_round_trips_ms must be empty");
+        }
         int maxPacketCostMicros = zoneRoundTripsMs.isEmpty() ? 0 : MAX_PACKET_COST_MICROS;
         String condition = zoneRoundTripsMs.isEmpty() ? " without zone_round_trips_ms" : "";
         requireRange("node_packet_cost_micros" + condition, nodePacketCostMicros, 0, maxPacketCostMicros);

@@ -64,7 +64,10 @@ class OperationRequestsTest {
 
     @Test
     void plainClientsUseTls() {
-        assertRequestsSucceed(target.openPlainDriver(loops.next(), options, 2), Kind.REMEMBER, Kind.LIST);
+        assertRequestsSucceed(
+                target.openPlainDriver(loops.next(), new DriverOptions(1, 1, /* probes= */ false), 2),
+                Kind.REMEMBER,
+                Kind.LIST);
     }
 
     private void assertRequestsSucceed(Driver driver, Kind... kinds) {

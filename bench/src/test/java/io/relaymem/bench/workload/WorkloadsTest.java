@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,9 +25,9 @@ class WorkloadsTest {
 
     @Test
     void everyBuiltInWorkloadFitsTheDefaultMemoryLimit() {
-        // The noisy user's million memories come on top, and embeddings are larger by definition.
+        // The noisy user's million memories come on top, and two workloads are larger by definition.
         assertThat(Workloads.NAMES)
-                .filteredOn(name -> !name.equals("embeddings"))
+                .filteredOn(name -> !Set.of("embeddings", "fleet-share").contains(name))
                 .allSatisfy(name -> assertThat(Workloads.loadWorkload(name, Map.of("noisy_user_scale", "0"), null)
                                 .estimateDataBytes())
                         .isBetween(1L, 200L << 20));
@@ -56,6 +57,8 @@ class WorkloadsTest {
             {"dimension": 0}                                     | dimension must be from 1
             {"events": [{"at_seconds": 1, "action": "explode"}]} | field events.0.action
             {"events": [{"action": "handoff"}]}                  | at_seconds
+            {"zone_round_trips_ms": [[1, 2], [2]]}               | must be a square matrix
+            {"client_packet_cost_micros": 5}                     | without zone_round_trips_ms
             {"namespaces": null}                                 | namespaces
             {"search_k": }                                       | line 1
             []                                                   | must contain a JSON object
