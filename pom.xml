@@ -27,12 +27,15 @@
     <module>cli</module>
     <module>mcp</module>
     <module>peers</module>
+    <module>test-runner</module>
   </modules>
 
   <properties>
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- `./relaymem lint` sets another one, so that it can run beside the tests. -->
+    <output.directory>target</output.directory>
     <!-- Records hold byte arrays to avoid copies, and enum ordinals are part of the versioned formats. -->
     <errorprone.options>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</errorprone.options>
   </properties>
@@ -177,6 +180,11 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-launcher</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.junit-pioneer</groupId>
       <artifactId>junit-pioneer</artifactId>
       <version>2.3.0</version>
@@ -191,7 +199,12 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${output.directory}</directory>
     <plugins>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.11.0</version>
+      </plugin>
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>
         <version>3.3.1</version>
@@ -216,10 +229,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.6</version>
         <configuration>
-          <argLine>--add-modules=jdk.incubator.vector --add-opens=java.base/jdk.internal.misc=ALL-UNNAMED --enable-native-access=ALL-UNNAMED -Xmx3g</argLine>
+          <argLine>@../test-runner/jvm.options</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
-          <!-- The long scenarios run first, so that parallel JVMs finish at about the same time. -->
-          <runOrder>reversealphabetical</runOrder>
           <systemPropertyVariables>
             <test.forkNumber>$${surefire.forkNumber}</test.forkNumber>
           </systemPropertyVariables>
@@ -243,6 +254,18 @@
   </build>
 
   <profiles>
+    <!-- The system properties of one module's tests. The test runner reads the same file. -->
+    <profile>
+      <id>test-properties</id>
+      <activation>
+        <file>
+          <exists>${basedir}/src/test/system.properties</exists>
+        </file>
+      </activation>
+      <properties>
+        <surefire.systemPropertiesFile>${project.basedir}/src/test/system.properties</surefire.systemPropertiesFile>
+      </properties>
+    </profile>
     <!-- Error Prone on all code and NullAway on the main sources. Every warning fails the build. -->
     <profile>
       <id>lint</id>

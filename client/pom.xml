@@ -24,20 +24,4 @@
       <scope>provided</scope>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- AddressChangeTest moves names to other addresses. -->
-          <systemPropertyVariables>
-            <jdk.net.hosts.file>${project.build.directory}/test-hosts</jdk.net.hosts.file>
-            <sun.net.inetaddr.ttl>0</sun.net.inetaddr.ttl>
-            <sun.net.inetaddr.negative.ttl>0</sun.net.inetaddr.negative.ttl>
-          </systemPropertyVariables>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# `./relaymem test`: installs the missing tools, checks format and lint, and runs all tests.
+# `./relaymem test` and `./relaymem lint`: install the missing tools, check format and lint, and run the tests.
 
 # shellcheck source=scripts/test-tools.sh
 source "$PROJECT_DIRECTORY/scripts/test-tools.sh"
@@ -45,6 +45,35 @@ check_javascript() {
   node_modules/.bin/biome check --error-on-warnings
 }
 
+check_java() {
+  local output_option=-Doutput.directory=target/lint
+  run_maven --quiet "$output_option" spotless:check
+  # The linters run inside the compiler, which skips the classes that an earlier build left.
+  rm -rf ./*/target/lint/{classes,test-classes,maven-status}
+  run_maven --quiet --threads 1C "$output_option" -Plint test-compile
+}
+
+install_test_tools() {
+  install_packages
+  cd "$PROJECT_DIRECTORY" || exit
+  install_python_tools
+  install_javascript_tools
+}
+
+run_linters() {
+  if (($# > 0)); then
+    echo "Usage: relaymem lint"
+    echo "Checks the format, lint and types of all code."
+    [[ $1 == --help || $1 == -h ]]
+    return
+  fi
+  install_test_tools
+  check_shell_scripts
+  check_python
+  check_javascript
+  check_java
+}
+
 # Assembles the input of DistributionTest, unless the Maven options in $1 select other tests.
 prepare_distribution() {
   rm -rf target/distribution
@@ -53,30 +82,28 @@ prepare_distribution() {
   fi
 }
 
-# Prints how many test classes run at once. A cluster mostly waits, but uses several cores while its nodes start.
-count_test_jvms() {
-  echo $(($(nproc) >= 8 ? 2 : 1))
+run_all_tests() {
+  local modules
+  run_maven --quiet --threads 1C test-compile dependency:build-classpath -Dmdep.outputFile=target/test-classpath
+  # The modules that depend on the most others have the longest tests, so they start first.
+  mapfile -t modules < <(sed -nE 's|.*<module>(.*)</module>|\1|p' pom.xml | tac)
+  "$JAVA_HOME/bin/java" -XX:TieredStopAtLevel=1 -cp "test-runner/target/classes:$(<test-runner/target/test-classpath)" \
+    io.relaymem.testrunner.TestRunner "${modules[@]}" </dev/null 9>&-
 }
 
 run_tests() {
   if [[ ${1:-} == --help || ${1:-} == -h ]]; then
     echo "Usage: relaymem test [MAVEN_OPTION]..."
-    echo "Checks the format, lints, and runs all tests. To run one class, add -Dtest=NAME."
+    echo "Checks the format, lints, and runs all tests in parallel."
+    echo "With options, such as -Dtest=NAME, it only runs Maven's tests, one at a time."
     return
   fi
-  install_packages
-  cd "$PROJECT_DIRECTORY" || exit
-  install_python_tools
-  install_javascript_tools
-  check_shell_scripts
-  check_python
-  check_javascript
+  install_test_tools
   prepare_distribution "$*"
   lock_build
-  run_maven --quiet spotless:check
-  # The linters run inside the compiler, which skips the classes that an earlier build left.
-  rm -rf ./*/target/classes ./*/target/test-classes ./*/target/maven-status
-  run_maven --quiet --threads 1C -Plint test-compile
-  # One module at a time, because the simulator's tests use every core and would delay the replies of real nodes.
-  run_maven -DforkCount="$(count_test_jvms)" test "$@"
+  if (($# > 0)); then
+    run_maven test "$@"
+  else
+    run_all_tests
+  fi
 }

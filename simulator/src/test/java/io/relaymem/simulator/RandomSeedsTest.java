@@ -3,9 +3,11 @@ package io.relaymem.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.simulator.coverage.RareState;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Runs a fixed set of seeds. */
+@Tag("all-cpus")
 class RandomSeedsTest {
     private static final int SEED_COUNT = 10_000;
 

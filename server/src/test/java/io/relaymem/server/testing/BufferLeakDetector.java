@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.util.LeakPresenceDetector;
 import io.netty.util.ResourceLeakDetectorFactory;
 
-/** Counts every Netty buffer, so that a leak fails the test that caused it. The module's pom.xml installs it. */
+/** Counts every Netty buffer, so that a leak fails the test that caused it. system.properties installs it. */
 public final class BufferLeakDetector<T> extends LeakPresenceDetector<T> {
     private static volatile ResourceScope scope = new ResourceScope("test");
 

@@ -19,15 +19,16 @@ import java.util.stream.IntStream;
 public final class TestConfigs {
     public static final int DIMENSION = 2;
 
-    private static final int PORTS_PER_FORK = 3_000;
+    private static final int PORTS_PER_FORK = 400;
 
     /**
-     * Each test JVM has its own range below the ephemeral ports, so that neither a parallel test nor an outgoing
-     * connection takes a port between its check and its use.
+     * Each test JVM cycles through its own range below the ports of local clusters and the ephemeral ports, so that
+     * neither a parallel test nor an outgoing connection takes a port between its check and its use.
      */
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(PORTS_PER_FORK * Integer.getInteger("test.forkNumber", 1)
-                    + ThreadLocalRandom.current().nextInt(PORTS_PER_FORK / 2));
+    private static final int FIRST_PORT = 1_000 + PORTS_PER_FORK * Integer.getInteger("test.forkNumber", 1);
+
+    private static final AtomicInteger NEXT_PORT_OFFSET =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt(PORTS_PER_FORK));
 
     private TestConfigs() {}
 
@@ -65,8 +66,8 @@ public final class TestConfigs {
 
     public static int findFreePort() {
         while (true) {
-            try (ServerSocket socket =
-                    new ServerSocket(NEXT_PORT.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
+            int port = FIRST_PORT + NEXT_PORT_OFFSET.getAndIncrement() % PORTS_PER_FORK;
+            try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
                 return socket.getLocalPort();
             } catch (IOException e) {
                 // The port is in use; try the next one.
