@@ -78,7 +78,13 @@ public final class EngineWarmup implements RecallSink {
 
     private long measureSearchNanos(MemoryEngine engine) {
         RecallRequest search = new RecallRequest.Search(
-                namespace, createVector(), 1, List.of(), Double.NEGATIVE_INFINITY, RecallRequest.LINEARIZABLE, false);
+                namespace,
+                createVector(),
+                Limits.DEFAULT_RESULT_COUNT,
+                List.of(),
+                Double.NEGATIVE_INFINITY,
+                RecallRequest.LINEARIZABLE,
+                false);
         long startNanos = System.nanoTime();
         engine.recall(search, this);
         return System.nanoTime() - startNanos;

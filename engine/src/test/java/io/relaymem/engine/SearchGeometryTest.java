@@ -22,6 +22,8 @@ final class SearchGeometryTest {
         "64, 8, 0.01",
         "128, 1, 1000",
         "129, 4, 0.3",
+        "384, 1, 1000",
+        "1600, 8, 0.5",
         "3, 2, 0.1"
     })
     void matchesReferenceWhileNamespaceGrowsAndShrinks(int dimension, int clusterCount, double spread) {

@@ -80,6 +80,21 @@ public final class Prefetcher {
         checksum += sum;
     }
 
+    /** Loads {@code length} bytes at each of the first {@code count} addresses. */
+    public void loadRanges(long[] starts, int count, int length) {
+        int sum = 0;
+        // One line of each range first starts all page walks together.
+        for (int i = 0; i < count; i++) {
+            sum += getUnsignedByte(starts[i]) + getUnsignedByte(starts[i] + length - 1);
+        }
+        for (int i = 0; i < count && length > LINE_BYTES; i++) {
+            for (long line = starts[i] + LINE_BYTES; line < starts[i] + length; line += LINE_BYTES) {
+                sum += getUnsignedByte(line);
+            }
+        }
+        checksum += sum;
+    }
+
     private static int sumFourLines(long address) {
         return getInt(address)
                 + getInt(address + LINE_BYTES)

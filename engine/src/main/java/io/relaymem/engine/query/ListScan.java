@@ -223,7 +223,12 @@ public final class ListScan implements Scan {
     }
 
     private void addMatches(LongArrayList records, int maxResultCount) {
-        MemoryRecord.prefetchReplyFields(records, prefetcher);
+        // Without a filter nearly all of them are results, whose checksums cover the whole record.
+        if (filter == null) {
+            MemoryRecord.prefetchRecords(records, prefetcher);
+        } else {
+            MemoryRecord.prefetchReplyFields(records, prefetcher);
+        }
         for (int i = 0; i < records.size() && results.size() < maxResultCount; i++) {
             long record = records.getLong(i);
             if ((cursor == null || cursor.precedesRecord(record)) && matchesRecord(record)) {

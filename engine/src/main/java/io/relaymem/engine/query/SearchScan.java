@@ -24,8 +24,11 @@ import org.jspecify.annotations.Nullable;
  * the k-th best exact score. Steps run from the highest slot down. One thread reuses an instance.
  */
 public final class SearchScan implements Scan {
-    private static final int MAX_SLOTS_PER_STEP = CandidateSelector.MAX_SLOT_COUNT;
-    private static final int MAX_COMPONENTS_PER_STEP = MAX_SLOTS_PER_STEP * 64;
+    private static final int MAX_SLOTS_PER_STEP = SlotRange.MAX_SLOT_COUNT;
+
+    /** The coarse codes of this many components take about 0.1 ms to read, which a write to the shard may have to wait. */
+    private static final int MAX_COMPONENTS_PER_STEP = 2 << 20;
+
     private static final int RESCORE_BATCH_SIZE = 24;
 
     private final TopRecords topRecords = new TopRecords();
@@ -35,6 +38,7 @@ public final class SearchScan implements Scan {
     private final LongArrayList deferredRecords = new LongArrayList();
     private final CandidateSelector selector = new CandidateSelector();
     private QueryVector query = new QueryVector(0);
+    private @Nullable QueryWeights weights;
     private @Nullable VectorIndex vectors;
     private List<byte[]> tags = List.of();
     private @Nullable RecordFilter filter;
@@ -53,7 +57,7 @@ public final class SearchScan implements Scan {
     public static double estimateNanos(long namespace, RecallRequest.Search request) {
         double memoryCount = Namespace.getMemoryCount(namespace);
         return (request.vector().length + 16)
-                        * (0.15 * VectorIndex.getSlotCount(namespace) + 2 * Math.min(request.k(), memoryCount))
+                        * (0.1 * VectorIndex.getSlotCount(namespace) + 2 * Math.min(request.k(), memoryCount))
                 + RecordFilter.estimateNanos(namespace, request.filter());
     }
 
@@ -63,6 +67,7 @@ public final class SearchScan implements Scan {
             query = new QueryVector(request.vector().length);
         }
         query.setVector(request.vector());
+        weights = null;
         topRecords.reset(request.k());
         tags = request.tags();
         signature = Tags.computeSignature(tags);
@@ -142,11 +147,13 @@ public final class SearchScan implements Scan {
 
     private void scanSlots(long namespace, int startSlot, int slotCount) {
         VectorIndex vectorIndex = Objects.requireNonNull(vectors);
-        vectorIndex.prefetchDirectories(namespace, /* includesAxis= */ true, prefetcher);
+        vectorIndex.prefetchDirectories(namespace, /* includesAxis= */ weights == null, prefetcher);
         prefetcher.loadLines();
-        // The axis can change between steps, if the writer removed all vectors.
-        QueryWeights weights = query.computeWeights(VectorIndex.getAxis(namespace));
-        var range = new CandidateSelector.SlotRange(vectorIndex, namespace, startSlot, slotCount, weights);
+        // The axis changes only after the writer has removed all vectors, and the scan ignores those that follow.
+        if (weights == null) {
+            weights = query.computeWeights(VectorIndex.getAxis(namespace));
+        }
+        SlotRange range = new SlotRange(vectorIndex, namespace, startSlot, slotCount, weights);
         selector.computeBounds(range, signature);
         // Each round raises the cutoff. The first round is normally the last; the growth bounds the number of rounds.
         for (int targetCount = topRecords.getCapacity(); ; targetCount *= 4) {

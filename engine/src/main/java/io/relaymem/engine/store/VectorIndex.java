@@ -1,7 +1,6 @@
 package io.relaymem.engine.store;
 
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
-import static io.relaymem.engine.offheap.NativeMemory.clearBytes;
 import static io.relaymem.engine.offheap.NativeMemory.copyBytes;
 import static io.relaymem.engine.offheap.NativeMemory.getInt;
 import static io.relaymem.engine.offheap.NativeMemory.getLong;
@@ -92,21 +91,19 @@ public final class VectorIndex {
         return getDetails(namespace, slot) + SIGNATURES_BYTES + (long) (slot % LANE_COUNT) * fineEntryBytes;
     }
 
-    /** Excludes the bounds of the slots whose signature lacks a bit of {@code signature}. The slots start a block. */
-    public void excludeMismatches(long namespace, int startSlot, int slotCount, int signature, float[] bounds) {
-        for (int first = 0; first < slotCount; first += LANE_COUNT) {
-            long signatures = getDetails(namespace, startSlot + first);
-            for (int lane = 0; lane < LANE_COUNT; lane++) {
-                if ((getInt(signatures + (long) lane * Integer.BYTES) & signature) != signature) {
-                    bounds[first + lane] = VectorBlock.EXCLUDED;
-                }
-            }
-        }
+    public int getDimension() {
+        return dimension;
     }
 
-    public void prefetchFineEntry(long entry, Prefetcher prefetcher) {
-        prefetcher.addLine(entry);
-        prefetcher.addLine(entry + fineEntryBytes - 1);
+    /** Returns one bit for each lane of the block that starts at {@code slot}: whether it has all bits of {@code signature}. */
+    public int matchSignatures(long namespace, int slot, int signature) {
+        long signatures = getDetails(namespace, slot);
+        int laneMask = 0;
+        for (int lane = 0; lane < LANE_COUNT; lane++) {
+            int missingBits = signature & ~getInt(signatures + (long) lane * Integer.BYTES);
+            laneMask |= (int) ((Integer.toUnsignedLong(missingBits) - 1) >>> (Long.SIZE - 1)) << lane;
+        }
+        return laneMask;
     }
 
     /** Queues the signatures of the block that starts at {@code slot}. */
@@ -194,7 +191,7 @@ public final class VectorIndex {
         }
         int slot = allocateSlot(namespace);
         long fineEntry = getFineEntry(namespace, slot);
-        quantizer.encodeVector(vector, getAxis(namespace), getColumn(namespace, slot), fineEntry);
+        quantizer.encodeVector(vector, getAxis(namespace), getBlock(namespace, slot), slot % LANE_COUNT, fineEntry);
         putInt(getSignatureField(namespace, slot), signature);
         FineCodes.putRecord(fineEntry, record);
         MemoryRecord.setVectorSlot(record, slot);
@@ -218,8 +215,7 @@ public final class VectorIndex {
             return slot;
         }
         if (slot % LANE_COUNT == 0) {
-            // Unused lanes are computed too, and arbitrary bits could be subnormal numbers, which are slow.
-            clearBytes(blocks.addLast(header), blockBytes);
+            VectorBlock.initializeBlock(blocks.addLast(header));
             details.addLast(header + DETAILS);
         }
         putInt(header + SLOT_COUNT, slot + 1);
@@ -236,7 +232,8 @@ public final class VectorIndex {
             }
         }
         long fineEntry = getFineEntry(namespace, slot);
-        VectorBlock.copyColumn(getColumn(namespace, last), getColumn(namespace, slot), dimension);
+        VectorBlock.copyLane(
+                getBlock(namespace, last), last % LANE_COUNT, getBlock(namespace, slot), slot % LANE_COUNT, dimension);
         copyBytes(getFineEntry(namespace, last), fineEntry, fineEntryBytes);
         putInt(getSignatureField(namespace, slot), getInt(getSignatureField(namespace, last)));
         MemoryRecord.setVectorSlot(FineCodes.getRecord(fineEntry), slot);
@@ -262,9 +259,16 @@ public final class VectorIndex {
     }
 
     private void prefetchSlot(long namespace, int slot, Prefetcher prefetcher) {
-        prefetcher.addRange(getBlock(namespace, slot), blockBytes);
+        long block = getBlock(namespace, slot);
+        if (VectorBlock.isInterleaved(dimension)) {
+            prefetcher.addRange(block, blockBytes);
+        } else {
+            prefetcher.addRange(block, VectorBlock.HEADER_BYTES);
+            prefetcher.addRange(
+                    VectorBlock.getCodes(block, slot % LANE_COUNT, dimension), VectorBlock.getCodeBytes(dimension));
+        }
         prefetcher.addLine(getSignatureField(namespace, slot));
-        prefetchFineEntry(getFineEntry(namespace, slot), prefetcher);
+        prefetcher.addRange(getFineEntry(namespace, slot), fineEntryBytes);
     }
 
     private long getColumn(long namespace, int slot) {

@@ -8,13 +8,13 @@ import static io.relaymem.engine.offheap.NativeMemory.copyFloats;
  */
 final class Projection {
     private final float[] axis;
-    private final double[] residual;
+    private final float[] residual;
     private double coefficient;
     private double residualNorm;
 
     Projection(int dimension) {
         axis = new float[dimension];
-        residual = new double[VectorBlock.getGroupCount(dimension) * VectorBlock.GROUP_SIZE];
+        residual = new float[VectorBlock.getGroupCount(dimension) * VectorBlock.GROUP_SIZE];
     }
 
     /** Projects {@code vector} on the float32 vector at {@code axisAddress}. Neither needs to be normalized. */
@@ -33,9 +33,7 @@ final class Projection {
         double vectorFactor = 1 / Math.sqrt(vectorSquares);
         double axisFactor = product * vectorFactor / axisSquares;
         coefficient = axisFactor * Math.sqrt(axisSquares);
-        for (int i = 0; i < axis.length; i++) {
-            residual[i] = vector[i] * vectorFactor - axis[i] * axisFactor;
-        }
+        subtractAxis(vector, vectorFactor, axisFactor);
         // The added term exceeds the cancellation error at the largest dimension.
         residualNorm = Math.sqrt(1 - coefficient * coefficient + 1e-11);
     }
@@ -44,13 +42,21 @@ final class Projection {
         return coefficient;
     }
 
-    /** Returns the residual, padded with zeros to whole groups. */
-    double[] getResidual() {
+    /** Returns the residual, padded with zeros to whole groups. Each component is rounded to float32 once. */
+    float[] getResidual() {
         return residual;
     }
 
     /** Returns a tight upper bound of the residual's norm. */
     double getResidualNorm() {
         return residualNorm;
+    }
+
+    private void subtractAxis(float[] vector, double vectorFactor, double axisFactor) {
+        float[] source = axis;
+        float[] target = residual;
+        for (int i = 0; i < source.length; i++) {
+            target[i] = (float) (vector[i] * vectorFactor - source[i] * axisFactor);
+        }
     }
 }

@@ -1,6 +1,9 @@
 package io.relaymem.engine.vector;
 
-import static io.relaymem.engine.offheap.NativeMemory.copyFloats;
+import static io.relaymem.engine.offheap.NativeMemory.getInt;
+import static io.relaymem.engine.vector.SimdKernels.SCORE_LANE_COUNT;
+
+import java.util.Arrays;
 
 /** The query of a search, and its exact score against a stored vector. One thread reuses an instance. */
 public final class QueryVector {
@@ -8,13 +11,12 @@ public final class QueryVector {
     public static final double SCORE_SCALE = 1e7;
 
     private final double[] components;
-    private final float[] stored;
+    private final double[] laneSums = new double[2 * SCORE_LANE_COUNT];
     private final QueryWeights weights;
     private float[] original = {};
 
     public QueryVector(int dimension) {
         components = new double[dimension];
-        stored = new float[dimension];
         weights = new QueryWeights(dimension);
     }
 
@@ -42,27 +44,21 @@ public final class QueryVector {
      * operations is fixed, so every CPU computes the same score.
      */
     public int computeScore(long address) {
-        double[] query = components;
-        float[] vector = stored;
-        copyFloats(address, vector);
-        double evenProduct = 0;
-        double oddProduct = 0;
-        double evenSquares = 0;
-        double oddSquares = 0;
-        int i = 0;
-        for (; i < query.length - 1; i += 2) {
-            double even = vector[i];
-            double odd = vector[i + 1];
-            evenProduct += even * query[i];
-            oddProduct += odd * query[i + 1];
-            evenSquares += even * even;
-            oddSquares += odd * odd;
+        double[] sums = laneSums;
+        int simdLength = components.length & -SCORE_LANE_COUNT;
+        Arrays.fill(sums, 0);
+        SimdKernels.computeExactSums(components, address, simdLength, sums);
+        double product = 0;
+        double squares = 0;
+        for (int lane = 0; lane < SCORE_LANE_COUNT; lane++) {
+            product += sums[lane];
+            squares += sums[SCORE_LANE_COUNT + lane];
         }
-        if (i < query.length) {
-            double last = vector[i];
-            evenProduct += last * query[i];
-            evenSquares += last * last;
+        for (int i = simdLength; i < components.length; i++) {
+            double component = Float.intBitsToFloat(getInt(address + (long) i * Float.BYTES));
+            product += component * components[i];
+            squares += component * component;
         }
-        return (int) Math.rint((evenProduct + oddProduct) / Math.sqrt(evenSquares + oddSquares) * SCORE_SCALE);
+        return (int) Math.rint(product / Math.sqrt(squares) * SCORE_SCALE);
     }
 }

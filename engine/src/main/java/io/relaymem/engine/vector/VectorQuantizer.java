@@ -1,103 +1,121 @@
 package io.relaymem.engine.vector;
 
 import static io.relaymem.engine.offheap.NativeMemory.copyFloats;
+import static io.relaymem.engine.offheap.NativeMemory.putInt;
 import static io.relaymem.engine.vector.VectorBlock.CODE_BITS;
 import static io.relaymem.engine.vector.VectorBlock.CODE_OFFSET;
 import static io.relaymem.engine.vector.VectorBlock.GROUP_SIZE;
 
+import org.agrona.UnsafeApi;
+
 /**
  * Encodes each component of a vector's residual as {@code (16 * coarse + fine) * scale}, into a {@link VectorBlock} and its
- * {@link FineCodes}. It uses no Vector API, so that a JVM that has just started applies writes quickly. One thread reuses
- * an instance.
+ * {@link FineCodes}. It uses no Vector API, so that a JVM that has just started applies writes quickly; its loops are
+ * simple enough for the compiler to vectorize. One thread reuses an instance.
  */
 public final class VectorQuantizer {
     /** The largest magnitude, in units of the scale, that rounds to a coarse value of 7. */
     private static final double MAX_VALUE = 119;
 
-    // Components are converted to fixed point: the coarse code, the fine code, and a fraction.
-    private static final int FINE_SHIFT = 16;
+    // Components are converted to fixed point: the coarse code, the fine code, and a fraction. With this fraction, the
+    // squared errors of 4,096 components fit an int.
+    private static final int FINE_SHIFT = 6;
     private static final int COARSE_SHIFT = FINE_SHIFT + CODE_BITS;
-    private static final int CODE_MASK = (1 << CODE_BITS) - 1;
 
     // The bits below each code, and all bits, of a component that is exactly 0.
     private static final int FINE_BIAS = 1 << (FINE_SHIFT - 1);
     private static final int COARSE_BIAS = (CODE_OFFSET << FINE_SHIFT) + FINE_BIAS;
     private static final int ZERO = (CODE_OFFSET << COARSE_SHIFT) + COARSE_BIAS;
 
+    /** Adding this to a component rounds it, and leaves its fixed-point form in the low bits of the sum. */
+    private static final float ROUNDING_ADDEND = 0x1p23f + ZERO;
+
+    /** The conversion to fixed point, with the float32 roundings before it, changes a component by less than this. */
+    private static final double MAX_CONVERSION_ERROR = 0.51;
+
     /** Keeps the scale a normal float32 if the residual is zero or nearly so. */
-    private static final double MIN_MAGNITUDE = 0x1p-30;
+    private static final float MIN_MAGNITUDE = 0x1p-30f;
+
+    private static final long WORD_CODE_MASK = 0x000F_000F_000F_000FL;
+    private static final long SHORT_ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(short[].class);
 
     private final float[] vector;
+    private final short[] values;
     private final Projection projection;
-    private long coarseSquaredError;
-    private long fineSquaredError;
+    private int coarseSquaredError;
+    private int fineSquaredError;
 
     public VectorQuantizer(int dimension) {
         vector = new float[dimension];
+        values = new short[VectorBlock.getGroupCount(dimension) * GROUP_SIZE];
         projection = new Projection(dimension);
     }
 
     /** Quantizes the float32 vector at {@code vectorAddress}, relative to the one at {@code axisAddress}. */
-    public void encodeVector(long vectorAddress, long axisAddress, long column, long fineEntry) {
+    public void encodeVector(long vectorAddress, long axisAddress, long block, int lane, long fineEntry) {
         copyFloats(vectorAddress, vector);
         projection.projectVector(vector, axisAddress);
         float scale = roundUpToBfloat16(findMaxMagnitude(projection.getResidual()) / MAX_VALUE);
-        coarseSquaredError = 0;
-        fineSquaredError = 0;
-        for (int group = 0; group < VectorBlock.getGroupCount(vector.length); group++) {
-            encodeGroup(group, (double) (1 << FINE_SHIFT) / scale, column, fineEntry);
-        }
-        long blockError = VectorBlock.hasFineRows(vector.length) ? fineSquaredError : coarseSquaredError;
-        float blockBound = roundUpToBfloat16(computeErrorBound(blockError, scale));
-        VectorBlock.putFactors(column, scale, blockBound);
+        convertToFixedPoint(projection.getResidual(), (1 << FINE_SHIFT) / scale, values);
+        sumSquaredErrors(values);
+        packCodes(VectorBlock.getCodes(block, lane, vector.length), fineEntry);
+        long column = VectorBlock.getColumn(block, lane);
+        float coarseBound = roundUpToBfloat16(computeErrorBound(coarseSquaredError, scale));
+        VectorBlock.putFactors(column, scale, coarseBound);
         VectorBlock.putCoefficient(column, (float) projection.getCoefficient());
         // No component's fine error exceeds its coarse error.
-        FineCodes.putErrorReduction(fineEntry, (float) (blockBound - computeErrorBound(fineSquaredError, scale)));
+        FineCodes.putErrorReduction(fineEntry, (float) (coarseBound - computeErrorBound(fineSquaredError, scale)));
     }
 
-    /** Rounds a value below 2^31 in magnitude by one addition, which leaves the integer in the low bits of the sum. */
-    static int roundToInt(double value) {
-        return (int) Double.doubleToRawLongBits(value + 0x1.8p52);
+    private static void convertToFixedPoint(float[] residual, float multiplier, short[] values) {
+        for (int i = 0; i < values.length; i++) {
+            values[i] = (short) Float.floatToRawIntBits(residual[i] * multiplier + ROUNDING_ADDEND);
+        }
     }
 
-    private void encodeGroup(int group, double multiplier, long column, long fineEntry) {
-        double[] residual = projection.getResidual();
-        long coarseCodes = 0;
-        long fineCodes = 0;
-        long coarseSquares = 0;
-        long fineSquares = 0;
-        for (int i = GROUP_SIZE - 1; i >= 0; i--) {
-            long bits = roundToInt(residual[group * GROUP_SIZE + i] * multiplier) + (long) ZERO;
-            coarseCodes = (coarseCodes << CODE_BITS) | (bits >>> COARSE_SHIFT);
-            fineCodes = (fineCodes << CODE_BITS) | ((bits >>> FINE_SHIFT) & CODE_MASK);
-            long coarseError = (bits & ((1 << COARSE_SHIFT) - 1)) - COARSE_BIAS;
-            long fineError = (bits & ((1 << FINE_SHIFT) - 1)) - FINE_BIAS;
+    private void sumSquaredErrors(short[] fixedPointValues) {
+        int coarseSquares = 0;
+        int fineSquares = 0;
+        for (short value : fixedPointValues) {
+            int coarseError = (value & ((1 << COARSE_SHIFT) - 1)) - COARSE_BIAS;
+            int fineError = (value & ((1 << FINE_SHIFT) - 1)) - FINE_BIAS;
             coarseSquares += coarseError * coarseError;
             fineSquares += fineError * fineError;
         }
-        coarseSquaredError += coarseSquares;
-        fineSquaredError += fineSquares;
-        VectorBlock.putCodes(column, group, coarseCodes);
-        if (VectorBlock.hasFineRows(vector.length)) {
-            VectorBlock.putCodes(column, VectorBlock.getGroupCount(vector.length) + group, fineCodes);
-        } else {
+        coarseSquaredError = coarseSquares;
+        fineSquaredError = fineSquares;
+    }
+
+    /** Reads four values at a time, one for each word of a group. */
+    private void packCodes(long codesAddress, long fineEntry) {
+        long stride = VectorBlock.getWordStride(vector.length);
+        for (int group = 0; group < values.length / GROUP_SIZE; group++) {
+            long coarseCodes = 0;
+            long fineCodes = 0;
+            for (int position = 0; position < Short.SIZE / CODE_BITS; position++) {
+                long words = UnsafeApi.getLong(
+                        values,
+                        SHORT_ARRAY_OFFSET + (long) group * GROUP_SIZE * Short.BYTES + (long) position * Long.BYTES);
+                coarseCodes |= ((words >>> COARSE_SHIFT) & WORD_CODE_MASK) << (position * CODE_BITS);
+                fineCodes |= ((words >>> FINE_SHIFT) & WORD_CODE_MASK) << (position * CODE_BITS);
+            }
+            putInt(codesAddress + 2 * stride * group, (int) coarseCodes);
+            putInt(codesAddress + 2 * stride * group + stride, (int) (coarseCodes >>> Integer.SIZE));
             FineCodes.putCodes(fineEntry, group, fineCodes);
         }
     }
 
-    private double computeErrorBound(long squaredError, double scale) {
-        // The conversion to fixed point changed each component by less than 1.
-        double error = (Math.sqrt((double) squaredError) + Math.sqrt(vector.length)) * scale / (1 << FINE_SHIFT);
-        return error + QueryWeights.ROUNDING_ALLOWANCE * (projection.getResidualNorm() + error);
+    private double computeErrorBound(int squaredError, double scale) {
+        return (Math.sqrt(squaredError) + MAX_CONVERSION_ERROR * Math.sqrt(vector.length)) * scale / (1 << FINE_SHIFT);
     }
 
-    private static double findMaxMagnitude(double[] values) {
-        // Non-negative doubles order like their bits, and the integer maximum needs no NaN handling.
-        long maxBits = Double.doubleToRawLongBits(MIN_MAGNITUDE);
-        for (double value : values) {
-            maxBits = Math.max(maxBits, Double.doubleToRawLongBits(value) & Long.MAX_VALUE);
+    private static float findMaxMagnitude(float[] residual) {
+        // Non-negative floats order like their bits, and the integer maximum needs no NaN handling.
+        int maxBits = Float.floatToRawIntBits(MIN_MAGNITUDE);
+        for (float component : residual) {
+            maxBits = Math.max(maxBits, Float.floatToRawIntBits(component) & Integer.MAX_VALUE);
         }
-        return Double.longBitsToDouble(maxBits);
+        return Float.intBitsToFloat(maxBits);
     }
 
     /** Returns a bfloat16 value that is greater than the positive {@code value}. */

@@ -15,8 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Either pass may drop a candidate only if its upper bound really is one. */
 final class ErrorBoundTest {
-    /** The upper bound of each pass minus the exact score. */
-    private record Slack(double coarse, double fine) {}
+    /** The upper bound of each pass minus the exact score, and the part of both that covers the rounding of weights. */
+    private record Slack(double coarse, double fine, double weightAllowance) {}
 
     private final SplittableRandom random = new SplittableRandom(1);
 
@@ -41,8 +41,8 @@ final class ErrorBoundTest {
     }
 
     /**
-     * The Cauchy-Schwarz inequality is an equality here, for the fine or the coarse codes. The rounding allowance of 0.002
-     * and the rows' borrows of 0.0007 must remain in full, or they would hide a quantization bound that is too small.
+     * The Cauchy-Schwarz inequality is an equality here, for the fine or the coarse codes. The allowance for the weights
+     * and that of 0.0005 for the conversion to fixed point must remain in full, or they would hide a quantization bound that is too small.
      */
     @ParameterizedTest
     @ValueSource(floats = {0.49f, 7.49f})
@@ -61,7 +61,9 @@ final class ErrorBoundTest {
         }
         Slack slack = computeSlack(axis, vector, query);
 
-        assertThat(error < 1 ? slack.fine : slack.coarse).isBetween(0.0027, 0.0035);
+        assertThat(slack.weightAllowance).isLessThan(0.002);
+        assertThat((error < 1 ? slack.fine : slack.coarse) - slack.weightAllowance)
+                .isBetween(0.0005, 0.0013);
     }
 
     /** The codes are exact and all weights round down, so only the error factor of the weights covers the score. */
@@ -79,6 +81,26 @@ final class ErrorBoundTest {
         Slack slack = computeSlack(axis, vector, query);
 
         assertThat(List.of(slack.coarse, slack.fine)).allMatch(value -> value >= 0 && value < 0.1);
+    }
+
+    /** All codes are extreme and have the sign of their weight or the opposite one, so each lane's sum reaches its limit. */
+    @ParameterizedTest
+    @ValueSource(ints = {16, 64, 128, 144, 1536, 1552, 4096})
+    void sumsOfExtremeCodesDoNotOverflow(int dimension) {
+        float[] axis = new float[dimension];
+        float[] vector = new float[dimension];
+        float[] query = new float[dimension];
+        axis[0] = 1;
+        for (float value : new float[] {-104.4f, 103.4f, -119, 119}) {
+            for (float weight : new float[] {-1, 1}) {
+                Arrays.fill(vector, 1, dimension, value);
+                vector[1] = 119;
+                Arrays.fill(query, 1, dimension, weight);
+                Slack slack = computeSlack(axis, vector, query);
+                assertThat(slack.coarse).isBetween(0.0, 0.2);
+                assertThat(slack.fine).isBetween(0.0, 0.03);
+            }
+        }
     }
 
     @Test
@@ -99,15 +121,25 @@ final class ErrorBoundTest {
         int lane = random.nextInt(LANE_COUNT);
         long column = VectorBlock.getColumn(block, lane);
         long entry = allocator.allocate(FineCodes.getByteCount(vector.length));
-        new VectorQuantizer(vector.length).encodeVector(vectorAddress, axisAddress, column, entry);
+        new VectorQuantizer(vector.length).encodeVector(vectorAddress, axisAddress, block, lane, entry);
         QueryVector query = new QueryVector(vector.length);
         query.setVector(queryComponents);
         QueryWeights weights = query.computeWeights(axisAddress);
         float[] bounds = new float[LANE_COUNT];
-        VectorBlock.computeUpperBounds(new long[] {block}, 1, weights, new int[LANE_COUNT], bounds);
+        int[] sums = new int[LANE_COUNT];
+        if (VectorBlock.isInterleaved(vector.length)) {
+            weights.computeInterleavedSums(new long[] {block}, 1, sums);
+        } else {
+            weights.computeContiguousSums(new long[] {VectorBlock.getCodes(block, lane, vector.length)}, 1, sums);
+            sums[lane] = sums[0];
+        }
+        weights.computeUpperBounds(new long[] {block}, 1, sums, bounds);
+        weights.computeFineSums(new long[] {entry}, 1, sums);
         double score = query.computeScore(vectorAddress) / QueryVector.SCORE_SCALE;
-        Slack slack =
-                new Slack(bounds[lane] - score, FineCodes.refineBound(entry, column, weights, bounds[lane]) - score);
+        Slack slack = new Slack(
+                bounds[lane] - score,
+                FineCodes.refineBound(entry, column, weights, sums[0], bounds[lane]) - score,
+                weights.getRoundingFactor() * VectorBlock.computeSquaredResidualNorm(column) + weights.getMargin());
         List.of(axisAddress, vectorAddress, block, entry).forEach(allocator::free);
         return slack;
     }
