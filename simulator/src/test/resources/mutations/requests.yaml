@@ -163,7 +163,7 @@
   test: request.IsolationTest#pipelinesThatFillTheMemoryDoNotPauseASmallConnection
   edits:
     - in: server.request.RequestAdmission
-      from: "session.inFlightBytes * activeConnectionCount >= maxInFlightBytes / 2"
+      from: "session.inFlightBytes * activeConnectionCount >= maxInFlightBytes / 2 * inFlightBytes / nodeBytes"
       to: "true"
 
 - name: request_is_read_during_suspension

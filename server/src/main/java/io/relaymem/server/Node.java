@@ -1,5 +1,6 @@
 package io.relaymem.server;
 
+import io.relaymem.server.connection.LoopLoadMonitor;
 import com.google.common.base.Stopwatch;
 import io.netty.channel.Channel;
 import io.relaymem.api.Futures;
@@ -77,6 +78,7 @@ public final class Node implements AutoCloseable {
         processors = loops.stream()
                 .map(loop -> new RequestProcessor(loop, host, budget, recallWorkers))
                 .toList();
+        LoopLoadMonitor.balanceLoops(processors, config.settings().hasDedicatedReplicaLoop());
         List<RequestCounters> counters =
                 processors.stream().map(RequestProcessor::getCounters).toList();
         gracefulStop = new GracefulStop(host, processors, budget);

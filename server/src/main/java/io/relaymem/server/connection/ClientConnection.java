@@ -1,5 +1,6 @@
 package io.relaymem.server.connection;
 
+import io.netty.channel.ChannelPromise;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -53,8 +54,8 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
     private static final int REQUESTS_PER_CLOCK_CHECK = 32;
     private static final int MAX_IMMEDIATE_REPLIES_PER_FLUSH = 16;
 
-    final RequestProcessor processor;
     final ClientSession requests;
+    final ConnectionMove move;
     protected final ClientIdentity identity;
 
     /** The source of the request that is now being admitted, unless the loop parsed it. */
@@ -64,6 +65,11 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
     private final SocketChannel channel;
     private final PacedOutput output;
     private final StallDetector stalls;
+    private RequestProcessor processor;
+
+    /** Whether the channel is between two loops. */
+    private boolean isMoving;
+
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
     private State state = State.OPEN;
     private boolean awaitsReplies;
@@ -92,6 +98,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
         output = new PacedOutput(channel);
         requests = new ClientSession(processor.scheduler, this, output);
         stalls = new StallDetector(processor.scheduler.getNowNanos());
+        move = new ConnectionMove(this, processor.scheduler.getNowNanos());
         // Few reads per iteration, so that a flooding client cannot delay the replica.
         channel.config()
                 .setAllowHalfClosure(true)
@@ -118,6 +125,11 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
 
     /** Returns the format of an error after which the connection closes. */
     protected abstract ReplyFormat createFinalFormat();
+
+    /** Returns the processor of the connection's loop. It changes only while the connection has no open reply. */
+    protected final RequestProcessor getProcessor() {
+        return processor;
+    }
 
     /** Returns whether the subclass may parse another request. If not, {@link #decodeRequests} is called later. */
     protected final boolean acceptsRequests() {
@@ -251,6 +263,10 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
 
     @Override
     public final void channelInactive(ChannelHandlerContext context) {
+        releaseResources();
+    }
+
+    private void releaseResources() {
         state = State.CLOSED;
         processor.connections.removeConnection(this);
         discardInput();
@@ -287,7 +303,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
 
     @Override
     public final void requestEviction() {
-        if (channel.eventLoop().inEventLoop()) {
+        if (channel.eventLoop().inEventLoop() && !isMoving) {
             LOGGER.warn("Client buffers are full; closing a connection with {} buffered bytes", bufferedBytes);
             evictConnection();
         } else if (!wakeupRequested) {
@@ -339,6 +355,10 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
             scheduleFlush();
         }
         requests.resumeRecalls();
+        if (move.isDraining() && canMove()) {
+            moveTo(move.finishDrain(processor.scheduler.getNowNanos()));
+            return;
+        }
         if (inputPaused && state == State.OPEN && !isSaturated()) {
             inputPaused = false;
             awaitsReplies = false;
@@ -358,6 +378,49 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
             channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ignored -> shutDownOutput());
         }
         updateBufferedBytes();
+    }
+
+    private boolean canMove() {
+        return state == State.OPEN
+                && !inputEnded
+                && !flushScheduled
+                && !requests.hasOpenReplies()
+                && backgroundParse == null;
+    }
+
+    /** Netty deregisters a channel in a later task, so events can still arrive on this loop. They only record their effect. */
+    private void moveTo(RequestProcessor target) {
+        updateBufferedBytes();
+        setInputPaused(true);
+        isMoving = true;
+        flushScheduled = true;
+        channel.deregister().addListener(_ -> processor.getLoop().runGuarded(() -> registerWith(target)));
+    }
+
+    private void registerWith(RequestProcessor target) {
+        // Netty reports no channelInactive for a channel that closes while it has no loop.
+        if (!channel.isOpen()) {
+            releaseResources();
+            return;
+        }
+        processor.detachConnection(this);
+        processor = target;
+        requests.setScheduler(target.scheduler);
+        // The listener runs on the new loop.
+        ChannelPromise registration = channel.newPromise().addListener(result -> target.getLoop()
+                .runGuarded(() -> finishMove(result.isSuccess())));
+        target.getLoop().getEventLoop().register(registration);
+    }
+
+    private void finishMove(boolean isRegistered) {
+        processor.connections.attachConnection(this);
+        isMoving = false;
+        flushScheduled = false;
+        if (isRegistered) {
+            scheduleFlush();
+        } else {
+            releaseResources();
+        }
     }
 
     final void checkTimeouts(long nowNanos) {
@@ -443,6 +506,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
         return (requests.getUnsentBytes() > MAX_ANONYMOUS_REPLY_BYTES && identity.isAnonymous())
                 || requests.checkBackpressure()
                 || backgroundParse != null
+                || move.isDraining()
                 || (awaitsReplies && requests.hasOpenReplies());
     }
 

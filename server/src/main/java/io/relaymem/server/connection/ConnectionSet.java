@@ -31,6 +31,15 @@ final class ConnectionSet {
         }
     }
 
+    /** Adds a connection that another loop has detached. It keeps its share of the node's limits. */
+    void attachConnection(ClientConnection connection) {
+        connections.add(connection);
+    }
+
+    void detachConnection(ClientConnection connection) {
+        connections.remove(connection);
+    }
+
     void scheduleFlush(ClientConnection connection) {
         flushQueue.add(connection);
     }

@@ -37,6 +37,10 @@ public final class RequestProcessor {
     /** Runs one {@link BackgroundParse} at a time, because a parser needs several times its input's memory. */
     final Executor parseExecutor = MoreExecutors.newSequentialExecutor(ForkJoinPool.commonPool());
 
+    /** Null unless the node has several loops. */
+    @Nullable
+    LoopLoadMonitor loadMonitor;
+
     private final IoLoop loop;
     private final NodeReports probeReports;
     private boolean parsingTimed;
@@ -74,8 +78,16 @@ public final class RequestProcessor {
         return scheduler.getCounters();
     }
 
+    /** Counts a data request or a probe towards the load of {@code connection}. */
+    public void countRequest(ClientConnection connection) {
+        if (loadMonitor != null) {
+            loadMonitor.countRequest(connection.move);
+        }
+    }
+
     /** See {@link RequestScheduler#findRefusal}. */
     public @Nullable RequestException findRefusal(ClientConnection connection, RequestKind kind, byte[] namespace) {
+        countRequest(connection);
         return scheduler.findRefusal(connection.requests, kind, namespace);
     }
 
@@ -137,6 +149,9 @@ public final class RequestProcessor {
         parsingTimed = false;
         connections.flushConnections();
         parsingTimed = false;
+        if (loadMonitor != null) {
+            loadMonitor.pollWindow(scheduler.getNowNanos());
+        }
         return scheduler.endIteration(connections.hasScheduledFlush() ? 0 : maxWaitNanos);
     }
 
@@ -150,6 +165,13 @@ public final class RequestProcessor {
     public void closeConnectionsAfterReplies() {
         scheduler.beginStop();
         connections.closeAfterReplies();
+    }
+
+    void detachConnection(ClientConnection connection) {
+        connections.detachConnection(connection);
+        if (loadMonitor != null) {
+            loadMonitor.removeConnection(connection.move);
+        }
     }
 
     /** Returns whether this parsing phase has used its time, counted from the first call in it. */

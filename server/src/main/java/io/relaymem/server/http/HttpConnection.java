@@ -31,7 +31,6 @@ public final class HttpConnection extends ClientConnection {
     private static final Map<String, RequestKind> DATA_PATHS = Arrays.stream(RequestKind.values())
             .collect(Collectors.toUnmodifiableMap(kind -> "/v1/" + kind.getLabel(), kind -> kind));
 
-    private final RequestProcessor processor;
     private final NodeConfig config;
     private final EndpointAccess access;
     private final OperatorEndpoints operatorEndpoints;
@@ -51,7 +50,6 @@ public final class HttpConnection extends ClientConnection {
             @Nullable FleetRouter fleet,
             ClientIdentity identity) {
         super(channel, processor, identity);
-        this.processor = processor;
         this.config = config;
         this.operatorEndpoints = operatorEndpoints;
         this.fleet = fleet;
@@ -204,17 +202,17 @@ public final class HttpConnection extends ClientConnection {
             sendWrongCluster(fleet, request.namespace(), createExchange(format));
             return;
         }
-        processor.admitRequest(this, kind, request, format, wireBytes);
+        getProcessor().admitRequest(this, kind, request, format, wireBytes);
     }
 
     private void sendWrongCluster(FleetRouter router, byte[] namespace, HttpExchange exchange) {
-        processor.getCounters().countError(ErrorCode.WRONG_CLUSTER);
+        getProcessor().getCounters().countError(ErrorCode.WRONG_CLUSTER);
         router.findOwner(
                 namespace, exchange.getLoop(), owner -> WrongClusterResponse.sendResponse(exchange, namespace, owner));
     }
 
     private HttpExchange createExchange(HttpFormat format) {
-        return new HttpExchange(this, processor.getLoop(), format);
+        return new HttpExchange(this, getProcessor().getLoop(), format);
     }
 
     private static HttpFormat createFormat(HttpRequest request) {

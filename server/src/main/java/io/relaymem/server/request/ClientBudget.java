@@ -14,24 +14,22 @@ public final class ClientBudget {
 
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final AtomicLong bufferedBytes = new AtomicLong();
+    private final AtomicLong requestBytes = new AtomicLong();
     private final AtomicLong reservedReplyBytes = new AtomicLong();
     private final BufferOwners bufferOwners = new BufferOwners(this::getExcessBufferedBytes);
     private final long maxConnections;
-    private final int loopCount;
     private final long budgetBytes;
 
     public ClientBudget(NodeSettings settings) {
         // A node's default limit on direct memory is above that of the heap, so one figure serves both.
         this(
                 Math.min(settings.maxConnections(), getAvailableDescriptors()),
-                settings.countClientLoops(),
                 Math.min(MAX_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 4));
     }
 
     /** {@code budgetBytes} limits the unfinished requests of all loops, and separately their buffers. */
-    public ClientBudget(long maxConnections, int loopCount, long budgetBytes) {
+    public ClientBudget(long maxConnections, long budgetBytes) {
         this.maxConnections = maxConnections;
-        this.loopCount = loopCount;
         this.budgetBytes = budgetBytes;
     }
 
@@ -89,9 +87,17 @@ public final class ClientBudget {
         reservedReplyBytes.addAndGet(-byteCount);
     }
 
-    /** Returns the heap that the unfinished requests of one loop may occupy. */
-    long getRequestBytesPerLoop() {
-        return budgetBytes / loopCount;
+    /** Returns the heap that the unfinished requests of all loops may occupy. */
+    long getMaxRequestBytes() {
+        return budgetBytes;
+    }
+
+    long getRequestBytes() {
+        return requestBytes.get();
+    }
+
+    void addRequestBytes(long byteCount) {
+        requestBytes.addAndGet(byteCount);
     }
 
     /** Clients must not take the last file descriptors: failing to open a WAL segment would halt the node. */

@@ -1,5 +1,6 @@
 package io.relaymem.server.request;
 
+import com.google.common.base.Preconditions;
 import io.relaymem.api.RequestException;
 import io.relaymem.server.reply.ReplyBuffer;
 import io.relaymem.server.reply.ReplyFormat;
@@ -28,7 +29,9 @@ public final class ClientSession {
         boolean isClosed();
     }
 
-    final RequestScheduler scheduler;
+    /** Changes only while the session has no open request. */
+    RequestScheduler scheduler;
+
     final Transport transport;
     final ReplyQueue replies;
     final NamespaceOrder order = new NamespaceOrder();
@@ -65,6 +68,16 @@ public final class ClientSession {
             credit.recordBackpressure(scheduler.getNowNanos());
         }
         return isFull;
+    }
+
+    /** Moves the session to the loop of {@code target}. It must have no open request. */
+    public void setScheduler(RequestScheduler target) {
+        Preconditions.checkState(inFlightCount == 0, "inFlightCount is %s, expected 0", inFlightCount);
+        scheduler = target;
+    }
+
+    public int getOpenReplyCount() {
+        return replies.getOpenSlotCount();
     }
 
     /** Returns whether a reply was reserved and has not been passed to the output. */

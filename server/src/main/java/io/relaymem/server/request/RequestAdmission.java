@@ -10,14 +10,20 @@ import org.jspecify.annotations.Nullable;
 final class RequestAdmission {
     private static final long BACKLOG_REFUSAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** The node's total lags by less than this for each loop, which spares most requests an atomic instruction. */
+    private static final long MAX_UNPUBLISHED_BYTES = 128 << 10;
+
+    private final ClientBudget budget;
     private final AdmissionController writeController;
     private final AdmissionController recallController;
     private final long maxInFlightBytes;
     private long inFlightBytes;
+    private long publishedBytes;
     private int activeConnectionCount;
 
-    RequestAdmission(long maxInFlightBytes, long nowNanos) {
-        this.maxInFlightBytes = maxInFlightBytes;
+    RequestAdmission(ClientBudget budget, long nowNanos) {
+        this.budget = budget;
+        maxInFlightBytes = budget.getMaxRequestBytes();
         writeController = new AdmissionController(nowNanos);
         recallController = new AdmissionController(nowNanos);
     }
@@ -28,7 +34,7 @@ final class RequestAdmission {
             return Refusals.OVERLOADED;
         }
         // The last quarter of the memory is reserved for connections that have nothing in flight.
-        if (inFlightBytes >= (session.inFlightCount == 0 ? maxInFlightBytes : maxInFlightBytes / 4 * 3)) {
+        if (computeNodeBytes() >= (session.inFlightCount == 0 ? maxInFlightBytes : maxInFlightBytes / 4 * 3)) {
             return Refusals.OVERLOADED;
         }
         AdmissionController controller = getController(kind);
@@ -38,10 +44,11 @@ final class RequestAdmission {
         return admitted ? null : Refusals.OVERLOADED;
     }
 
-    /** Returns whether half of the memory is in use, and {@code session} has at least an equal share of that half. */
+    /** Returns whether half of the memory is in use, and {@code session} has at least an equal share of its loop's part of that half. */
     boolean exceedsMemoryShare(ClientSession session) {
-        return inFlightBytes >= maxInFlightBytes / 2
-                && session.inFlightBytes * activeConnectionCount >= maxInFlightBytes / 2;
+        long nodeBytes = computeNodeBytes();
+        return nodeBytes >= maxInFlightBytes / 2
+                && session.inFlightBytes * activeConnectionCount >= maxInFlightBytes / 2 * inFlightBytes / nodeBytes;
     }
 
     boolean isEmpty() {
@@ -54,7 +61,7 @@ final class RequestAdmission {
 
     void addRequest(PendingRequest request) {
         getController(request.kind).addRequest(request.namespaceHash);
-        inFlightBytes += request.heapBytes;
+        addBytes(request.heapBytes);
         request.session.inFlightBytes += request.heapBytes;
         if (request.session.inFlightCount++ == 0) {
             activeConnectionCount++;
@@ -63,7 +70,7 @@ final class RequestAdmission {
 
     void removeRequest(PendingRequest request) {
         getController(request.kind).removeRequest(request.namespaceHash);
-        inFlightBytes -= request.heapBytes;
+        addBytes(-request.heapBytes);
         request.session.inFlightBytes -= request.heapBytes;
         if (--request.session.inFlightCount == 0) {
             activeConnectionCount--;
@@ -84,6 +91,19 @@ final class RequestAdmission {
                 && nowNanos - request.receivedNanos >= RequestTimeout.BACKLOG_TIMEOUT_NANOS) {
             request.session.refuseUntilNanos = nowNanos + BACKLOG_REFUSAL_NANOS;
         }
+    }
+
+    private void addBytes(long byteCount) {
+        inFlightBytes += byteCount;
+        long unpublishedBytes = inFlightBytes - publishedBytes;
+        if (Math.abs(unpublishedBytes) >= MAX_UNPUBLISHED_BYTES) {
+            budget.addRequestBytes(unpublishedBytes);
+            publishedBytes = inFlightBytes;
+        }
+    }
+
+    private long computeNodeBytes() {
+        return budget.getRequestBytes() + inFlightBytes - publishedBytes;
     }
 
     private AdmissionController getController(RequestKind kind) {

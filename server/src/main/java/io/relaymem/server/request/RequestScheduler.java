@@ -50,7 +50,7 @@ public final class RequestScheduler {
         this.ports = ports;
         nowNanos = ports.clock().getAsLong();
         timeout = new RequestTimeout(nowNanos);
-        admission = new RequestAdmission(budget.getRequestBytesPerLoop(), nowNanos);
+        admission = new RequestAdmission(budget, nowNanos);
         submissions = new BatchQueue<>(ports.replicaLoop(), this::submitToReplica);
         completions = new BatchQueue<>(ports.loop(), this::handleCompletions);
         recalls = new RecallScheduler(this);
@@ -65,6 +65,11 @@ public final class RequestScheduler {
     /** Returns whether any request still counts against the limits of admission. */
     public boolean hasAdmittedRequests() {
         return !admission.isEmpty();
+    }
+
+    /** Returns whether recalls wait for the loop's time. */
+    public boolean hasQueuedRecalls() {
+        return recalls.hasQueuedRecalls();
     }
 
     /** Returns why a request must be refused, or null. It needs only the namespace, so the rest need not be parsed. */

@@ -30,7 +30,6 @@ public final class RespConnection extends ClientConnection {
     /** Probes bypass admission, so a flood of them must yield to other connections as one of PINGs does. */
     private static final int PROBE_BYTES_PER_IMMEDIATE_REPLY = 2 << 10;
 
-    private final RequestProcessor processor;
     private final StatusSource statusSource;
     private final @Nullable FleetRouter fleet;
     private final int dimension;
@@ -48,7 +47,6 @@ public final class RespConnection extends ClientConnection {
             ClientIdentity identity) {
         super(channel, processor, identity);
         session = new RespSession(identity);
-        this.processor = processor;
         this.statusSource = statusSource;
         this.fleet = fleet;
         dimension = statusSource.getConfig().settings().dimension();
@@ -131,8 +129,9 @@ public final class RespConnection extends ClientConnection {
     }
 
     private void answerProbe(RespArguments arguments, RespFormat format, int wireBytes) {
-        var encoder = ProbeCommands.prepareReport(arguments, session.identity, processor.getProbeReports(), format);
+        var encoder = ProbeCommands.prepareReport(arguments, session.identity, getProcessor().getProbeReports(), format);
         completeReply(reserveReply(format), encoder);
+        getProcessor().countRequest(this);
         uncountedProbeBytes += wireBytes;
         for (;
                 uncountedProbeBytes >= PROBE_BYTES_PER_IMMEDIATE_REPLY;
@@ -159,7 +158,7 @@ public final class RespConnection extends ClientConnection {
             redirectToOwner(fleet, namespace, format);
             return;
         }
-        RequestException refusal = processor.findRefusal(this, kind, namespace);
+        RequestException refusal = getProcessor().findRefusal(this, kind, namespace);
         if (refusal != null) {
             sendError(format, refusal);
             return;
@@ -175,10 +174,10 @@ public final class RespConnection extends ClientConnection {
     private void acceptRequest(RequestKind kind, Mode mode, Request request, RespFormat format, int wireBytes) {
         if (mode != Mode.NOT_PROBED && request instanceof RecallRequest recall) {
             ProbedRecall probed =
-                    new ProbedRecall(processor.getProbeReports(), recall, mode == Mode.REPEAT, processor.getNowNanos());
-            processor.acceptLocalRecall(this, kind, recall, new ProbedFormat(format, probed), wireBytes, probed);
+                    new ProbedRecall(getProcessor().getProbeReports(), recall, mode == Mode.REPEAT, getProcessor().getNowNanos());
+            getProcessor().acceptLocalRecall(this, kind, recall, new ProbedFormat(format, probed), wireBytes, probed);
         } else {
-            processor.acceptRequest(this, kind, request, format, wireBytes);
+            getProcessor().acceptRequest(this, kind, request, format, wireBytes);
         }
     }
 
@@ -189,7 +188,7 @@ public final class RespConnection extends ClientConnection {
                 wireBytes,
                 () -> RespRequestParser.parseRequest(kind, namespace, arguments, dimension),
                 request -> {
-                    RequestException refusal = processor.findRefusal(this, kind, namespace);
+                    RequestException refusal = getProcessor().findRefusal(this, kind, namespace);
                     if (refusal != null) {
                         throw refusal;
                     }
@@ -199,10 +198,10 @@ public final class RespConnection extends ClientConnection {
 
     private void redirectToOwner(FleetRouter router, byte[] namespace, RespFormat format) {
         ReplyQueue.Slot slot = reserveReply(format);
-        processor.getCounters().countRedirect();
+        getProcessor().getCounters().countRedirect();
         router.findOwner(
                 namespace,
-                processor.getLoop(),
+                getProcessor().getLoop(),
                 owner -> completeReply(
                         slot,
                         buffer -> format.encodeRedirect(
@@ -218,7 +217,7 @@ public final class RespConnection extends ClientConnection {
         // Only one reply waits, because a large reply that is not yet encoded counts against no limit.
         if (fleet != null && !refreshingShards && ClusterTopology.isShardListing(arguments)) {
             refreshingShards = true;
-            fleet.refreshShards(processor.getLoop(), () -> {
+            fleet.refreshShards(getProcessor().getLoop(), () -> {
                 refreshingShards = false;
                 sendReply.run();
             });
@@ -233,7 +232,7 @@ public final class RespConnection extends ClientConnection {
     private void sendStatus(RespFormat format) {
         ReplyQueue.Slot slot = reserveReply(format);
         statusSource.collectReport(
-                processor.getLoop(),
+                getProcessor().getLoop(),
                 report -> completeReply(
                         slot, buffer -> format.beginReply(buffer).writeStrings(StatusJson.renderStatus(report))));
     }

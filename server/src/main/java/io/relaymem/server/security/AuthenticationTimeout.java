@@ -27,7 +27,9 @@ final class AuthenticationTimeout {
         timeout.checkIdentity();
         Future<?> checks = channel.eventLoop()
                 .scheduleWithFixedDelay(
-                        timeout::checkIdentity, CHECK_INTERVAL_SECONDS, CHECK_INTERVAL_SECONDS, TimeUnit.SECONDS);
+                        
+// The channel may have moved to another loop.
+() -> channel.eventLoop().execute(timeout::checkIdentity), CHECK_INTERVAL_SECONDS, CHECK_INTERVAL_SECONDS, TimeUnit.SECONDS);
         var _ = channel.closeFuture().addListener(_ -> checks.cancel(false));
     }
 

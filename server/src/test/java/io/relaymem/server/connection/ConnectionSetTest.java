@@ -77,7 +77,7 @@ class ConnectionSetTest {
                 TestConfigs.createConfigs(directory, 1, CONNECTION_COUNT).getFirst();
         NodeConfig otherConfig =
                 TestConfigs.createConfigs(directory, 1, CONNECTION_COUNT).getFirst();
-        ClientBudget budget = new ClientBudget(CONNECTION_COUNT, 2, 150_000);
+        ClientBudget budget = new ClientBudget(CONNECTION_COUNT, 150_000);
         RequestProcessor processor = startListener(config, loop, budget);
         RequestProcessor otherProcessor = startListener(otherConfig, otherLoop, budget);
         SocketClient smallClient = new SocketClient(config.getNode(1).respPort());

@@ -28,7 +28,7 @@ class LargeWriteThrottleTest {
                 ((WriteSubmission) arguments[0]).complete(new WriteOutcome.Applied(0, 1, 1, 0));
                 return null;
             }),
-            new ClientBudget(2, 1, 1 << 30),
+            new ClientBudget(2, 1 << 30),
             new RequestPorts(
                     () -> MILLISECONDS.toNanos(nowMs),
                     Runnable::run,

@@ -35,7 +35,7 @@ class RequestAdmissionTest {
     private static void assertExhaustsBudget(List<byte[]> tags, float[] vector) {
         RequestScheduler scheduler = new RequestScheduler(
                 Reflection.newProxy(ReplicaPort.class, (_, _, _) -> true),
-                new ClientBudget(2, 1, 600_000),
+                new ClientBudget(2, 600_000),
                 new RequestPorts(() -> 0, Runnable::run, Runnable::run, Runnable::run, new WorkerQueue(1, 1)));
         ClientSession session = new ClientSession(
                 scheduler,

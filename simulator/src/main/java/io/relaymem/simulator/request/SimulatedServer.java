@@ -36,7 +36,7 @@ public final class SimulatedServer implements ClusterObserver {
         this.node = node;
         this.random = random;
         running = node.isRunning();
-        budget = new ClientBudget(Integer.MAX_VALUE, loopCount, loopCount * BUDGET_BYTES_PER_LOOP);
+        budget = new ClientBudget(Integer.MAX_VALUE, loopCount * BUDGET_BYTES_PER_LOOP);
     }
 
     /** Adds {@code loopCount} loops to the present process of {@code node}. */

@@ -1,0 +1,107 @@
+package io.relaymem.server.connection;
+
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one connection's moves between loops. A connection moves only without open requests, so that no request
+ * has two loops. It stops reading to get there, and resumes if a request waits for a long scan or an election.
+ */
+final class ConnectionMove {
+    private static final long PROGRESS_CHECK_INTERVAL_MS = 5;
+    private static final long MAX_DRAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** After a move, both loops measure their loads again. */
+    private static final long MIN_RETRY_DELAY_NANOS = 2 * LoopBalancer.WINDOW_NANOS;
+
+    private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    /** The state of {@link LoopLoadMonitor}. */
+    int windowRequestCount;
+
+    private final ClientConnection connection;
+    private @Nullable Drain drain;
+    private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+    private long nextMoveNanos;
+    private boolean wasActive;
+    private long firstActiveNanos;
+
+    /** One attempt. Its timer stays on the old loop, and so must not touch the connection after the attempt. */
+    private final class Drain {
+        final RequestProcessor source = connection.getProcessor();
+        final RequestProcessor target;
+        final long startNanos;
+        int openReplyCount = Integer.MAX_VALUE;
+        boolean isEnded;
+
+        Drain(RequestProcessor target, long startNanos) {
+            this.target = target;
+            this.startNanos = startNanos;
+        }
+
+        void checkProgress() {
+            if (isEnded) {
+                return;
+            }
+            long nowNanos = source.scheduler.refreshTime();
+            int previousCount = openReplyCount;
+            openReplyCount = connection.requests.getOpenReplyCount();
+            if ((openReplyCount < previousCount || source.scheduler.hasQueuedRecalls())
+                    && nowNanos - startNanos < MAX_DRAIN_NANOS) {
+                source.getLoop().scheduleOnce(this::checkProgress, PROGRESS_CHECK_INTERVAL_MS);
+            } else {
+                endDrain(Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY_NANOS), nowNanos);
+                if (Boolean.getBoolean("x.log")) System.err.println("XMOVE failed " + Thread.currentThread().getName());
+                connection.scheduleFlush();
+            }
+        }
+    }
+
+    ConnectionMove(ClientConnection connection, long nowNanos) {
+        this.connection = connection;
+        nextMoveNanos = nowNanos;
+    }
+
+    void endWindow(long nowNanos) {
+        windowRequestCount = 0;
+        if (!wasActive) {
+            wasActive = true;
+            firstActiveNanos = nowNanos;
+        }
+    }
+
+    boolean wasActiveBefore(long timeNanos) {
+        return wasActive && timeNanos - firstActiveNanos >= 0;
+    }
+
+    boolean canBegin(long nowNanos) {
+        return drain == null && nowNanos - nextMoveNanos >= 0 && !connection.isClosed();
+    }
+
+    void beginMove(RequestProcessor target, long nowNanos) {
+        drain = new Drain(target, nowNanos);
+        drain.checkProgress();
+        connection.scheduleFlush();
+    }
+
+    /** Returns whether the connection must accept no request. */
+    boolean isDraining() {
+        return drain != null;
+    }
+
+    /** Ends the drain of a connection that has no open request, and returns the processor that it moves to. */
+    RequestProcessor finishDrain(long nowNanos) {
+        RequestProcessor target = Objects.requireNonNull(drain).target;
+        if (Boolean.getBoolean("x.log")) System.err.println("XMOVE " + java.time.LocalTime.now() + " " + Thread.currentThread().getName() + " to " + target.getLoop() + " after us " + (nowNanos - drain.startNanos) / 1000);
+        endDrain(MIN_RETRY_DELAY_NANOS, nowNanos);
+        return target;
+    }
+
+    private void endDrain(long delayNanos, long nowNanos) {
+        Objects.requireNonNull(drain).isEnded = true;
+        drain = null;
+        retryDelayNanos = delayNanos;
+        nextMoveNanos = nowNanos + delayNanos;
+    }
+}

@@ -1,0 +1,122 @@
+package io.relaymem.server.connection;
+
+import io.relaymem.server.clock.MonotonicClock;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/** Measures the load of one loop and of its connections, and starts the moves that the {@link LoopBalancer} chooses. */
+public final class LoopLoadMonitor {
+    /** How long another loop must have had room, and a connection must have had requests, before it is packed. */
+    private static final long PACKING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** The assumed share of the clients in the load of the replica's loop. The next window corrects an error. */
+    private static final double REPLICA_LOOP_CLIENT_SHARE = 0.6;
+
+    private final LoopBalancer balancer;
+    private final List<RequestProcessor> processors;
+    private final int loopIndex;
+    private final LongSupplier threadCpuNanos;
+
+    /** The connections with a request in this window. */
+    private final ArrayList<ConnectionMove> activeMoves = new ArrayList<>();
+
+    private long windowStartNanos;
+    private long windowStartCpuNanos;
+    private long packableSinceNanos;
+
+    LoopLoadMonitor(
+            LoopBalancer balancer,
+            List<RequestProcessor> processors,
+            int loopIndex,
+            LongSupplier threadCpuNanos,
+            long nowNanos) {
+        this.balancer = balancer;
+        this.processors = processors;
+        this.loopIndex = loopIndex;
+        this.threadCpuNanos = threadCpuNanos;
+        windowStartNanos = nowNanos;
+        packableSinceNanos = nowNanos;
+    }
+
+    /** Makes the loops of {@code processors}, which have not started, exchange connections. The first runs the replica. */
+    public static void balanceLoops(List<RequestProcessor> processors, boolean isReplicaLoopDedicated) {
+        if (processors.size() == 1 || Boolean.getBoolean("x.off")) {
+            return;
+        }
+        long nowNanos = MonotonicClock.getNanos();
+        LoopBalancer balancer = new LoopBalancer(processors.size(), isReplicaLoopDedicated, nowNanos);
+        LongSupplier threadCpuNanos = ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime;
+        for (int loopIndex = 0; loopIndex < processors.size(); loopIndex++) {
+            processors.get(loopIndex).loadMonitor =
+                    new LoopLoadMonitor(balancer, processors, loopIndex, threadCpuNanos, nowNanos);
+        }
+    }
+
+    /** Counts a data request or a probe of the connection of {@code move}. */
+    void countRequest(ConnectionMove move) {
+        if (move.windowRequestCount++ == 0) {
+            activeMoves.add(move);
+        }
+    }
+
+    /** Forgets the requests of a connection that leaves the loop, so that no two loops use its fields. */
+    void removeConnection(ConnectionMove move) {
+        if (move.windowRequestCount > 0) {
+            move.windowRequestCount = 0;
+            activeMoves.remove(move);
+        }
+    }
+
+    /** Ends the window if it is due. An idle loop needs no timer for that. */
+    void pollWindow(long nowNanos) {
+        if (nowNanos - windowStartNanos < LoopBalancer.WINDOW_NANOS) {
+            return;
+        }
+        long cpuNanos = threadCpuNanos.getAsLong();
+        double load = (double) (cpuNanos - windowStartCpuNanos) / (nowNanos - windowStartNanos);
+        windowStartNanos = nowNanos;
+        windowStartCpuNanos = cpuNanos;
+        balancer.recordLoad(loopIndex, load, nowNanos);
+
+        int packingIndex = balancer.findPackingTarget(loopIndex, nowNanos);
+        if (packingIndex == LoopBalancer.NO_LOOP) {
+            packableSinceNanos = nowNanos;
+        }
+        long requestCount =
+                activeMoves.stream().mapToLong(move -> move.windowRequestCount).sum();
+        double loadPerRequest = load * (loopIndex == 0 ? REPLICA_LOOP_CLIENT_SHARE : 1) / Math.max(1, requestCount);
+        if (load > LoopBalancer.MAX_LOAD) {
+            spreadConnections(loadPerRequest, nowNanos);
+        } else if (nowNanos - packableSinceNanos >= PACKING_DELAY_NANOS) {
+            packConnections(packingIndex, loadPerRequest, nowNanos);
+        }
+        activeMoves.forEach(move -> move.endWindow(nowNanos));
+        activeMoves.clear();
+    }
+
+    private void spreadConnections(double loadPerRequest, long nowNanos) {
+        activeMoves.sort(Comparator.comparingInt(move -> -move.windowRequestCount));
+        for (ConnectionMove move : activeMoves) {
+            if (move.canBegin(nowNanos)) {
+                int targetIndex =
+                        balancer.selectSpreadTarget(loopIndex, move.windowRequestCount * loadPerRequest, nowNanos);
+                if (targetIndex != LoopBalancer.NO_LOOP) {
+                    move.beginMove(processors.get(targetIndex), nowNanos);
+                }
+            }
+        }
+    }
+
+    private void packConnections(int targetIndex, double loadPerRequest, long nowNanos) {
+        for (ConnectionMove move : activeMoves) {
+            if (move.canBegin(nowNanos) && move.wasActiveBefore(nowNanos - PACKING_DELAY_NANOS)) {
+                balancer.recordMove(loopIndex, targetIndex, move.windowRequestCount * loadPerRequest, nowNanos);
+                move.beginMove(processors.get(targetIndex), nowNanos);
+            }
+        }
+    }
+}
