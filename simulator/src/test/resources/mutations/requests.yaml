@@ -142,6 +142,14 @@
       from: "int minRunningCount = maxWorkersPerNamespace;"
       to: "int minRunningCount = Integer.MAX_VALUE;"
 
+- name: scan_starts_without_time_to_finish
+  rule: A scan that has waited too long to finish gets no worker
+  test: request.IsolationTest#overloadedWorkersFinishScansNearTheirCapacity
+  edits:
+    - in: server.request.WorkerDispatcher
+      from: "recall.isTooLateForWorker(startNanos)"
+      to: "false"
+
 - name: applied_index_wakes_no_loop
   rule: An applied index wakes the loops whose gates wait for it
   test: request.RecallGateTest#appliedIndexWakesTheLoop

@@ -54,7 +54,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
     private static final int REQUESTS_PER_CLOCK_CHECK = 32;
     private static final int MAX_IMMEDIATE_REPLIES_PER_FLUSH = 16;
 
-    final ClientSession requests;
+    protected final ClientSession requests;
     final ConnectionMove move;
     protected final ClientIdentity identity;
 
@@ -378,6 +378,10 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
             channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ignored -> shutDownOutput());
         }
         updateBufferedBytes();
+    }
+
+    final boolean isOpenOnItsLoop() {
+        return state == State.OPEN && !isMoving;
     }
 
     private boolean canMove() {

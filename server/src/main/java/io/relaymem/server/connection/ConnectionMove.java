@@ -76,7 +76,7 @@ final class ConnectionMove {
     }
 
     boolean canBegin(long nowNanos) {
-        return drain == null && nowNanos - nextMoveNanos >= 0 && !connection.isClosed();
+        return drain == null && nowNanos - nextMoveNanos >= 0 && connection.isOpenOnItsLoop();
     }
 
     void beginMove(RequestProcessor target, long nowNanos) {

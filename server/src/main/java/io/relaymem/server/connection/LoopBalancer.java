@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides which loop serves a connection. Each loop in use costs wake-ups and makes the batches of the others smaller, so
- * connections are packed on the first loops, and spread only from a busy one. A load is a fraction of one CPU. All
+ * connections are packed on the first loops, and spread only from a busy one. A load is the busy fraction of a loop's time. All
  * loops share an instance. See journal/loop-balancing.md.
  */
 final class LoopBalancer {

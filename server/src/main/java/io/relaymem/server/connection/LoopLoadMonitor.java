@@ -1,12 +1,10 @@
 package io.relaymem.server.connection;
 
 import io.relaymem.server.clock.MonotonicClock;
-import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 
 /** Measures the load of one loop and of its connections, and starts the moves that the {@link LoopBalancer} chooses. */
 public final class LoopLoadMonitor {
@@ -19,25 +17,22 @@ public final class LoopLoadMonitor {
     private final LoopBalancer balancer;
     private final List<RequestProcessor> processors;
     private final int loopIndex;
-    private final LongSupplier threadCpuNanos;
 
     /** The connections with a request in this window. */
     private final ArrayList<ConnectionMove> activeMoves = new ArrayList<>();
 
     private long windowStartNanos;
-    private long windowStartCpuNanos;
+    private long windowBusyNanos;
     private long packableSinceNanos;
 
     LoopLoadMonitor(
             LoopBalancer balancer,
             List<RequestProcessor> processors,
             int loopIndex,
-            LongSupplier threadCpuNanos,
             long nowNanos) {
         this.balancer = balancer;
         this.processors = processors;
         this.loopIndex = loopIndex;
-        this.threadCpuNanos = threadCpuNanos;
         windowStartNanos = nowNanos;
         packableSinceNanos = nowNanos;
     }
@@ -49,10 +44,9 @@ public final class LoopLoadMonitor {
         }
         long nowNanos = MonotonicClock.getNanos();
         LoopBalancer balancer = new LoopBalancer(processors.size(), isReplicaLoopDedicated, nowNanos);
-        LongSupplier threadCpuNanos = ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime;
         for (int loopIndex = 0; loopIndex < processors.size(); loopIndex++) {
             processors.get(loopIndex).loadMonitor =
-                    new LoopLoadMonitor(balancer, processors, loopIndex, threadCpuNanos, nowNanos);
+                    new LoopLoadMonitor(balancer, processors, loopIndex, nowNanos);
         }
     }
 
@@ -71,15 +65,18 @@ public final class LoopLoadMonitor {
         }
     }
 
-    /** Ends the window if it is due. An idle loop needs no timer for that. */
-    void pollWindow(long nowNanos) {
+    /**
+     * Adds an iteration of {@code elapsedNanos}, and ends the window if it is due. CPU time instead would hide that a loop
+     * which shares its CPU is saturated.
+     */
+    void recordIteration(long elapsedNanos, long nowNanos) {
+        windowBusyNanos += elapsedNanos;
         if (nowNanos - windowStartNanos < LoopBalancer.WINDOW_NANOS) {
             return;
         }
-        long cpuNanos = threadCpuNanos.getAsLong();
-        double load = (double) (cpuNanos - windowStartCpuNanos) / (nowNanos - windowStartNanos);
+        double load = (double) windowBusyNanos / (nowNanos - windowStartNanos);
         windowStartNanos = nowNanos;
-        windowStartCpuNanos = cpuNanos;
+        windowBusyNanos = 0;
         balancer.recordLoad(loopIndex, load, nowNanos);
 
         int packingIndex = balancer.findPackingTarget(loopIndex, nowNanos);

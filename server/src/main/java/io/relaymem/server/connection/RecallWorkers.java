@@ -8,7 +8,8 @@ import java.util.function.Consumer;
 public final class RecallWorkers {
     private static final int MAX_THREADS_PER_NAMESPACE =
             Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8);
-    private static final int THREAD_COUNT = MAX_THREADS_PER_NAMESPACE + 2;
+
+    static final int THREAD_COUNT = MAX_THREADS_PER_NAMESPACE + 2;
 
     final WorkerPool pool;
     final WorkerQueue queue = new WorkerQueue(THREAD_COUNT, MAX_THREADS_PER_NAMESPACE);

@@ -150,7 +150,8 @@ public final class RequestProcessor {
         connections.flushConnections();
         parsingTimed = false;
         if (loadMonitor != null) {
-            loadMonitor.pollWindow(scheduler.getNowNanos());
+            long nowNanos = scheduler.refreshTime();
+            loadMonitor.recordIteration(scheduler.getIterationNanos(), nowNanos);
         }
         return scheduler.endIteration(connections.hasScheduledFlush() ? 0 : maxWaitNanos);
     }

@@ -115,6 +115,9 @@ final class BoundedRecall implements RecallSink {
 
     @Override
     public void checkDeadline() {
+        if (recall.cancelled) {
+            throw Refusals.CANCELLED;
+        }
         if (hasPassed(recall.getDeadlineNanos())) {
             throw Refusals.SCAN_TIMEOUT;
         }

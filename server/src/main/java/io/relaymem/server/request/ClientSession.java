@@ -1,5 +1,9 @@
 package io.relaymem.server.request;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import java.util.Set;
+import java.util.HashSet;
 import com.google.common.base.Preconditions;
 import io.relaymem.api.RequestException;
 import io.relaymem.server.reply.ReplyBuffer;
@@ -46,6 +50,9 @@ public final class ClientSession {
     private final ReplyOutput output;
     private final ArrayList<PendingRecall> suspendedRecalls = new ArrayList<>();
     private long suspensionStartNanos;
+
+    /** The recalls that wait for a worker or run on one. Null while there is none, so that an idle session stays small. */
+    private @Nullable Set<PendingRecall> workerRecalls;
 
     public ClientSession(RequestScheduler scheduler, Transport transport, ReplyOutput output) {
         this.scheduler = scheduler;
@@ -119,7 +126,30 @@ public final class ClientSession {
     /** Discards the held replies and all later ones. The unanswered requests still release what they occupy. */
     public void close() {
         replies.close();
+        cancelWorkerRecalls(_ -> true);
         transport.scheduleFlush();
+    }
+
+    /** Ends the recalls whose formats meet {@code condition} with an error, if they wait for a worker or scan on one. */
+    public void cancelWorkerRecalls(Predicate<ReplyFormat> condition) {
+        if (workerRecalls != null) {
+            workerRecalls.stream()
+                    .filter(recall -> condition.test(recall.format))
+                    .forEach(recall -> recall.cancelled = true);
+        }
+    }
+
+    void addWorkerRecall(PendingRecall recall) {
+        if (workerRecalls == null) {
+            workerRecalls = new HashSet<>();
+        }
+        workerRecalls.add(recall);
+    }
+
+    void removeWorkerRecall(PendingRecall recall) {
+        if (workerRecalls != null && workerRecalls.remove(recall) && workerRecalls.isEmpty()) {
+            workerRecalls = null;
+        }
     }
 
     /** Held replies do not count against the recall that they wait for; that would be a deadlock. */

@@ -23,6 +23,12 @@ final class PendingRecall extends PendingRequest implements ReadSubmission, Reca
     /** Whether the request stays open after the reply of the next execution. */
     boolean provisional;
 
+    /** Set when a worker is assigned, from the earlier recalls of this kind and namespace. 0 if none is known. */
+    long expectedWorkerNanos;
+
+    /** Whether the client no longer waits for the result. A worker reads it between the steps of a scan. */
+    volatile boolean cancelled;
+
     private long minIndex;
 
     PendingRecall(RequestContext context, RecallRequest request, @Nullable RecallGate gate) {
@@ -42,6 +48,15 @@ final class PendingRecall extends PendingRequest implements ReadSubmission, Reca
         if (minIndex >= 0) {
             minIndex = Math.max(minIndex, index);
         }
+    }
+
+    /**
+     * Returns whether the wait for a worker has left too little time to finish. Under overload, the oldest recall always has
+     * little time left, so the workers would otherwise finish none. One that has hardly waited starts whatever its size.
+     */
+    boolean isTooLateForWorker(long nowNanos) {
+        return getDeadlineNanos() - nowNanos < expectedWorkerNanos * 3 / 2
+                && nowNanos - queuedNanos > expectedWorkerNanos / 4;
     }
 
     @Override

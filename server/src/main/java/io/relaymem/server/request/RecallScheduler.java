@@ -75,19 +75,23 @@ final class RecallScheduler {
         }
         for (PendingRecall recall = expiredRecalls.poll(); recall != null; recall = expiredRecalls.poll()) {
             if (!tryDefer(recall)) {
-                scheduler.failRequest(recall, Refusals.OVERLOADED);
+                scheduler.failRequest(recall, recall.cancelled ? Refusals.CANCELLED : Refusals.OVERLOADED);
             }
         }
     }
 
     private boolean collectIfExpired(PendingRecall recall) {
-        return recall.isExpired(scheduler.getNowNanos()) && expiredRecalls.add(recall);
+        return (recall.isExpired(scheduler.getNowNanos()) || recall.cancelled) && expiredRecalls.add(recall);
     }
 
     /** Returns true if {@code recall} can run now, and otherwise refuses or suspends it. */
     boolean prepareExecution(PendingRecall recall) {
         if (recall.session.transport.isClosed() || recall.isExpired(scheduler.getNowNanos())) {
             scheduler.failRequest(recall, Refusals.OVERLOADED);
+            return false;
+        }
+        if (recall.cancelled) {
+            scheduler.failRequest(recall, Refusals.CANCELLED);
             return false;
         }
         if (!recall.session.hasSpaceForReply(recall)) {

@@ -24,6 +24,10 @@ public final class Refusals {
                     + " bytes; lower limit or k, or use RESP");
     static final RequestException SCAN_TIMEOUT =
             new RequestException(ErrorCode.OVERLOADED, "the scan did not finish within the request's timeout");
+    static final RequestException SCAN_TOO_LATE = new RequestException(
+            ErrorCode.OVERLOADED, "the scan waited too long for a worker to finish within the request's timeout");
+    static final RequestException CANCELLED =
+            new RequestException(ErrorCode.OVERLOADED, "the recall was cancelled by CLIENT CANCEL");
     static final RequestException PREDECESSOR_UNDECIDED = new RequestException(
             ErrorCode.NO_QUORUM, "not executed, because an earlier request on this connection timed out");
 

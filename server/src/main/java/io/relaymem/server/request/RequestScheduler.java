@@ -154,6 +154,11 @@ public final class RequestScheduler {
         return nowNanos;
     }
 
+    /** Returns the duration of this iteration at the last {@link #refreshTime}, including a late wake-up. */
+    public long getIterationNanos() {
+        return nowNanos - timeout.getIterationStartNanos();
+    }
+
     public long refreshTime() {
         nowNanos = ports.clock().getAsLong();
         timeout.recordActivity(nowNanos);

@@ -58,6 +58,10 @@ final class RequestTimeout {
         remainingBacklogIterations = Math.max(0, remainingBacklogIterations - 1);
     }
 
+    long getIterationStartNanos() {
+        return iterationStartNanos;
+    }
+
     /** Only the first call has an effect. */
     void beginStop(long nowNanos) {
         if (!isStopping) {

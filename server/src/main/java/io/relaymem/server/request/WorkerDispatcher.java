@@ -25,6 +25,7 @@ final class WorkerDispatcher {
     }
 
     void addRecall(PendingRecall recall) {
+        recall.session.addWorkerRecall(recall);
         queue.addRecall(recall);
         waitingCount++;
         queueChanged = true;
@@ -35,7 +36,10 @@ final class WorkerDispatcher {
         if (waitingCount > 0) {
             queue.removeIf(recall -> {
                 boolean removed = recall.session.scheduler.equals(scheduler) && filter.test(recall);
-                waitingCount -= removed ? 1 : 0;
+                if (removed) {
+                    waitingCount--;
+                    recall.session.removeWorkerRecall(recall);
+                }
                 return removed;
             });
         }
@@ -54,9 +58,14 @@ final class WorkerDispatcher {
     }
 
     private void startRecall(PendingRecall recall) {
-        scheduler.refreshTime();
+        long startNanos = scheduler.refreshTime();
         waitingCount--;
         if (!scheduler.recalls.prepareExecution(recall)) {
+            releaseWorker(recall);
+            return;
+        }
+        if (recall.isTooLateForWorker(startNanos)) {
+            scheduler.failRequest(recall, Refusals.SCAN_TOO_LATE);
             releaseWorker(recall);
             return;
         }
@@ -65,7 +74,10 @@ final class WorkerDispatcher {
         ports.workers().execute(() -> {
             Runnable sendReply = executeRecall(engine, recall, reservation);
             ports.loop().execute(() -> {
-                scheduler.refreshTime();
+                long elapsedNanos = scheduler.refreshTime() - startNanos;
+                if (!recall.cancelled) {
+                    queue.recordWorkerTime(recall, elapsedNanos);
+                }
                 sendReply.run();
                 reservation.releaseBytes();
                 releaseWorker(recall);
@@ -74,6 +86,7 @@ final class WorkerDispatcher {
     }
 
     private void releaseWorker(PendingRecall recall) {
+        recall.session.removeWorkerRecall(recall);
         queue.releaseWorker(recall);
         queueChanged = true;
     }

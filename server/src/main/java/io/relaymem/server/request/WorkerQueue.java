@@ -1,5 +1,6 @@
 package io.relaymem.server.request;
 
+import io.relaymem.api.parse.RequestKind;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Objects;
@@ -11,9 +12,15 @@ import org.jspecify.annotations.Nullable;
  * ones take turns. One namespace never occupies all workers, so another does not wait for its scans. Thread-safe.
  */
 public final class WorkerQueue {
+    /** Each finished recall lowers the expected time of the next by at most this fraction. */
+    private static final int ESTIMATE_DECAY_DIVISOR = 8;
+
     private static final class NamespaceRecalls {
         final ArrayDeque<PendingRecall> waitingRecalls = new ArrayDeque<>(1);
         int runningCount;
+
+        /** By request kind, the longest recent time on a worker. */
+        final long[] workerNanosByKind = new long[RequestKind.values().length];
 
         boolean isIdle() {
             return runningCount == 0 && waitingRecalls.isEmpty();
@@ -56,7 +63,16 @@ public final class WorkerQueue {
         }
         freeWorkerCount--;
         namespace.runningCount++;
-        return namespace.waitingRecalls.remove();
+        PendingRecall recall = namespace.waitingRecalls.remove();
+        recall.expectedWorkerNanos = namespace.workerNanosByKind[recall.kind.ordinal()];
+        return recall;
+    }
+
+    /** Records that {@code recall}, which still occupies its worker, ran for {@code elapsedNanos}. */
+    synchronized void recordWorkerTime(PendingRecall recall, long elapsedNanos) {
+        long[] estimates = Objects.requireNonNull(namespaces.get(recall.namespaceHash)).workerNanosByKind;
+        long previousNanos = estimates[recall.kind.ordinal()];
+        estimates[recall.kind.ordinal()] = Math.max(elapsedNanos, previousNanos - previousNanos / ESTIMATE_DECAY_DIVISOR);
     }
 
     synchronized void releaseWorker(PendingRecall recall) {

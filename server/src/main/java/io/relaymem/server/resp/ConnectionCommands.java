@@ -1,5 +1,6 @@
 package io.relaymem.server.resp;
 
+import io.relaymem.server.reply.ReplyFormat;
 import io.relaymem.api.HashSlots;
 import io.relaymem.api.Limits;
 import io.relaymem.api.RequestException;
@@ -121,6 +122,10 @@ record ConnectionCommands(
                 setClientName(2);
                 yield RespWriter::writeOk;
             }
+            case "CANCEL" -> {
+                cancelRecall();
+                yield RespWriter::writeOk;
+            }
             case "UNORDERED" -> {
                 setUnordered(getUpperCase(2));
                 yield RespWriter::writeOk;
@@ -135,6 +140,21 @@ record ConnectionCommands(
             throw RequestErrors.createTooLarge("the client name", Limits.MAX_NAME_BYTES, "bytes");
         }
         session.clientName = name;
+    }
+
+    private void cancelRecall() {
+        requireArgument(2);
+        if (!session.isUnordered()) {
+            throw RequestErrors.createInvalid("CLIENT CANCEL needs CLIENT UNORDERED ON");
+        }
+        long sequenceNumber = arguments.parseLong(2, "the command number");
+        if (sequenceNumber < 0) {
+            throw RequestErrors.createMismatch("the command number", "0 or more", sequenceNumber);
+        }
+        session.requests.cancelWorkerRecalls(format -> {
+            ReplyFormat commandFormat = format instanceof ProbedFormat probed ? probed.format() : format;
+            return commandFormat instanceof RespFormat resp && resp.sequenceNumber() == sequenceNumber;
+        });
     }
 
     private void setUnordered(String mode) {

@@ -46,7 +46,7 @@ public final class RespConnection extends ClientConnection {
             @Nullable FleetRouter fleet,
             ClientIdentity identity) {
         super(channel, processor, identity);
-        session = new RespSession(identity);
+        session = new RespSession(identity, requests);
         this.statusSource = statusSource;
         this.fleet = fleet;
         dimension = statusSource.getConfig().settings().dimension();

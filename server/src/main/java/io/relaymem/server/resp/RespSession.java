@@ -1,5 +1,6 @@
 package io.relaymem.server.resp;
 
+import io.relaymem.server.request.ClientSession;
 import io.relaymem.server.security.ClientIdentity;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -10,12 +11,14 @@ final class RespSession {
 
     final long clientId = LAST_CLIENT_ID.incrementAndGet();
     final ClientIdentity identity;
+    final ClientSession requests;
     boolean resp3;
     byte @Nullable [] clientName;
 
     private long nextSequenceNumber = RespFormat.ORDERED;
 
-    RespSession(ClientIdentity identity) {
+    RespSession(ClientIdentity identity, ClientSession requests) {
+        this.requests = requests;
         this.identity = identity;
     }
 

@@ -19,13 +19,13 @@ public final class BufferLeakDetector<T> extends LeakPresenceDetector<T> {
     }
 
     /** Ignores the buffers that were allocated so far. */
-    static void beginScope() {
+    public static void beginScope() {
         assertThat(ResourceLeakDetectorFactory.instance().newResourceLeakDetector(Object.class))
                 .isInstanceOf(BufferLeakDetector.class);
         scope = new ResourceScope("test");
     }
 
-    static void waitUntilReleased() throws Exception {
+    public static void waitUntilReleased() throws Exception {
         Conditions.waitUntil("all Netty buffers are released", () -> !scope.hasOpenResources());
     }
 

@@ -67,6 +67,21 @@ class IsolationTest extends RequestScenario {
     }
 
     @Test
+    void overloadedWorkersFinishScansNearTheirCapacity() {
+        assertAllServed(List.of(connection.sendCall(createWrite("noisy"))));
+        server.setMeanWorkerNanos(100 * MILLISECOND);
+        List<Call> calls = new ArrayList<>();
+        for (int count = 0; count < 1_000; count++) {
+            calls.add(connection.sendCall(createRecall("noisy").withLargeReply()));
+            script.runFor(20 * MILLISECOND);
+        }
+        server.runUntilIdle();
+
+        // In these 20 s, the namespace's two workers can finish 400 scans.
+        assertThat(countServed(calls)).isGreaterThan(320);
+    }
+
+    @Test
     void pipelinesThatFillTheMemoryDoNotPauseASmallConnection() {
         script.getNetwork().isolateNodes(LEADER_ID);
         for (int count = 0; count < 2; count++) {
