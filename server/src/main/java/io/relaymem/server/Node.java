@@ -1,6 +1,5 @@
 package io.relaymem.server;
 
-import io.relaymem.server.connection.LoopLoadMonitor;
 import com.google.common.base.Stopwatch;
 import io.netty.channel.Channel;
 import io.relaymem.api.Futures;
@@ -10,6 +9,7 @@ import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.config.ConfigFileWatcher;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.connection.LoopLoadMonitor;
 import io.relaymem.server.connection.RecallWorkers;
 import io.relaymem.server.connection.RequestProcessor;
 import io.relaymem.server.fleet.FleetRouter;
@@ -24,6 +24,7 @@ import io.relaymem.server.resp.RespConnection;
 import io.relaymem.server.security.ClientSecurity;
 import io.relaymem.server.status.EventCounters;
 import io.relaymem.server.status.NodeMetrics;
+import io.relaymem.server.warmup.FailoverWarmupTrigger;
 import io.relaymem.server.warmup.NodeWarmup;
 import io.relaymem.server.warmup.RequestWarmup;
 import java.net.InetSocketAddress;
@@ -59,6 +60,7 @@ public final class Node implements AutoCloseable {
     private final RequestWarmup requestWarmup;
 
     private volatile @Nullable FleetRouter fleet;
+    private volatile @Nullable FailoverWarmupTrigger failoverWarmup;
     private long reportedSubmittedIndex;
     private long reportedPendingBytes;
 
@@ -100,6 +102,10 @@ public final class Node implements AutoCloseable {
             // Promotes the objects of the start, which would make the first young collection under load the longest.
             System.gc();
         });
+        // A smaller node has no CPU to spare for it.
+        if (config.settings().hasDedicatedReplicaLoop() && !Boolean.getBoolean("x.cold")) {
+            failoverWarmup = FailoverWarmupTrigger.createTrigger(host, MonotonicClock.getNanos());
+        }
     }
 
     /**
@@ -222,6 +228,11 @@ public final class Node implements AutoCloseable {
             reportedSubmittedIndex = engine.getSubmittedIndex();
             reportedPendingBytes = engine.getPendingBytes();
             processors.forEach(processor -> processor.onApplied(reportedSubmittedIndex));
+            FailoverWarmupTrigger trigger = failoverWarmup;
+            if (trigger != null) {
+                trigger.recordAppliedIndex(
+                        reportedSubmittedIndex, processors.getFirst().getNowNanos());
+            }
         }
     }
 

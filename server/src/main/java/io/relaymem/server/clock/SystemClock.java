@@ -3,6 +3,7 @@ package io.relaymem.server.clock;
 import io.relaymem.consensus.port.Clock;
 import io.relaymem.storage.ClockAnchorFile;
 import io.relaymem.storage.StorageConfig;
+import io.relaymem.storage.file.Disk;
 import io.relaymem.storage.file.LocalDisk;
 import java.nio.file.Path;
 
@@ -13,7 +14,11 @@ public final class SystemClock implements Clock {
 
     /** Must precede the opening of the node's storage, as {@link ClockAnchorFile#open} requires. */
     public SystemClock(StorageConfig config) {
-        anchorStore = ClockAnchorFile.open(new LocalDisk(), config, uptime.getUptimeMs());
+        this(new LocalDisk(), config);
+    }
+
+    public SystemClock(Disk disk, StorageConfig config) {
+        anchorStore = ClockAnchorFile.open(disk, config, uptime.getUptimeMs());
     }
 
     @Override

@@ -1,12 +1,12 @@
 package io.relaymem.server.connection;
 
-import io.netty.channel.ChannelPromise;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -411,8 +411,8 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
         processor = target;
         requests.setScheduler(target.scheduler);
         // The listener runs on the new loop.
-        ChannelPromise registration = channel.newPromise().addListener(result -> target.getLoop()
-                .runGuarded(() -> finishMove(result.isSuccess())));
+        ChannelPromise registration = channel.newPromise()
+                .addListener(result -> target.getLoop().runGuarded(() -> finishMove(result.isSuccess())));
         target.getLoop().getEventLoop().register(registration);
     }
 

@@ -25,11 +25,7 @@ public final class LoopLoadMonitor {
     private long windowBusyNanos;
     private long packableSinceNanos;
 
-    LoopLoadMonitor(
-            LoopBalancer balancer,
-            List<RequestProcessor> processors,
-            int loopIndex,
-            long nowNanos) {
+    LoopLoadMonitor(LoopBalancer balancer, List<RequestProcessor> processors, int loopIndex, long nowNanos) {
         this.balancer = balancer;
         this.processors = processors;
         this.loopIndex = loopIndex;
@@ -45,8 +41,7 @@ public final class LoopLoadMonitor {
         long nowNanos = MonotonicClock.getNanos();
         LoopBalancer balancer = new LoopBalancer(processors.size(), isReplicaLoopDedicated, nowNanos);
         for (int loopIndex = 0; loopIndex < processors.size(); loopIndex++) {
-            processors.get(loopIndex).loadMonitor =
-                    new LoopLoadMonitor(balancer, processors, loopIndex, nowNanos);
+            processors.get(loopIndex).loadMonitor = new LoopLoadMonitor(balancer, processors, loopIndex, nowNanos);
         }
     }
 

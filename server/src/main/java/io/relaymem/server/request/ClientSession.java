@@ -1,9 +1,5 @@
 package io.relaymem.server.request;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import java.util.Set;
-import java.util.HashSet;
 import com.google.common.base.Preconditions;
 import io.relaymem.api.RequestException;
 import io.relaymem.server.reply.ReplyBuffer;
@@ -11,7 +7,11 @@ import io.relaymem.server.reply.ReplyFormat;
 import io.relaymem.server.reply.ReplyOutput;
 import io.relaymem.server.reply.ReplyQueue;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** One connection without its socket: its unanswered requests, their order and their limits. */
 public final class ClientSession {

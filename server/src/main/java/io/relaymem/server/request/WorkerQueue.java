@@ -72,7 +72,8 @@ public final class WorkerQueue {
     synchronized void recordWorkerTime(PendingRecall recall, long elapsedNanos) {
         long[] estimates = Objects.requireNonNull(namespaces.get(recall.namespaceHash)).workerNanosByKind;
         long previousNanos = estimates[recall.kind.ordinal()];
-        estimates[recall.kind.ordinal()] = Math.max(elapsedNanos, previousNanos - previousNanos / ESTIMATE_DECAY_DIVISOR);
+        estimates[recall.kind.ordinal()] =
+                Math.max(elapsedNanos, previousNanos - previousNanos / ESTIMATE_DECAY_DIVISOR);
     }
 
     synchronized void releaseWorker(PendingRecall recall) {

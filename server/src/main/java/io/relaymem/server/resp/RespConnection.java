@@ -129,7 +129,8 @@ public final class RespConnection extends ClientConnection {
     }
 
     private void answerProbe(RespArguments arguments, RespFormat format, int wireBytes) {
-        var encoder = ProbeCommands.prepareReport(arguments, session.identity, getProcessor().getProbeReports(), format);
+        var encoder = ProbeCommands.prepareReport(
+                arguments, session.identity, getProcessor().getProbeReports(), format);
         completeReply(reserveReply(format), encoder);
         getProcessor().countRequest(this);
         uncountedProbeBytes += wireBytes;
@@ -173,8 +174,11 @@ public final class RespConnection extends ClientConnection {
 
     private void acceptRequest(RequestKind kind, Mode mode, Request request, RespFormat format, int wireBytes) {
         if (mode != Mode.NOT_PROBED && request instanceof RecallRequest recall) {
-            ProbedRecall probed =
-                    new ProbedRecall(getProcessor().getProbeReports(), recall, mode == Mode.REPEAT, getProcessor().getNowNanos());
+            ProbedRecall probed = new ProbedRecall(
+                    getProcessor().getProbeReports(),
+                    recall,
+                    mode == Mode.REPEAT,
+                    getProcessor().getNowNanos());
             getProcessor().acceptLocalRecall(this, kind, recall, new ProbedFormat(format, probed), wireBytes, probed);
         } else {
             getProcessor().acceptRequest(this, kind, request, format, wireBytes);

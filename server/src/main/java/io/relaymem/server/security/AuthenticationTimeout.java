@@ -27,9 +27,12 @@ final class AuthenticationTimeout {
         timeout.checkIdentity();
         Future<?> checks = channel.eventLoop()
                 .scheduleWithFixedDelay(
-                        
-// The channel may have moved to another loop.
-() -> channel.eventLoop().execute(timeout::checkIdentity), CHECK_INTERVAL_SECONDS, CHECK_INTERVAL_SECONDS, TimeUnit.SECONDS);
+
+                        // The channel may have moved to another loop.
+                        () -> channel.eventLoop().execute(timeout::checkIdentity),
+                        CHECK_INTERVAL_SECONDS,
+                        CHECK_INTERVAL_SECONDS,
+                        TimeUnit.SECONDS);
         var _ = channel.closeFuture().addListener(_ -> checks.cancel(false));
     }
 

@@ -1,19 +1,10 @@
 package io.relaymem.server.warmup;
 
 import io.relaymem.api.Limits;
-import io.relaymem.engine.EngineOptions;
-import io.relaymem.engine.MemoryEngine;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.NodeConfig;
-import io.relaymem.server.connection.RecallWorkers;
-import io.relaymem.server.connection.RequestProcessor;
-import io.relaymem.server.http.HttpConnection;
 import io.relaymem.server.http.OperatorEndpoints;
-import io.relaymem.server.loop.IoLoop;
-import io.relaymem.server.request.ClientBudget;
 import io.relaymem.server.request.RequestCounters;
-import io.relaymem.server.resp.RespConnection;
-import io.relaymem.server.security.ClientSecurity;
 import io.relaymem.server.status.StatusSource;
 import java.io.IOException;
 import java.util.function.Consumer;
@@ -46,39 +37,18 @@ public final class RequestWarmup {
 
     /** Returns the counters of the warm-up's requests, which the node's metrics do not include. */
     public RequestCounters runRequests() {
-        IoLoop loop = new IoLoop("warm-up-io", onFatalError);
-        RecallWorkers workers = new RecallWorkers(onFatalError);
-        MemoryEngine engine =
-                new MemoryEngine(EngineOptions.of(config.settings().dimension(), Long.MAX_VALUE));
-        RequestProcessor processor = new RequestProcessor(
-                loop, new WarmupGateway(config, loop, engine), new ClientBudget(config.settings()), workers);
-        loop.start(() -> {
-            processor.flushSubmissions();
-            processor.flushCompletions();
-            return processor.runClientIteration();
-        });
-        try {
-            sendPipelines(processor);
-        } catch (IOException | ConfigException e) {
-            LOGGER.warn("The warm-up over loopback failed, so the first requests will be slow: {}", e.toString());
-        } finally {
-            loop.stop();
-            if (workers.stop()) {
-                engine.close();
+        try (WarmupServer server = new WarmupServer(
+                statusSource, new WarmupEngine(config.settings().dimension()), onFatalError)) {
+            try {
+                sendPipelines(server.bindRespListener(), server.bindHttpListener(operatorEndpoints));
+            } catch (IOException | ConfigException e) {
+                LOGGER.warn("The warm-up over loopback failed, so the first requests will be slow: {}", e.toString());
             }
+            return server.getCounters();
         }
-        return processor.getCounters();
     }
 
-    private void sendPipelines(RequestProcessor processor) throws IOException {
-        PrivateListener resp = new PrivateListener(
-                processor.getLoop(),
-                channel -> RespConnection.initializeChannel(
-                        channel, processor, statusSource, null, ClientSecurity.UNRESTRICTED));
-        PrivateListener http = new PrivateListener(
-                processor.getLoop(),
-                channel -> HttpConnection.initializeChannel(
-                        channel, processor, config, operatorEndpoints, null, ClientSecurity.UNRESTRICTED));
+    private void sendPipelines(PrivateListener resp, PrivateListener http) throws IOException {
         int dimension = config.settings().dimension();
         int roundCount = FIRST_COMPILATION_ROUND_COUNT
                 * Limits.DEFAULT_DIMENSION

@@ -7,23 +7,20 @@ import io.relaymem.consensus.view.LastWriteTable;
 import io.relaymem.consensus.view.ReportView;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.server.config.NodeConfig;
-import io.relaymem.server.core.EngineStateMachine;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.probe.NodeReports;
 import io.relaymem.server.request.RequestGateway;
-import java.nio.ByteBuffer;
 
-/** Applies warm-up requests directly to a temporary engine, without a log or peers. */
+/** Presents a {@link WarmupBackend} as a replica. */
 final class WarmupGateway implements RequestGateway {
     private final NodeConfig config;
     private final IoLoop loop;
-    private final MemoryEngine engine;
-    private long lastIndex;
+    private final WarmupBackend backend;
 
-    WarmupGateway(NodeConfig config, IoLoop loop, MemoryEngine engine) {
+    WarmupGateway(NodeConfig config, IoLoop loop, WarmupBackend backend) {
         this.config = config;
         this.loop = loop;
-        this.engine = engine;
+        this.backend = backend;
     }
 
     @Override
@@ -50,7 +47,7 @@ final class WarmupGateway implements RequestGateway {
 
     @Override
     public MemoryEngine getEngine() {
-        return engine;
+        return backend.getEngine();
     }
 
     @Override
@@ -60,14 +57,11 @@ final class WarmupGateway implements RequestGateway {
 
     @Override
     public void submitWrite(WriteSubmission write) {
-        ByteBuffer command = ByteBuffer.wrap(write.getCommand());
-
-        write.complete(EngineStateMachine.toOutcome(
-                engine.applyWrite(1, ++lastIndex, System.currentTimeMillis(), command, 0, command.limit())));
+        backend.submitWrite(write);
     }
 
     @Override
     public void submitRead(ReadSubmission read) {
-        read.allow();
+        backend.submitRead(read);
     }
 }

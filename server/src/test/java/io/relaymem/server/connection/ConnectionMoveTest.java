@@ -32,9 +32,10 @@ class ConnectionMoveTest {
         Link link = server.connect();
         for (int moveCount = 0; moveCount < 40; ) {
             int loopIndex = server.findLoopIndex(link);
-            link.client().sendLines(IntStream.range(0, 200)
-                    .mapToObj(index -> index % 2 == 0 ? "MEM.GET n m" : "ECHO " + index)
-                    .toArray(String[]::new));
+            link.client()
+                    .sendLines(IntStream.range(0, 200)
+                            .mapToObj(index -> index % 2 == 0 ? "MEM.GET n m" : "ECHO " + index)
+                            .toArray(String[]::new));
             link.client().sendText("ECHO incom");
             beginMove(link);
             for (int index = 0; index < 200; index++) {

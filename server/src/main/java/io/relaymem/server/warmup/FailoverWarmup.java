@@ -1,0 +1,101 @@
+package io.relaymem.server.warmup;
+
+import io.relaymem.consensus.request.MigrationOutcome;
+import io.relaymem.consensus.request.MigrationStep;
+import io.relaymem.server.clock.MonotonicClock;
+import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.request.RequestCounters;
+import io.relaymem.server.status.StatusSource;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * Takes a {@link WarmupCluster} through the handoff and an election while it serves requests. A follower otherwise first
+ * runs the leader's code when all writes move to it. See journal/failover-warm-up.md.
+ */
+public final class FailoverWarmup {
+    /** With 20 writes in each, the last stage calls the code for each write often enough for the optimizing compiler. */
+    private static final int PIPELINE_COUNT_BEFORE_FAILURE = 50;
+
+    private static final int PIPELINE_COUNT_AFTER_FAILURE = 500;
+
+    /** Keeps the warm-up to about a third of a CPU. */
+    private static final Duration PIPELINE_INTERVAL = Duration.ofMillis(5);
+
+    private static final Duration STEP_TIMEOUT = Duration.ofSeconds(30);
+
+    private final WarmupCluster cluster;
+    private final WarmupServer server;
+    private final PrivateListener listener;
+    private final WarmupPipelines pipelines;
+
+    private FailoverWarmup(WarmupCluster cluster, WarmupServer server, int dimension) {
+        this.cluster = cluster;
+        this.server = server;
+        listener = server.bindRespListener();
+        pipelines = new WarmupPipelines(dimension);
+    }
+
+    /** Returns the counters of the warm-up's requests. It takes several seconds, and uses none of the node's state. */
+    public static RequestCounters runWarmup(StatusSource statusSource)
+            throws IOException, ExecutionException, InterruptedException, TimeoutException {
+        NodeConfig config = statusSource.getConfig();
+        int dimension = config.settings().dimension();
+        CompletableFuture<Void> failure = new CompletableFuture<>();
+        WarmupCluster cluster = new WarmupCluster(dimension);
+        try (WarmupServer server = new WarmupServer(statusSource, cluster, failure::completeExceptionally)) {
+            new FailoverWarmup(cluster, server, dimension).runStages();
+            return server.getCounters();
+        } finally {
+            // An exception on the loop is the cause of any other.
+            failure.getNow(null);
+        }
+    }
+
+    private void runStages() throws IOException, ExecutionException, InterruptedException, TimeoutException {
+        sendPipelines(PIPELINE_COUNT_BEFORE_FAILURE);
+        migrateCluster(MigrationStep.START);
+        sendPipelines(PIPELINE_COUNT_BEFORE_FAILURE);
+        migrateCluster(MigrationStep.HANDOFF);
+        sendPipelines(PIPELINE_COUNT_BEFORE_FAILURE);
+        server.getLoop().execute(cluster::stopLeader);
+        sendPipelines(PIPELINE_COUNT_AFTER_FAILURE);
+    }
+
+    private void sendPipelines(int pipelineCount)
+            throws IOException, ExecutionException, InterruptedException, TimeoutException {
+        waitForLeader();
+        for (int count = 0; count < pipelineCount; count++) {
+            listener.sendRequests(pipelines.formatRespPipeline());
+            Thread.sleep(PIPELINE_INTERVAL);
+        }
+    }
+
+    private void waitForLeader() throws ExecutionException, InterruptedException, TimeoutException {
+        long deadlineNanos = MonotonicClock.getNanos() + STEP_TIMEOUT.toNanos();
+        while (!waitForResult(CompletableFuture.supplyAsync(cluster::acceptsWrites, server.getLoop()))) {
+            if (MonotonicClock.getNanos() - deadlineNanos > 0) {
+                throw new TimeoutException("the temporary cluster has no leader after " + STEP_TIMEOUT);
+            }
+            Thread.sleep(PIPELINE_INTERVAL);
+        }
+    }
+
+    private void migrateCluster(MigrationStep step) throws ExecutionException, InterruptedException, TimeoutException {
+        CompletableFuture<MigrationOutcome> outcome = new CompletableFuture<>();
+        server.getLoop()
+                .execute(() -> cluster.getLeader().getReplica().requestPreparedMigration(step, outcome::complete));
+        if (!(waitForResult(outcome) instanceof MigrationOutcome.Done)) {
+            throw new IllegalStateException(step + " of the temporary cluster ended with " + outcome.join());
+        }
+    }
+
+    private static <T> T waitForResult(CompletableFuture<T> result)
+            throws ExecutionException, InterruptedException, TimeoutException {
+        return result.get(STEP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    }
+}
