@@ -103,7 +103,7 @@ public final class Node implements AutoCloseable {
             System.gc();
         });
         // A smaller node has no CPU to spare for it.
-        if (config.settings().hasDedicatedReplicaLoop() && !Boolean.getBoolean("x.cold")) {
+        if (config.settings().hasDedicatedReplicaLoop()) {
             failoverWarmup = FailoverWarmupTrigger.createTrigger(host, MonotonicClock.getNanos());
         }
     }

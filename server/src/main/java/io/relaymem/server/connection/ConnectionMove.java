@@ -52,8 +52,6 @@ final class ConnectionMove {
                 source.getLoop().scheduleOnce(this::checkProgress, PROGRESS_CHECK_INTERVAL_MS);
             } else {
                 endDrain(Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY_NANOS), nowNanos);
-                if (Boolean.getBoolean("x.log"))
-                    System.err.println("XMOVE failed " + Thread.currentThread().getName());
                 connection.scheduleFlush();
             }
         }
@@ -94,10 +92,6 @@ final class ConnectionMove {
     /** Ends the drain of a connection that has no open request, and returns the processor that it moves to. */
     RequestProcessor finishDrain(long nowNanos) {
         RequestProcessor target = Objects.requireNonNull(drain).target;
-        if (Boolean.getBoolean("x.log"))
-            System.err.println("XMOVE " + java.time.LocalTime.now() + " "
-                    + Thread.currentThread().getName() + " to " + target.getLoop() + " after us "
-                    + (nowNanos - drain.startNanos) / 1000);
         endDrain(MIN_RETRY_DELAY_NANOS, nowNanos);
         return target;
     }

@@ -14,10 +14,10 @@ final class LoopBalancer {
     static final int NO_LOOP = -1;
 
     /** Above this load, queueing raises the tail latency. */
-    static final double MAX_LOAD = Double.parseDouble(System.getProperty("x.max", "0.7"));
+    static final double MAX_LOAD = 0.7;
 
     /** Two loops are packed if the sum of their loads is below this. The result is lower, because wake-ups are shared. */
-    static final double MAX_PACKED_LOAD = Double.parseDouble(System.getProperty("x.packed", "0.55"));
+    private static final double MAX_PACKED_LOAD = 0.55;
 
     /** A move between busy loops must lower the higher load by this much, so that noise causes none. */
     private static final double MIN_GAIN = 0.1;
@@ -46,7 +46,7 @@ final class LoopBalancer {
 
     /** Returns the first loop that has room for all the load of {@code sourceIndex}, if it precedes that loop. */
     synchronized int findPackingTarget(int sourceIndex, long nowNanos) {
-        for (int targetIndex = Integer.getInteger("x.first", 0); targetIndex < sourceIndex; targetIndex++) {
+        for (int targetIndex = 0; targetIndex < sourceIndex; targetIndex++) {
             if (getLoad(targetIndex, nowNanos) + loads[sourceIndex] < MAX_PACKED_LOAD) {
                 return targetIndex;
             }

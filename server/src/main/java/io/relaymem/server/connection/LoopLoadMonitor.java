@@ -35,7 +35,7 @@ public final class LoopLoadMonitor {
 
     /** Makes the loops of {@code processors}, which have not started, exchange connections. The first runs the replica. */
     public static void balanceLoops(List<RequestProcessor> processors, boolean isReplicaLoopDedicated) {
-        if (processors.size() == 1 || Boolean.getBoolean("x.off")) {
+        if (processors.size() == 1) {
             return;
         }
         long nowNanos = MonotonicClock.getNanos();

@@ -92,11 +92,6 @@ public final class IoLoop implements Executor {
         }
     }
 
-    @Override
-    public String toString() {
-        return thread.getName();
-    }
-
     private void runLoop() {
         runGuarded(this::runIterations);
         eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS);

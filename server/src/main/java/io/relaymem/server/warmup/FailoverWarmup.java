@@ -12,16 +12,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 
 /**
  * Takes a {@link WarmupCluster} through the handoff and an election while it serves requests. A follower otherwise first
  * runs the leader's code when all writes move to it. See journal/failover-warm-up.md.
  */
 public final class FailoverWarmup {
-    /** With 20 writes in each, the last stage calls the code for each write often enough for the optimizing compiler. */
-    private static final int PIPELINE_COUNT_BEFORE_FAILURE = 50;
+    private static final int MIXED_PIPELINES_PER_STAGE = 40;
 
-    private static final int PIPELINE_COUNT_AFTER_FAILURE = 500;
+    /** With 100 writes in each, the code for each kind of write runs often enough for the optimizing compiler. */
+    private static final int WRITE_PIPELINE_COUNT = 300;
 
     /** Keeps the warm-up to about a third of a CPU. */
     private static final Duration PIPELINE_INTERVAL = Duration.ofMillis(5);
@@ -57,20 +58,24 @@ public final class FailoverWarmup {
     }
 
     private void runStages() throws IOException, ExecutionException, InterruptedException, TimeoutException {
-        sendPipelines(PIPELINE_COUNT_BEFORE_FAILURE);
+        sendMixedPipelines();
         migrateCluster(MigrationStep.START);
-        sendPipelines(PIPELINE_COUNT_BEFORE_FAILURE);
+        sendMixedPipelines();
         migrateCluster(MigrationStep.HANDOFF);
-        sendPipelines(PIPELINE_COUNT_BEFORE_FAILURE);
+        sendMixedPipelines();
         server.getLoop().execute(cluster::stopLeader);
-        sendPipelines(PIPELINE_COUNT_AFTER_FAILURE);
+        sendMixedPipelines();
+        sendPipelines(WRITE_PIPELINE_COUNT, pipelines::formatWritePipeline);
     }
 
-    private void sendPipelines(int pipelineCount)
-            throws IOException, ExecutionException, InterruptedException, TimeoutException {
+    private void sendMixedPipelines() throws IOException, ExecutionException, InterruptedException, TimeoutException {
         waitForLeader();
+        sendPipelines(pipelines.scaleCount(MIXED_PIPELINES_PER_STAGE), pipelines::formatRespPipeline);
+    }
+
+    private void sendPipelines(int pipelineCount, Supplier<String> formatter) throws IOException, InterruptedException {
         for (int count = 0; count < pipelineCount; count++) {
-            listener.sendRequests(pipelines.formatRespPipeline());
+            listener.sendRequests(formatter.get());
             Thread.sleep(PIPELINE_INTERVAL);
         }
     }

@@ -1,6 +1,5 @@
 package io.relaymem.server.warmup;
 
-import io.relaymem.api.Limits;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.http.OperatorEndpoints;
@@ -49,14 +48,11 @@ public final class RequestWarmup {
     }
 
     private void sendPipelines(PrivateListener resp, PrivateListener http) throws IOException {
-        int dimension = config.settings().dimension();
-        int roundCount = FIRST_COMPILATION_ROUND_COUNT
-                * Limits.DEFAULT_DIMENSION
-                / Math.max(dimension, Limits.DEFAULT_DIMENSION);
         // The first refusal of each kind loads and links classes for up to 10 ms.
         resp.sendRequests(WarmupPipelines.formatBadRespPipeline());
         http.sendRequests(WarmupPipelines.formatBadHttpPipeline());
-        WarmupPipelines pipelines = new WarmupPipelines(dimension);
+        WarmupPipelines pipelines = new WarmupPipelines(config.settings().dimension());
+        int roundCount = pipelines.scaleCount(FIRST_COMPILATION_ROUND_COUNT);
         for (int round = 0; round < roundCount; round += WarmupPipelines.ROUNDS_PER_PIPELINE) {
             resp.sendRequests(pipelines.formatRespPipeline());
             http.sendRequests(pipelines.formatHttpPipeline());

@@ -4,24 +4,30 @@ import static io.relaymem.server.warmup.WarmupData.formatMemoryId;
 import static io.relaymem.server.warmup.WarmupData.formatTag;
 import static io.relaymem.server.warmup.WarmupData.formatText;
 
+import com.google.common.collect.Lists;
 import io.relaymem.api.Limits;
 import io.relaymem.api.RequestIds;
 import java.util.Collections;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Formats pipelines of the common requests. The last request of each makes the server close the connection. */
 final class WarmupPipelines {
     static final int ROUNDS_PER_PIPELINE = 10;
+    private static final int WRITE_PIPELINE_ROUND_FACTOR = 5;
 
     private final WarmupData data;
     private final String jsonVector;
+    private final int vectorSizeFactor;
     private int roundCount;
 
     WarmupPipelines(int dimension) {
         data = new WarmupData(dimension);
+        vectorSizeFactor = Math.ceilDiv(dimension, Limits.DEFAULT_DIMENSION);
         jsonVector = Collections.nCopies(dimension, "0.12345678").toString();
     }
 
@@ -30,6 +36,20 @@ final class WarmupPipelines {
         return formatCommand("CLIENT", "UNORDERED", ordered ? "OFF" : "ON")
                 + formatRounds(round -> formatRespRound(round) + (ordered ? "" : formatProbes(round)))
                 + formatCommand("QUIT");
+    }
+
+    /** Formats concurrent writes, which share batches. */
+    String formatWritePipeline() {
+        return formatCommand("CLIENT", "UNORDERED", "ON")
+                + Stream.generate(() -> formatRounds(round -> formatWrites(round, round % vectorSizeFactor == 0)))
+                        .limit(WRITE_PIPELINE_ROUND_FACTOR)
+                        .collect(Collectors.joining())
+                + formatCommand("QUIT");
+    }
+
+    /** Lowers {@code count} for long vectors, which bounds the time and the memory of that many pipelines with vectors. */
+    int scaleCount(int count) {
+        return Math.ceilDiv(count, vectorSizeFactor);
     }
 
     String formatHttpPipeline() {
@@ -58,23 +78,29 @@ final class WarmupPipelines {
                 .collect(Collectors.joining());
     }
 
+    private String formatWrites(int round, boolean hasVector) {
+        List<String> remember = Lists.newArrayList(
+                "MEM.REMEMBER",
+                "n",
+                formatMemoryId(round),
+                "REQID",
+                RequestIds.generateId(),
+                "TEXT",
+                formatText(round),
+                "TAG",
+                formatTag(round),
+                "TAG",
+                formatTag(round / 2));
+        if (hasVector) {
+            Collections.addAll(remember, "VECTOR", data.getBinaryVector(round));
+        }
+        return formatCommand(remember.toArray(String[]::new))
+                + formatCommand("MEM.FORGET", "n", formatMemoryId(3 * round + 1), "REQID", "f" + round);
+    }
+
     private String formatRespRound(int round) {
         String id = formatMemoryId(round);
-        return formatCommand(
-                        "MEM.REMEMBER",
-                        "n",
-                        id,
-                        "REQID",
-                        RequestIds.generateId(),
-                        "TEXT",
-                        formatText(round),
-                        "TAG",
-                        formatTag(round),
-                        "TAG",
-                        formatTag(round / 2),
-                        "VECTOR",
-                        data.getBinaryVector(round))
-                + formatCommand("MEM.FORGET", "n", formatMemoryId(3 * round + 1), "REQID", "f" + round)
+        return formatWrites(round, /* hasVector= */ true)
                 + formatCommand("MEM.GET", "n", id)
                 + formatCommand("MEM.LIST", "n", "TAG", formatTag(round), "LIMIT", "10")
                 + formatCommand("MEM.SEARCH", "n", "VECTOR", data.getBinaryVector(2 * round), "K", "10");

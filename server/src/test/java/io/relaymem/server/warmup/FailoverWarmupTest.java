@@ -29,8 +29,8 @@ final class FailoverWarmupTest {
 
         RequestCounters counters = FailoverWarmup.runWarmup(statusSource);
 
-        assertThat(counters.getSuccessCount(RequestKind.REMEMBER)).isGreaterThan(5_000);
-        assertThat(counters.getSuccessCount(RequestKind.FORGET)).isGreaterThan(5_000);
+        assertThat(counters.getSuccessCount(RequestKind.REMEMBER)).isGreaterThan(15_000);
+        assertThat(counters.getSuccessCount(RequestKind.FORGET)).isGreaterThan(15_000);
         assertThat(config.dataDir()).doesNotExist();
     }
 
