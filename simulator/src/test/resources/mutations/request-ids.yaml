@@ -67,7 +67,7 @@
   test: scenario.LateRetryTest#fingerprintsFillTheMemoryButLeaveRoomForAForgetWithAUuid7
   edits:
     - in: engine.WriteTask
-      from: "isUnchanged && !canAddBytes(state, command, fingerprintBytes)"
+      from: "isUnchanged && !canAddBytes(state, command, fingerprintBytes, 0)"
       to: "false"
 
 - name: recent_step_trusted_for_eviction

@@ -28,9 +28,10 @@ abstract class ApplyTask extends TaskQueue.Node {
     /** Whether all earlier tasks finish before this one starts, and it finishes before any later one starts. */
     boolean isSerial;
 
-    /** The changes of the bytes that count towards max-memory and of the number of request ids. */
+    /** The changes of the bytes that count towards max-memory, of the excess overhead, and of the number of request ids. */
     long addedBytes;
 
+    long addedOverheadExcess;
     long addedResultCount;
     boolean isCollected;
 

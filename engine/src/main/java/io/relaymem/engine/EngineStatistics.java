@@ -7,7 +7,7 @@ import io.relaymem.engine.store.RequestIdTable;
 /**
  * The sizes of an engine's state.
  *
- * @param logicalBytes what the memories count towards {@code maxMemoryBytes}
+ * @param logicalBytes what the memories count towards {@code maxMemoryBytes}, including the counted overhead
  * @param offHeapBytes the native memory in use, including indexes and request ids
  * @param requestIdAgeMs the age of the oldest request id at the last write, in whole-second precision
  * @param fingerprintCount the known request ids that are no UUIDv7
@@ -30,7 +30,7 @@ public record EngineStatistics(
         return new EngineStatistics(
                 state.sumStores(MemoryStore::getMemoryCount),
                 state.sumStores(MemoryStore::getNamespaceCount),
-                state.sumStores(MemoryStore::getLogicalBytes),
+                state.sumStores(MemoryStore::getLogicalBytes) + state.computeOverheadBytes(0),
                 state.getSettings().maxMemoryBytes(),
                 state.getAllocatedBytes(),
                 requestIds.getResultCount(),

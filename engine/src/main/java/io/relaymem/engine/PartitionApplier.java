@@ -182,9 +182,9 @@ final class PartitionApplier {
     private void expireReadySlots(ApplyTask.Expiry expiry) {
         int[] slots = expiry.removeReadySlots(this::getAppliedIndex);
         memories.getNamespaces().getChanges().setChangeIndex(expiry.index);
-        expiry.addedBytes -= getUsedBytes(expiry);
+        recordUsage(expiry, -1);
         memories.getExpirer().expireSlotsOutOfOrder(expiry.timestampMs, slots);
-        expiry.addedBytes += getUsedBytes(expiry);
+        recordUsage(expiry, 1);
         for (int slot : slots) {
             overtakingIndexes.set(slot / EngineState.PARTITION_COUNT, expiry.index);
         }
@@ -212,11 +212,9 @@ final class PartitionApplier {
     /** Returns whether {@code task} is finished. */
     private boolean runStep(ApplyTask task, int budgetBytes) {
         memories.getNamespaces().getChanges().setChangeIndex(task.index);
-        task.addedBytes -= getUsedBytes(task);
-        task.addedResultCount -= getResultCount(task);
+        recordUsage(task, -1);
         boolean isFinished = task.runStep(state, memories, budgetBytes);
-        task.addedBytes += getUsedBytes(task);
-        task.addedResultCount += getResultCount(task);
+        recordUsage(task, 1);
         if (task.isSerial) {
             progress.setCanVersion2IdsShrink(requestIds.canVersion2IdsShrink(state.getSettings()));
         }
@@ -230,15 +228,17 @@ final class PartitionApplier {
         memories.getNamespaces().getChanges().setChangeIndex(highestIndex);
     }
 
-    /** Returns the bytes that count towards max-memory in the partitions that {@code task} can change. */
-    private long getUsedBytes(ApplyTask task) {
-        return task.isSerial
-                ? state.getUsedBytes()
-                : memories.getLogicalBytes() + requestIds.getPartitionFingerprintBytes(partition);
-    }
-
-    private long getResultCount(ApplyTask task) {
-        return task.isSerial ? requestIds.getResultCount() : requestIds.getPartitionResultCount(partition);
+    /** Adds the usage of the partitions that {@code task} can change to it, with {@code sign} -1 before a step and 1 after it. */
+    private void recordUsage(ApplyTask task, int sign) {
+        task.addedBytes += sign * memories.getLogicalBytes();
+        task.addedOverheadExcess += sign * memories.getOverheadExcess();
+        if (task.isSerial) {
+            task.addedBytes += sign * requestIds.getFingerprintBytes();
+            task.addedResultCount += sign * requestIds.getResultCount();
+        } else {
+            task.addedBytes += sign * requestIds.getPartitionFingerprintBytes(partition);
+            task.addedResultCount += sign * requestIds.getPartitionResultCount(partition);
+        }
     }
 
     private void releaseSnapshotPages(int ownedPartition) {

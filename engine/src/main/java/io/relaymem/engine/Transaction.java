@@ -10,6 +10,7 @@ import io.relaymem.engine.query.FilteredDeletion;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.MemoryStore;
+import io.relaymem.engine.store.Overhead;
 import io.relaymem.engine.store.PreparedCommand;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The changes of one write. Its operations are staged in order, and nothing is stored unless all of them succeed. */
 final class Transaction {
+    /** What a write adds to the bytes that count towards max-memory, and to the {@link Overhead#computeExcess}. */
+    record Growth(long logicalBytes, long overheadExcess) {}
+
     /** The staged state of one id. */
     private static final class StagedMemory {
         final byte[] id;
@@ -64,6 +68,14 @@ final class Transaction {
             version = 0;
             body = null;
             wasDeleted = true;
+        }
+
+        int countTags() {
+            UnsafeBuffer source = body;
+            for (Mutation update : updates) {
+                source = (update.fieldMask() & Mutation.TAGS) == 0 ? source : update.body();
+            }
+            return source == null ? 0 : MemoryBody.getTagCount(source);
         }
 
         int computeLogicalBytes() {
@@ -244,15 +256,31 @@ final class Transaction {
         memory.updatedAtMs = given.updatedAtMs() == MemoryTimes.NOT_GIVEN ? wallClockMs : given.updatedAtMs();
     }
 
-    /** Returns by how much {@link #storeChanges} would change the bytes that count towards max-memory. */
-    long computeAddedBytes() {
+    /** Returns the effect that {@link #storeChanges} would have. */
+    Growth computeGrowth() {
         long addedBytes = 0;
+        int addedCount = 0;
+        int addedExpiringCount = 0;
+        int addedTagCount = 0;
         for (int i = 0; i < stagedCount; i++) {
             StagedMemory memory = staged[i];
-            addedBytes += memory.computeLogicalBytes();
-            addedBytes -= memory.storedRecord == NULL ? 0 : MemoryRecord.getLogicalBytes(memory.storedRecord);
+            if (memory.body != null) {
+                addedBytes += memory.computeLogicalBytes();
+                addedCount++;
+                addedTagCount += memory.countTags();
+                addedExpiringCount += memory.expiresAtMs == MemoryRecord.NO_EXPIRY ? 0 : 1;
+            }
+            if (memory.storedRecord != NULL) {
+                addedBytes -= MemoryRecord.getLogicalBytes(memory.storedRecord);
+                addedCount--;
+                addedTagCount -= MemoryRecord.getTagCount(memory.storedRecord);
+                addedExpiringCount -= MemoryRecord.hasExpiry(memory.storedRecord) ? 1 : 0;
+            }
         }
-        return namespace == NULL && addedBytes > 0 ? addedBytes + command.namespace().length : addedBytes;
+        int addedNamespaceCount = namespace == NULL && addedBytes > 0 ? 1 : 0;
+        addedBytes += (long) addedNamespaceCount * command.namespace().length;
+        return new Growth(
+                addedBytes, Overhead.computeExcess(addedBytes, addedCount, addedExpiringCount, addedTagCount, addedNamespaceCount));
     }
 
     private boolean keepsVersionHistory(StagedMemory memory) {

@@ -3,6 +3,7 @@ package io.relaymem.engine;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.store.EngineState;
+import io.relaymem.engine.store.Overhead;
 import io.relaymem.engine.store.RequestIdTable;
 
 /**
@@ -14,11 +15,13 @@ final class UsageBound {
     private static final long MIN_RESERVABLE_BYTES = 256 << 10;
 
     private long usedBytes;
+    private long overheadExcess;
     private long reservedBytes;
     private long resultCount;
 
     UsageBound(EngineState state) {
         usedBytes = state.getUsedBytes();
+        overheadExcess = state.getOverheadExcess();
         resultCount = state.getRequestIds().getResultCount();
     }
 
@@ -26,16 +29,17 @@ final class UsageBound {
     boolean reserveGrowth(WriteTask task, Settings settings) {
         reservedBytes += computeMaxGrowthBytes(task);
         resultCount++;
-        return usedBytes + reservedBytes <= settings.maxMemoryBytes() && resultCount <= settings.maxRequestIdCount();
+        return reservedBytes <= computeFreeBytes(settings) && resultCount <= settings.maxRequestIdCount();
     }
 
     /** Returns whether the pending writes have reserved over half of the free memory. */
     boolean isMostlyReserved(Settings settings) {
-        return reservedBytes > MIN_RESERVABLE_BYTES && 2 * reservedBytes > settings.maxMemoryBytes() - usedBytes;
+        return reservedBytes > MIN_RESERVABLE_BYTES && 2 * reservedBytes > computeFreeBytes(settings);
     }
 
     void recordFinishedTask(ApplyTask task) {
         usedBytes += task.addedBytes;
+        overheadExcess += task.addedOverheadExcess;
         resultCount += task.addedResultCount;
         if (task instanceof WriteTask write) {
             reservedBytes -= computeMaxGrowthBytes(write);
@@ -43,7 +47,13 @@ final class UsageBound {
         }
     }
 
+    private long computeFreeBytes(Settings settings) {
+        return settings.maxMemoryBytes() - usedBytes - Overhead.computeCountedBytes(overheadExcess, settings.clusterVersion());
+    }
+
     private static long computeMaxGrowthBytes(WriteTask task) {
-        return Command.computeMaxGrowthBytes(task.getCommandLength()) + RequestIdTable.MAX_FINGERPRINT_BYTES_PER_WRITE;
+        return Command.computeMaxGrowthBytes(task.getCommandLength())
+                + Overhead.computeMaxGrowthBytes(Command.computeMaxMutationCount(task.getCommandLength()))
+                + RequestIdTable.MAX_FINGERPRINT_BYTES_PER_WRITE;
     }
 }

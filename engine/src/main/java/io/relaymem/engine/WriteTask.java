@@ -127,7 +127,7 @@ final class WriteTask extends ApplyTask {
             transaction = new Transaction(state, memories, prepared, index, timestampMs);
             status = transaction.stageChanges();
             if (transaction.hasStagedChanges()) {
-                if (isSerial && !canAddBytes(state, command, transaction.computeAddedBytes() + fingerprintBytes)) {
+                if (isSerial && !canStoreChanges(state, command, transaction)) {
                     status = WriteStatus.MEMORY_FULL;
                     transaction.discardChanges();
                 } else {
@@ -144,7 +144,7 @@ final class WriteTask extends ApplyTask {
             return null;
         }
         boolean isUnchanged = status != WriteStatus.OK || transaction.getCount() == 0;
-        if (isUnchanged && !canAddBytes(state, command, fingerprintBytes)) {
+        if (isUnchanged && !canAddBytes(state, command, fingerprintBytes, 0)) {
             return createResult(WriteStatus.MEMORY_FULL, 0);
         }
         if (hasPreliminaryResult) {
@@ -192,9 +192,15 @@ final class WriteTask extends ApplyTask {
                 || (preparedCommand != null && preparedCommand.getCommand().hasForgetByFilter());
     }
 
+    private boolean canStoreChanges(EngineState state, Command command, Transaction staged) {
+        Transaction.Growth growth = staged.computeGrowth();
+        long byteCount = growth.logicalBytes() + RequestIdTable.getFingerprintBytes(command);
+        return canAddBytes(state, command, byteCount, growth.overheadExcess());
+    }
+
     /** Frees expired request ids only if {@code byteCount} does not fit, in which case the task is serial on every node. */
-    private boolean canAddBytes(EngineState state, Command command, long byteCount) {
-        for (int batchCount = 0; isSerial && !state.canAddBytes(command, byteCount); batchCount++) {
+    private boolean canAddBytes(EngineState state, Command command, long byteCount, long overheadExcess) {
+        for (int batchCount = 0; isSerial && !state.canAddBytes(command, byteCount, overheadExcess); batchCount++) {
             EvictionPolicy policy = state.createEvictionPolicy(command.version(), timestampMs);
             if (batchCount == MAX_EVICTION_BATCH_COUNT || !state.getRequestIds().evictExpiredIds(command, policy)) {
                 return false;

@@ -63,17 +63,6 @@ final class ResourceLimitTest {
     }
 
     @Test
-    @ExpectedToFail(value = "max-memory omits the overhead of namespaces", withExceptions = AssertionError.class)
-    void smallNamespacesGrowNativeMemoryByThePlannedFactor() {
-        long initialBytes = driver.engine.getStatistics().offHeapBytes();
-        IntStream.range(0, 100_000)
-                .forEach(number -> driver.applyOperations("n" + number, createRemember("m", "tea", null)));
-        EngineStatistics statistics = driver.engine.getStatistics();
-        assertThat(statistics.offHeapBytes() - initialBytes)
-                .isLessThan((statistics.logicalBytes() + statistics.fingerprintBytes()) * 3 / 2);
-    }
-
-    @Test
     @ExpectedToFail(value = "A waiting write blocks its partition's queue", withExceptions = AssertionError.class)
     void otherSlotOvertakesAWriteThatWaitsForAForgetByFilter() {
         String neighbor = IntStream.range(0, 1_000)

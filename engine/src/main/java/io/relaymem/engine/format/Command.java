@@ -41,6 +41,8 @@ public record Command(
     /** The request-id table stores a batch's count in 10 bits. */
     private static final int MAX_MUTATION_COUNT = 1_023;
 
+    private static final int MIN_MUTATION_BYTES = Mutation.HEADER_BYTES + MemoryBody.HEADER_BYTES;
+
     // Offsets in the header, which starts with the format version.
     private static final int REQUEST_KEY = 1;
     private static final int REQUEST_TIME = REQUEST_KEY + REQUEST_KEY_BYTES;
@@ -144,9 +146,12 @@ public record Command(
 
     /** Returns an upper bound of the logical bytes that a command of {@code length} bytes adds. */
     public static long computeMaxGrowthBytes(int length) {
-        int headerBytes = Mutation.HEADER_BYTES + MemoryBody.HEADER_BYTES;
-        int maxMutationCount = Math.min(MAX_MUTATION_COUNT, length / headerBytes);
-        return length + (long) maxMutationCount * (MemoryBody.FIXED_LOGICAL_BYTES - headerBytes);
+        return length + (long) computeMaxMutationCount(length) * (MemoryBody.FIXED_LOGICAL_BYTES - MIN_MUTATION_BYTES);
+    }
+
+    /** Returns an upper bound of the memories that a command of {@code length} bytes can store. */
+    public static int computeMaxMutationCount(int length) {
+        return Math.min(MAX_MUTATION_COUNT, length / MIN_MUTATION_BYTES);
     }
 
     /** Returns whether this is a result of {@link #stripMutations}, and so cannot be executed. */

@@ -135,7 +135,7 @@ public record MemoryBody(byte[] id, int tagCount, byte[] tags, byte[] text, byte
         return position == tagsEnd && tagCount == getTagCount(body);
     }
 
-    private static int getTagCount(UnsafeBuffer body) {
+    public static int getTagCount(UnsafeBuffer body) {
         return Byte.toUnsignedInt(body.getByte(TAG_COUNT));
     }
 

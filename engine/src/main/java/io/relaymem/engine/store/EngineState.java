@@ -97,20 +97,31 @@ public final class EngineState implements AutoCloseable {
         return chunks.getReservedBytes();
     }
 
-    /** Returns what counts towards max-memory. */
+    /** Returns what counts towards max-memory, without the {@link Overhead}. */
     public long getUsedBytes() {
         return sumStores(MemoryStore::getLogicalBytes) + requestIds.getFingerprintBytes();
+    }
+
+    public long getOverheadExcess() {
+        return sumStores(MemoryStore::getOverheadExcess);
+    }
+
+    /** Returns what the {@link Overhead} counts towards max-memory after a change of its excess by {@code addedExcess}. */
+    public long computeOverheadBytes(long addedExcess) {
+        return Overhead.computeCountedBytes(getOverheadExcess() + addedExcess, settings.clusterVersion());
     }
 
     /**
      * Returns whether max-memory allows a change by {@code command}. One that frees space is allowed even above a lowered limit.
      * Since command version 4, fingerprints count only for a write that adds one.
      */
-    public boolean canAddBytes(Command command, long addedBytes) {
+    public boolean canAddBytes(Command command, long addedBytes, long addedExcess) {
         boolean countsFingerprints =
                 command.version() <= Command.VERSION_3 || RequestIdTable.getFingerprintBytes(command) > 0;
         long usedBytes = countsFingerprints ? getUsedBytes() : sumStores(MemoryStore::getLogicalBytes);
-        return addedBytes <= 0 || addedBytes <= settings.maxMemoryBytes() - usedBytes;
+        long overheadBytes = computeOverheadBytes(0);
+        long growthBytes = addedBytes + computeOverheadBytes(addedExcess) - overheadBytes;
+        return growthBytes <= 0 || growthBytes <= settings.maxMemoryBytes() - usedBytes - overheadBytes;
     }
 
     public int getDimension() {

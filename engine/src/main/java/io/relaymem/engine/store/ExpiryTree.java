@@ -6,9 +6,11 @@ import static io.relaymem.engine.offheap.NativeMemory.getInt;
 import static io.relaymem.engine.offheap.NativeMemory.getLong;
 import static io.relaymem.engine.offheap.NativeMemory.getUnsigned48;
 import static io.relaymem.engine.offheap.NativeMemory.getUnsignedByte;
+import static io.relaymem.engine.offheap.NativeMemory.getUnsignedShort;
 import static io.relaymem.engine.offheap.NativeMemory.putByte;
 import static io.relaymem.engine.offheap.NativeMemory.putInt;
 import static io.relaymem.engine.offheap.NativeMemory.putLong;
+import static io.relaymem.engine.offheap.NativeMemory.putShort;
 import static io.relaymem.engine.offheap.NativeMemory.putUnsigned48;
 
 import io.relaymem.engine.offheap.Allocator;
@@ -39,7 +41,8 @@ final class ExpiryTree {
     private static final int NAMESPACE_COUNT = 15;
     private static final int DIGEST = 16;
     private static final int LOGICAL_BYTES = 24;
-    private static final int LEAF_ENTRY_BYTES = 28;
+    private static final int TAG_COUNT = 28;
+    private static final int LEAF_ENTRY_BYTES = 30;
 
     private static final int CHILD = 16;
     private static final int SUM = 24;
@@ -261,6 +264,7 @@ final class ExpiryTree {
         return new Totals(
                 getUnsignedByte(entry + MEMORY_COUNT),
                 getUnsignedByte(entry + NAMESPACE_COUNT),
+                getUnsignedShort(entry + TAG_COUNT),
                 getInt(entry + LOGICAL_BYTES),
                 getLong(entry + DIGEST));
     }
@@ -268,6 +272,7 @@ final class ExpiryTree {
     private static void writeLeafTotals(long entry, Totals totals) {
         putByte(entry + MEMORY_COUNT, (int) totals.memoryCount());
         putByte(entry + NAMESPACE_COUNT, (int) totals.namespaceCount());
+        putShort(entry + TAG_COUNT, (int) totals.tagCount());
         putInt(entry + LOGICAL_BYTES, (int) totals.logicalBytes());
         putLong(entry + DIGEST, totals.digest());
     }

@@ -48,6 +48,8 @@ public final class MemoryStore {
     private long checkedDeletionOffset;
     private long namespaceCount;
     private long memoryCount;
+    private long expiringCount;
+    private long tagCount;
     private long expiredRecordCount;
     private long logicalBytes;
     private long insertedBytes;
@@ -161,6 +163,11 @@ public final class MemoryStore {
 
     public long getLogicalBytes() {
         return logicalBytes;
+    }
+
+    /** Returns the {@link Overhead#computeExcess} of the memories that have not expired. */
+    public long getOverheadExcess() {
+        return Overhead.computeExcess(logicalBytes, memoryCount, expiringCount, tagCount, namespaceCount);
     }
 
     /** Returns the logical size of all records ever inserted. */
@@ -372,51 +379,44 @@ public final class MemoryStore {
 
     /** Removes memories and namespaces from the totals that have just expired and are still stored. */
     void subtractExpired(Totals expired) {
+        expiringCount -= expired.memoryCount();
         expiredRecordCount += expired.memoryCount();
         addTotals(expired.negate());
     }
 
     private void addTotals(Totals change) {
         memoryCount += change.memoryCount();
+        tagCount += change.tagCount();
         namespaceCount += change.namespaceCount();
         logicalBytes += change.logicalBytes();
         digest += change.digest();
     }
 
-    private void addRecordTotals(int count, long recordBytes, long recordDigest) {
-        memoryCount += count;
-        logicalBytes += recordBytes;
-        digest += recordDigest;
-    }
-
     private void addRecord(long namespace, long record, long idHash) {
-        long previousBytes = Namespace.getLogicalBytes(namespace);
         long previousDigest = Namespace.getDigest(namespace);
         indexes.addRecord(namespace, record, idHash);
-        long recordBytes = Namespace.getLogicalBytes(namespace) - previousBytes;
-        long recordDigest = Namespace.getDigest(namespace) - previousDigest;
-        addRecordTotals(1, recordBytes, recordDigest);
-        insertedBytes += recordBytes;
+        Totals totals = Totals.ofRecord(record, Namespace.getDigest(namespace) - previousDigest);
+        addTotals(totals);
+        insertedBytes += totals.logicalBytes();
         if (MemoryRecord.hasExpiry(record)) {
-            expiryAccounting.addRecord(
-                    namespace, record, new Totals(1, 0, recordBytes, recordDigest), expirer.getSlotTimes());
+            expiringCount++;
+            expiryAccounting.addRecord(namespace, record, totals, expirer.getSlotTimes());
         }
     }
 
     private void removeRecord(long namespace, long record, long idHash) {
         boolean isExpired = isExpired(namespace, record);
-        long previousBytes = Namespace.getLogicalBytes(namespace);
         long previousDigest = Namespace.getDigest(namespace);
         indexes.removeRecord(namespace, record, idHash);
-        long bytesChange = Namespace.getLogicalBytes(namespace) - previousBytes;
-        long digestChange = Namespace.getDigest(namespace) - previousDigest;
+        Totals change = Totals.ofRecord(record, previousDigest - Namespace.getDigest(namespace)).negate();
         if (isExpired) {
             expiredRecordCount--;
         } else {
-            addRecordTotals(-1, bytesChange, digestChange);
+            addTotals(change);
         }
         if (MemoryRecord.hasExpiry(record)) {
-            expiryAccounting.removeRecord(namespace, record, new Totals(-1, 0, bytesChange, digestChange));
+            expiringCount -= isExpired ? 0 : 1;
+            expiryAccounting.removeRecord(namespace, record, change);
         }
         List<Pin> pins = namespaces.getShardOf(namespace).getPins(namespace);
         for (int i = 0; i < pins.size(); i++) {
@@ -430,9 +430,11 @@ public final class MemoryStore {
         namespaces.removeNamespace(namespace);
         Namespace.markDropped(namespace);
         namespaces.getChanges().publishChange(namespace, /* isCreation= */ false);
-        Totals expired = Namespace.getExpiryHeader(namespace) == NULL
-                ? Totals.ZERO
-                : expiryAccounting.removeNamespace(namespace, expirer.getSlotTimes());
+        Totals expired = Totals.ZERO;
+        if (Namespace.getExpiryHeader(namespace) != NULL) {
+            expired = expiryAccounting.removeNamespace(namespace, expirer.getSlotTimes());
+            expiringCount -= ExpiryHeader.getRecordCount(Namespace.getExpiryHeader(namespace)) - expired.memoryCount();
+        }
         expiredRecordCount -= expired.memoryCount();
         addTotals(expired.minus(Totals.ofNamespace(namespace)));
         if (namespaces.getShardOf(namespace).getPins(namespace).isEmpty()) {

@@ -19,6 +19,7 @@ final class ApplyBenchmark {
     private static final int BATCH_SIZE = Integer.getInteger("batch", 60);
     private static final int ROUND_COUNT = Integer.getInteger("rounds", 24);
     private static final int WRITES_PER_SECOND = Integer.getInteger("rate", 150_000);
+    private static final long MAX_MEMORY_BYTES = Long.getLong("maxMemory", 1L << 40);
     private static final int WRITES_PER_ROUND = 15_360;
     private static final long START_MS = 1_800_000_000_000L;
 
@@ -39,7 +40,7 @@ final class ApplyBenchmark {
     }
 
     private void runRounds() {
-        Arrays.setAll(engines, _ -> new MemoryEngine(EngineOptions.of(WriteWorkload.DIMENSION, 1L << 40)));
+        Arrays.setAll(engines, _ -> new MemoryEngine(EngineOptions.of(WriteWorkload.DIMENSION, MAX_MEMORY_BYTES)));
         WriteWorkload workload = new WriteWorkload();
         int memoryCount = WriteWorkload.NAMESPACE_COUNT * WriteWorkload.MEMORY_COUNT;
         for (int firstKey = 0; firstKey < memoryCount; firstKey += WRITES_PER_ROUND) {
