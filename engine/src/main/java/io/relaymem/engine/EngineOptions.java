@@ -6,11 +6,12 @@ import java.security.SecureRandom;
 import java.time.Duration;
 
 /**
- * A node's configuration of its engine. All values but {@code dimension} and {@code hashSeed} are only proposals: those
+ * A node's configuration of its engine. All values but {@code dimension} and the last two are only proposals: those
  * of a cluster's first leader become its settings.
  *
  * @param maxRequestIdCount the number of request ids at which writes get {@code OVERLOADED} until one can be evicted
  * @param hashSeed the secret of the hash tables; it affects the order of a snapshot's namespaces, but no result or digest
+ * @param rewriteFraction the fraction of the limits of deltas at which a snapshot writes a new base
  */
 public record EngineOptions(
         int dimension,
@@ -18,7 +19,8 @@ public record EngineOptions(
         long requestIdRetentionMs,
         int maxRequestIdCount,
         int maxExpiriesPerEntry,
-        long hashSeed) {
+        long hashSeed,
+        double rewriteFraction) {
     private static final long DEFAULT_RETENTION_MS = Duration.ofMinutes(10).toMillis();
 
     /** The retention at 166,000 writes per second. */
@@ -26,6 +28,9 @@ public record EngineOptions(
 
     /** Two to three milliseconds of the writer's time. */
     private static final int DEFAULT_MAX_EXPIRIES_PER_ENTRY = 400;
+
+    /** The periods of five nodes then differ by 6%, and the nodes write 15% more bases. */
+    private static final double REWRITE_FRACTION_SPREAD = 0.3;
 
     private static final long PROCESS_HASH_SEED = new SecureRandom().nextLong();
 
@@ -45,24 +50,30 @@ public record EngineOptions(
                 DEFAULT_RETENTION_MS,
                 DEFAULT_MAX_REQUEST_ID_COUNT,
                 DEFAULT_MAX_EXPIRIES_PER_ENTRY,
-                PROCESS_HASH_SEED);
+                PROCESS_HASH_SEED, 1);
     }
 
     public EngineOptions withRequestIdRetentionMs(long value) {
-        return new EngineOptions(dimension, maxMemoryBytes, value, maxRequestIdCount, maxExpiriesPerEntry, hashSeed);
+        return new EngineOptions(dimension, maxMemoryBytes, value, maxRequestIdCount, maxExpiriesPerEntry, hashSeed, rewriteFraction);
     }
 
     public EngineOptions withMaxRequestIdCount(int value) {
-        return new EngineOptions(dimension, maxMemoryBytes, requestIdRetentionMs, value, maxExpiriesPerEntry, hashSeed);
+        return new EngineOptions(dimension, maxMemoryBytes, requestIdRetentionMs, value, maxExpiriesPerEntry, hashSeed, rewriteFraction);
     }
 
     public EngineOptions withMaxExpiriesPerEntry(int value) {
-        return new EngineOptions(dimension, maxMemoryBytes, requestIdRetentionMs, maxRequestIdCount, value, hashSeed);
+        return new EngineOptions(dimension, maxMemoryBytes, requestIdRetentionMs, maxRequestIdCount, value, hashSeed, rewriteFraction);
+    }
+
+    /** Gives each node of a cluster another period, so that they rarely write a new base at the same time. */
+    public EngineOptions withStaggeredRewrites(int nodeId, int nodeCount) {
+        double fraction = 1 - REWRITE_FRACTION_SPREAD * (nodeId % nodeCount) / nodeCount;
+        return new EngineOptions(dimension, maxMemoryBytes, requestIdRetentionMs, maxRequestIdCount, maxExpiriesPerEntry, hashSeed, fraction);
     }
 
     public EngineOptions withHashSeed(long value) {
         return new EngineOptions(
-                dimension, maxMemoryBytes, requestIdRetentionMs, maxRequestIdCount, maxExpiriesPerEntry, value);
+                dimension, maxMemoryBytes, requestIdRetentionMs, maxRequestIdCount, maxExpiriesPerEntry, value, rewriteFraction);
     }
 
     public Settings toSettings() {

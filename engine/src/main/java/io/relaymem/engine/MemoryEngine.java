@@ -43,7 +43,7 @@ public final class MemoryEngine implements AutoCloseable {
     public MemoryEngine(EngineOptions options) {
         this.options = options;
         EngineState state = createState();
-        this.partitions = new Partitions(state, new SnapshotPlanner(state));
+        this.partitions = new Partitions(state, new SnapshotPlanner(state, options.rewriteFraction()));
         this.dispatcher = new EntryDispatcher(partitions);
     }
 
@@ -319,7 +319,7 @@ public final class MemoryEngine implements AutoCloseable {
         }
         cancelRestore();
         EngineState restoredState = createState();
-        SnapshotPlanner planner = new SnapshotPlanner(restoredState);
+        SnapshotPlanner planner = new SnapshotPlanner(restoredState, options.rewriteFraction());
         restore = new EngineRestore(new SnapshotLoader(restoredState, planner, threadCount), () -> {
             partitions.close();
             partitions = new Partitions(restoredState, planner);

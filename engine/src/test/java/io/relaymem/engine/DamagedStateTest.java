@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.RequestException;
+import io.relaymem.engine.offheap.ByteLog;
 import io.relaymem.engine.offheap.NativeMemory;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.IndexedLog;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -84,13 +86,39 @@ final class DamagedStateTest {
 
     @Test
     void snapshotRefusesDamagedRequestId() {
-        IndexedLog log = state.getRequestIds().getLogs().stream()
-                .filter(candidate -> candidate.getEntries().getByteCount() > 0)
-                .findFirst()
-                .orElseThrow();
-        flipBit(log.getEntries().getHeadAddress());
+        flipBit(findResultLog().getEntries().getHeadAddress());
 
         assertDamageIsFound(this::writeDelta);
+    }
+
+    /** Of a large table, a snapshot verifies the entries that it writes, the first ones, and 65,536 others in turn. */
+    @ParameterizedTest(name = "entry {0} is found by snapshot {1}")
+    @CsvSource({"100, 1", "5000, 1", "75000, 2", "89999, 1"})
+    void snapshotsVerifyAllRequestIdsOfALargeTableInTurn(int entryIndex, int snapshotCount) {
+        applyForgets(90_000);
+        base = new SnapshotCopy(driver.engine, base).readAll();
+        ByteLog entries = findResultLog().getEntries();
+        flipBit(entries.pinRanges(entryIndex * 40L).getFirst().address() + 20);
+
+        assertDamageIsFound(() -> {
+            for (int count = 0; count < snapshotCount; count++) {
+                base = new SnapshotCopy(driver.engine, base).readAll();
+            }
+        });
+    }
+
+    @Test
+    void snapshotRefusesDigestAfterEvictionOfDamagedRequestId() {
+        applyForgets(10_000);
+        base = new SnapshotCopy(driver.engine, base).readAll();
+        flipBit(findResultLog().getEntries().getHeadAddress() + 20);
+        byte[] change = driver.engine.getSettings().encodeChange(1L << 20, null);
+        driver.engine.applySettings(driver.getNextIndex(), ByteBuffer.wrap(change), 0, change.length);
+        driver.nowMs += 700_000;
+        applyForgets(3_000);
+
+        assertThat(findResultLog().getEntries().getHeadOffset()).isGreaterThan(5_000 * 40);
+        assertDamageIsFound(() -> new SnapshotCopy(driver.engine, base).readAll());
     }
 
     @Test
@@ -161,6 +189,19 @@ final class DamagedStateTest {
 
     static Stream<RecallRequest> createRecalls() {
         return Stream.of(createGet("n", "old"), createList("n", 10, null, "dose"), createSearch("n", VECTOR, 1));
+    }
+
+    private void applyForgets(int count) {
+        for (int i = 0; i < count; i++) {
+            driver.applyOperations("n", createForget("absent"));
+        }
+    }
+
+    private IndexedLog findResultLog() {
+        return state.getRequestIds().getLogs().stream()
+                .filter(candidate -> candidate.getEntries().getByteCount() > 0)
+                .findFirst()
+                .orElseThrow();
     }
 
     private SnapshotCopy writeDelta() {

@@ -43,7 +43,7 @@ final class PinnedScanTest {
     private final EngineState state = new EngineState(DIMENSION, OPTIONS.toSettings(), 1);
 
     private MemoryStore memories = state.findStore(toBytes(generator.nextNamespace()));
-    private final Partitions partitions = new Partitions(state, new SnapshotPlanner(state));
+    private final Partitions partitions = new Partitions(state, new SnapshotPlanner(state, 1));
     private final EntryDispatcher dispatcher = new EntryDispatcher(partitions);
     private long nowMs;
 

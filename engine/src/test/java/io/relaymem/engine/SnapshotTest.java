@@ -9,6 +9,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.WriteRequest;
 import java.nio.ByteBuffer;
+import static io.relaymem.engine.Requests.toBytes;
+import io.relaymem.api.Operation;
+import io.relaymem.engine.snapshot.NamespaceFrames;
+import java.util.Set;
+import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -53,6 +58,51 @@ final class SnapshotTest {
         long expectedDigest = driver.engine.getDigest();
         latest.restoreInto(driver.engine, 1_000);
         assertThat(driver.engine.getDigest()).isEqualTo(expectedDigest);
+    }
+
+    /** A load thread owns some partitions, and can buffer only a few megabytes. */
+    @Test
+    void partitionsAlternateInABaseAndADeltaAndLoadEqually() {
+        SnapshotCopy latest = null;
+        for (int round = 0; round < 2; round++) {
+            for (int number = 0; number < (2_000 >> round); number++) {
+                Operation remember = new Operation.Remember(
+                        toBytes("m" + number / 2), new byte[1_000], List.of(), null, null, 1_000L + number, Operation.ANY_VERSION);
+                driver.applyOperations(number % 2 == 0 ? "a" : "b", remember);
+            }
+            driver.nowMs += 1_100;
+            driver.expireDueSlots();
+            long expectedDigest = driver.engine.getDigest();
+            latest = new SnapshotCopy(driver.engine, latest).readAll();
+            StringBuilder names = new StringBuilder();
+            new NamespaceFrames(name -> names.append(Requests.toText(name)))
+                    .parseBytes(ByteBuffer.wrap(List.copyOf(latest.parts.values()).getLast()));
+
+            assertThat(names).contains("ababababab");
+            try (MemoryEngine loaded = new MemoryEngine(EngineDriver.createOptions(2))) {
+                latest.restoreInto(loaded, 10_000);
+                assertThat(loaded.getDigest()).isEqualTo(expectedDigest);
+            }
+        }
+    }
+
+    @Test
+    void nodesWriteNewBasesAtDifferentTimes() {
+        Set<Integer> deltaCounts = new HashSet<>();
+        for (int nodeId = 0; nodeId < 5; nodeId++) {
+            try (EngineDriver node = new EngineDriver(EngineDriver.createOptions(2).withStaggeredRewrites(nodeId, 5))) {
+                IntStream.range(100, 200).forEach(id -> node.applyOperations("n", createRemember("m" + id, "text", null)));
+                SnapshotCopy latest = new SnapshotCopy(node.engine, null).readAll();
+                long baseId = List.copyOf(latest.parts.keySet()).getLast();
+                int deltaCount = 0;
+                for (; latest.parts.containsKey(baseId); deltaCount++) {
+                    node.applyOperations("n", createRemember("m100", "text", null));
+                    latest = new SnapshotCopy(node.engine, latest).readAll();
+                }
+                deltaCounts.add(deltaCount);
+            }
+        }
+        assertThat(deltaCounts).hasSize(5).allMatch(count -> count > 70 && count <= 101);
     }
 
     @Test

@@ -1,7 +1,6 @@
 package io.relaymem.engine.offheap;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -30,8 +29,12 @@ public final class ByteLog {
     }
 
     private final Allocator allocator;
-    private final ArrayDeque<Page> pages = new ArrayDeque<>();
+
+    /** In order. Those before {@link #headIndex} are discarded. */
+    private final List<Page> pages = new ArrayList<>();
+
     private final LongArrayList deferredFrees = new LongArrayList();
+    private int headIndex;
     private long headOffset;
     private long tailOffset;
     private boolean pinned;
@@ -60,7 +63,7 @@ public final class ByteLog {
 
     /** Appends an uninitialized entry and returns its address. */
     public long appendEntry(int length) {
-        Page page = pages.peekLast();
+        Page page = pages.isEmpty() ? null : pages.getLast();
         if (page == null || page.length + length > page.capacity) {
             int capacity = Math.max(length, Math.clamp(getByteCount(), MIN_PAGE_BYTES, MAX_PAGE_BYTES));
             page = new Page(tailOffset, allocator.allocate(capacity), capacity);
@@ -74,15 +77,34 @@ public final class ByteLog {
 
     /** Returns the address of the oldest entry of a non-empty log. */
     public long getHeadAddress() {
-        Page page = pages.getFirst();
+        Page page = pages.get(headIndex);
         return page.address + (headOffset - page.offset);
+    }
+
+    /** Returns the size of the contiguous entries at {@link #getHeadAddress}. */
+    public int getHeadLength() {
+        Page page = pages.get(headIndex);
+        return (int) (page.offset + page.length - headOffset);
+    }
+
+    /** Returns the offset of an entry, in time proportional to the number of later ones. */
+    public long findOffset(long entry) {
+        int index = pages.size() - 1;
+        while (entry < pages.get(index).address || entry >= pages.get(index).address + pages.get(index).length) {
+            index--;
+        }
+        return pages.get(index).offset + (entry - pages.get(index).address);
     }
 
     /** Discards the entries before {@code offset}. Beyond a few pages, {@link #freeDiscardedPages} frees them. */
     public void discardBefore(long offset) {
         headOffset = Math.max(headOffset, offset);
-        while (!pages.isEmpty() && pages.getFirst().offset + pages.getFirst().length <= headOffset) {
-            deferredFrees.add(pages.removeFirst().address);
+        while (headIndex < pages.size() && pages.get(headIndex).offset + pages.get(headIndex).length <= headOffset) {
+            deferredFrees.add(pages.get(headIndex++).address);
+        }
+        if (headIndex > pages.size() / 8) {
+            pages.subList(0, headIndex).clear();
+            headIndex = 0;
         }
         freeDiscardedPages(2 * MAX_PAGE_BYTES);
     }
@@ -103,20 +125,39 @@ public final class ByteLog {
 
     /** Returns the entries from {@code offset} on, which stay readable until {@link #unpinRanges}. */
     public List<Range> pinRanges(long offset) {
+        return pinRanges(offset, tailOffset);
+    }
+
+    /** Like {@link #pinRanges(long)}, for the entries before {@code endOffset}. */
+    public List<Range> pinRanges(long offset, long endOffset) {
         pinned = true;
         List<Range> ranges = new ArrayList<>();
-        for (Page page : pages.reversed()) {
-            long skipped = Math.max(0, Math.max(offset, headOffset) - page.offset);
-            if (skipped >= page.length) {
-                break;
-            }
-            ranges.add(new Range(page.offset + skipped, page.address + skipped, (int) (page.length - skipped)));
+        long start = Math.max(offset, headOffset);
+        for (int index = findPageIndex(start); start < endOffset; index++) {
+            Page page = pages.get(index);
+            long end = Math.min(endOffset, page.offset + page.length);
+            ranges.add(new Range(start, page.address + (start - page.offset), (int) (end - start)));
+            start = end;
         }
-        return ranges.reversed();
+        return ranges;
     }
 
     public void unpinRanges() {
         pinned = false;
         freeDiscardedPages(2 * MAX_PAGE_BYTES);
+    }
+
+    /** Returns the index of the last page that starts at or before {@code offset}. */
+    private int findPageIndex(long offset) {
+        int low = headIndex;
+        for (int high = pages.size(); high - low > 1; ) {
+            int middle = (low + high) >>> 1;
+            if (pages.get(middle).offset <= offset) {
+                low = middle;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 }

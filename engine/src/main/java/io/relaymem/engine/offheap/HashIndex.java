@@ -95,11 +95,6 @@ public abstract sealed class HashIndex permits ByteKeyIndex, FixedKeyIndex {
         putInt(table + DEPTH, depth);
     }
 
-    /** Queues the slots that {@link #addItem} will probe for {@code item}. */
-    public void prefetchAddition(long table, long item, Prefetcher prefetcher) {
-        prefetchSlots(table, hashItem(item), prefetcher);
-    }
-
     /** Adds an item whose key is absent. */
     public void addItem(long table, long item) {
         addItem(table, item, hashItem(item));
@@ -187,7 +182,7 @@ public abstract sealed class HashIndex permits ByteKeyIndex, FixedKeyIndex {
             doubleDirectory(table);
         }
         // Rehashing reads every item, and the items are scattered.
-        Prefetcher prefetcher = new Prefetcher();
+        Prefetcher prefetcher = Prefetcher.getForCurrentThread();
         visitSlots(segment, slot -> prefetcher.addLine(getItem(slot) + keyOffset));
         prefetcher.loadLines();
         long splitBit = Long.MIN_VALUE >>> localDepth;

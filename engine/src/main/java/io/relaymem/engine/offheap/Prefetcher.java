@@ -19,12 +19,19 @@ public final class Prefetcher {
     /** The hardware prefetches the rest of a longer range while it is read. */
     private static final int MAX_RANGE_BYTES = 16 * LINE_BYTES;
 
+    private static final ThreadLocal<Prefetcher> CURRENT = ThreadLocal.withInitial(Prefetcher::new);
+
     private final long[] addresses = new long[CAPACITY];
     private int size;
 
     /** Receives the loaded bytes, which keeps the JIT compiler from removing the loads. */
     @SuppressWarnings("UnusedVariable")
     private int checksum;
+
+    /** Returns an instance for a caller that loads what it queues before it calls other code. */
+    public static Prefetcher getForCurrentThread() {
+        return CURRENT.get();
+    }
 
     /** Queues a line, unless the queue is full. */
     public void addLine(long address) {

@@ -19,21 +19,40 @@ import org.jspecify.annotations.Nullable;
 /**
  * Encodes a delta: the deletions since {@code baseIndex}, then the newer records. A base is the delta from nothing. It throws
  * {@link DamagedStateException} for a damaged record or name, and for a base that does not match the running digest.
+ *
+ * <p>The partitions take turns, so that all threads of a {@link ParallelMemoryLoader} have work at once. A namespace that
+ * continues in a later turn has another {@link FrameType#NAMESPACE} frame there.
  */
 final class MemoryPartEncoder implements PartEncoder {
     private static final byte[] NO_PREFIX = {};
 
-    private final Queue<StoreCapture> captures;
+    private static final int TURN_BYTES = 64 << 10;
+
+    /** The position of the encoder in one partition. */
+    private static final class Cursor {
+        final StoreCapture capture;
+
+        /** The records of the capture's current namespace, or null between namespaces. */
+        @Nullable RecordIterator records;
+
+        Cursor(StoreCapture capture) {
+            this.capture = capture;
+        }
+    }
+
+    /** The unfinished partitions. It is the first one's turn. */
+    private final Queue<Cursor> cursors = new ArrayDeque<>();
+
     private final long baseIndex;
     private final Iterator<ByteLog.Range> deletions;
     private final long expectedDigest;
     private long encodedDigest;
-    private @Nullable RecordIterator records;
+    private int turnBytes;
     private boolean isPartStarted;
     private boolean isNamespaceStarted;
 
     MemoryPartEncoder(List<StoreCapture> captures, long baseIndex, List<ByteLog.Range> deletions) {
-        this.captures = new ArrayDeque<>(captures);
+        captures.forEach(capture -> cursors.add(new Cursor(capture)));
         this.baseIndex = baseIndex;
         this.deletions = deletions.iterator();
         this.expectedDigest =
@@ -51,24 +70,29 @@ final class MemoryPartEncoder implements PartEncoder {
             output.addFrame(FrameType.DELETIONS, NO_PREFIX, range.address(), range.length());
             return true;
         }
-        Pin pin = captures.element().getCurrentPin();
+        if (turnBytes >= TURN_BYTES) {
+            cursors.add(cursors.remove());
+            turnBytes = 0;
+            isNamespaceStarted = false;
+        }
+        Cursor cursor = cursors.element();
+        Pin pin = cursor.capture.getCurrentPin();
         if (pin == null) {
-            captures.remove();
-            if (captures.isEmpty() && !isDelta()) {
+            cursors.remove();
+            if (cursors.isEmpty() && !isDelta()) {
                 DamagedStateException.requireDigest("memories", encodedDigest, expectedDigest);
             }
-            return !captures.isEmpty();
+            return !cursors.isEmpty();
         }
-        encodeNextRecord(pin, output);
+        encodeNextRecord(cursor, pin, output);
         return true;
     }
 
-    private void encodeNextRecord(Pin pin, FrameQueue output) {
-        if (records == null) {
-            records = new RecordIterator(pin, baseIndex);
-            isNamespaceStarted = false;
+    private void encodeNextRecord(Cursor cursor, Pin pin, FrameQueue output) {
+        if (cursor.records == null) {
+            cursor.records = new RecordIterator(pin, baseIndex);
         }
-        long record = records.nextRecord();
+        long record = cursor.records.nextRecord();
         if (record == NULL) {
             if (isDelta() && pin.getExpiryTimeMs() != Expiry.NOTHING_EXPIRED) {
                 startNamespace(pin, output);
@@ -78,8 +102,9 @@ final class MemoryPartEncoder implements PartEncoder {
                                 .putLong(pin.getExpiryTimeMs())
                                 .array());
             }
-            records = null;
-            captures.element().releaseCurrentPin();
+            cursor.records = null;
+            isNamespaceStarted = false;
+            cursor.capture.releaseCurrentPin();
         } else if (isDelta() || !Expiry.isRecordExpired(record, pin.getExpiryTimeMs())) {
             // A delta includes an expired record, because that may replace an earlier part's record that does not
             // expire.
@@ -89,6 +114,7 @@ final class MemoryPartEncoder implements PartEncoder {
                     NO_PREFIX,
                     MemoryRecord.getImageAddress(record),
                     MemoryRecord.getImageLength(record));
+            turnBytes += MemoryRecord.getImageLength(record);
             // The check follows the copy, so that it covers damage up to then.
             encodedDigest += Namespace.computeRecordDigest(pin.getNamespace(), record);
         }

@@ -2,6 +2,7 @@ package io.relaymem.engine.snapshot;
 
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
+import io.relaymem.engine.offheap.Prefetcher;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.Pin;
 import io.relaymem.engine.store.VersionIndex;
@@ -16,6 +17,7 @@ import java.util.Arrays;
  */
 final class RecordIterator {
     private static final int BATCH_SIZE = 256;
+    private static final int PREFETCHED_RECORD_COUNT = 16;
     private static final LongComparator ORDER = MemoryRecord::compareVersionOrder;
 
     private final Pin pin;
@@ -41,9 +43,20 @@ final class RecordIterator {
         if (hasIndexed
                 && (removedRecords.isEmpty()
                         || ORDER.compare(batch.getLong(batchPosition), removedRecords.firstLong()) < 0)) {
+            if (batchPosition % PREFETCHED_RECORD_COUNT == 0) {
+                prefetchRecords();
+            }
             return batch.getLong(batchPosition++);
         }
         return removedRecords.isEmpty() ? NULL : removedRecords.dequeueLong();
+    }
+
+    private void prefetchRecords() {
+        Prefetcher prefetcher = Prefetcher.getForCurrentThread();
+        int end = Math.min(batch.size(), batchPosition + PREFETCHED_RECORD_COUNT);
+        for (int position = batchPosition; position < end; position++) {
+            prefetcher.loadTwelveLines(batch.getLong(position));
+        }
     }
 
     private void fetchBatch() {

@@ -42,16 +42,17 @@ final class RequestIdPart {
 
     /**
      * Fills this empty part with the entries that the retained parts lack. Returns the next snapshot's parts of this
-     * kind. If they include this one, its encoder is added to {@code encoders}.
+     * kind. If they include this one, its encoder is added to {@code encoders}. The checks of the logs of this kind are added to {@code checks}.
      */
     List<RequestIdPart> planParts(
-            List<RequestIdPart> previousParts, List<IndexedLog> logs, List<PartEncoder> encoders) {
+            List<RequestIdPart> previousParts, List<IndexedLog> logs, List<PartEncoder> encoders, List<Runnable> checks) {
         List<RequestIdPart> parts = selectRetainedParts(previousParts, logs);
         long[] startOffsets = new long[logs.size()];
         parts.forEach(part -> part.endOffsets.forEach((logIndex, endOffset) -> startOffsets[logIndex] = endOffset));
         Queue<LogRange> ranges = new ArrayDeque<>();
         for (int logIndex = 0; logIndex < logs.size(); logIndex++) {
             if (RequestIdTable.isResultLog(logIndex) == holdsResults) {
+                checks.add(logs.get(logIndex).createDigestCheck(startOffsets[logIndex]));
                 for (ByteLog.Range range : logs.get(logIndex).getEntries().pinRanges(startOffsets[logIndex])) {
                     ranges.add(new LogRange(logIndex, range));
                     addRange(logIndex, range.offset(), range.length());

@@ -11,6 +11,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a state from the parts of a snapshot. It throws {@link IllegalArgumentException} if they are malformed. */
@@ -28,8 +30,7 @@ public final class SnapshotLoader {
     private final List<Long> memoryPartIds = new ArrayList<>();
     private final Map<Long, RequestIdPart> requestIdParts = new LinkedHashMap<>();
     private final MemoryLoader memoryLoader;
-    private final TaskSequence requestIdIndexing = new TaskSequence();
-    private final int threadCount;
+    private final List<TaskSequence> requestIdIndexing;
     private @Nullable Summary summary;
     private @Nullable Summary verifiedSummary;
     private long summaryPartId;
@@ -44,7 +45,7 @@ public final class SnapshotLoader {
         this.memoryLoader = threadCount == 1
                 ? new SerialMemoryLoader(state, _ -> true)
                 : new ParallelMemoryLoader(state, threadCount);
-        this.threadCount = threadCount;
+        this.requestIdIndexing = Stream.generate(TaskSequence::new).limit(threadCount).toList();
     }
 
     public void beginPart(long id) {
@@ -66,8 +67,8 @@ public final class SnapshotLoader {
         }
         requireCompleteFrames();
         memoryLoader.finishLoading();
-        requestIdIndexing.waitForTasks(0);
-        requestIdIndexing.close();
+        requestIdIndexing.forEach(tasks -> tasks.waitForTasks(0));
+        requestIdIndexing.forEach(TaskSequence::close);
         if (summary == null || summary.digest() != state.computeDigest()) {
             throw new IllegalArgumentException(
                     "the restored state has digest " + state.computeDigest() + ", but the summary is " + summary);
@@ -99,7 +100,7 @@ public final class SnapshotLoader {
     /** Waits until no other thread uses the state, and frees it. */
     public void cancel() {
         memoryLoader.cancelLoading();
-        requestIdIndexing.close();
+        requestIdIndexing.forEach(TaskSequence::close);
         state.close();
     }
 
@@ -137,12 +138,15 @@ public final class SnapshotLoader {
     }
 
     private void indexRequestIds() {
-        RequestIdTable requestIds = state.getRequestIds();
-        if (threadCount > 1 || requestIdBytes > MAX_INLINE_REQUEST_ID_BYTES) {
-            requestIdIndexing.submitTask(requestIds::indexRestoredEntries);
-        } else {
-            requestIds.indexRestoredEntries();
-        }
+        boolean isInline = requestIdIndexing.size() == 1 && requestIdBytes <= MAX_INLINE_REQUEST_ID_BYTES;
+        IntStream.range(RequestIdTable.VERSION_2_PARTITION, EngineState.PARTITION_COUNT).forEach(partition -> {
+            Runnable task = () -> state.getRequestIds().indexRestoredEntries(partition);
+            if (isInline) {
+                task.run();
+            } else {
+                requestIdIndexing.get(Math.floorMod(partition, requestIdIndexing.size())).submitTask(task);
+            }
+        });
     }
 
     private void applySummary(Summary decoded) {

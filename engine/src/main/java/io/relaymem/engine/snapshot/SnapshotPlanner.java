@@ -19,6 +19,7 @@ public final class SnapshotPlanner {
     static final int MAX_PARTS_PER_KIND = 256;
 
     private final EngineState state;
+    private final double rewriteFraction;
 
     /** Whether {@link #openStream} pins the version 2 ids, and then each partition. Their writers access the elements. */
     private final boolean[] isPinned = new boolean[1 + EngineState.PARTITION_COUNT];
@@ -26,8 +27,10 @@ public final class SnapshotPlanner {
     private Manifest previous = Manifest.EMPTY;
     private @Nullable SnapshotStream openStream;
 
-    public SnapshotPlanner(EngineState state) {
+    /** See {@link io.relaymem.engine.EngineOptions#rewriteFraction}. */
+    public SnapshotPlanner(EngineState state, double rewriteFraction) {
         this.state = state;
+        this.rewriteFraction = rewriteFraction;
     }
 
     /**
@@ -48,7 +51,8 @@ public final class SnapshotPlanner {
         });
         boolean isDelta = !full && canWriteDelta();
 
-        List<RequestIdPart> requestIdParts = planRequestIdParts(summaryPartId + 1, encoders);
+        List<Runnable> requestIdChecks = new ArrayList<>();
+        List<RequestIdPart> requestIdParts = planRequestIdParts(summaryPartId + 1, encoders, requestIdChecks);
         List<Long> memoryPartIds = planMemoryParts(isDelta, summaryPartId + 3, encoders);
         Manifest manifest = new Manifest(
                 state.getAppliedIndex(),
@@ -60,7 +64,7 @@ public final class SnapshotPlanner {
                         ? previous.unstoredBytes()
                         : state.sumStores(MemoryStore::getInsertedBytes)
                                 - state.sumStores(MemoryStore::getLogicalBytes));
-        encoders.add(appendRequestIdChecks(encoders.removeLast()));
+        encoders.add(appendChecks(encoders.removeLast(), requestIdChecks));
         openStream = new SnapshotStream(manifest, encoders, state.getSignals()::setGarbageInAllPartitions);
         return openStream;
     }
@@ -119,12 +123,12 @@ public final class SnapshotPlanner {
     /** A delta needs all deletions since the previous snapshot, and must keep the parts within twice the live size. */
     private boolean canWriteDelta() {
         return !previous.memoryPartIds().isEmpty()
-                && previous.memoryPartIds().size() < MAX_PARTS_PER_KIND
+                && previous.memoryPartIds().size() < rewriteFraction * MAX_PARTS_PER_KIND
                 && state.getStores().stream()
                         .allMatch(memories ->
                                 memories.getDeletions().getHeadOffset() <= getPreviousDeletionOffset(memories))
                 && state.sumStores(MemoryStore::getInsertedBytes) - previous.unstoredBytes()
-                        <= 2 * state.sumStores(MemoryStore::getLogicalBytes);
+                        <= (long) ((1 + rewriteFraction) * (double) state.sumStores(MemoryStore::getLogicalBytes));
     }
 
     private List<Long> planMemoryParts(boolean isDelta, long newPartId, List<PartEncoder> encoders) {
@@ -146,11 +150,7 @@ public final class SnapshotPlanner {
         return partIds;
     }
 
-    /** The checks cover the retained parts' entries too, because the eviction of a damaged one changes the running digest. */
-    private PartEncoder appendRequestIdChecks(PartEncoder lastEncoder) {
-        List<Runnable> checks = state.getRequestIds().getLogs().stream()
-                .map(IndexedLog::createDigestCheck)
-                .toList();
+    private static PartEncoder appendChecks(PartEncoder lastEncoder, List<Runnable> checks) {
         return output -> {
             boolean hasMoreFrames = lastEncoder.encodeNext(output);
             if (!hasMoreFrames) {
@@ -160,12 +160,12 @@ public final class SnapshotPlanner {
         };
     }
 
-    private List<RequestIdPart> planRequestIdParts(long firstPartId, List<PartEncoder> encoders) {
+    private List<RequestIdPart> planRequestIdParts(long firstPartId, List<PartEncoder> encoders, List<Runnable> checks) {
         List<IndexedLog> logs = state.getRequestIds().getLogs();
         RequestIdPart results = new RequestIdPart(firstPartId, /* holdsResults= */ true);
         RequestIdPart evictedIds = new RequestIdPart(firstPartId + 1, /* holdsResults= */ false);
-        List<RequestIdPart> parts = new ArrayList<>(results.planParts(previous.requestIdParts(), logs, encoders));
-        parts.addAll(evictedIds.planParts(previous.requestIdParts(), logs, encoders));
+        List<RequestIdPart> parts = new ArrayList<>(results.planParts(previous.requestIdParts(), logs, encoders, checks));
+        parts.addAll(evictedIds.planParts(previous.requestIdParts(), logs, encoders, checks));
         return parts;
     }
 }

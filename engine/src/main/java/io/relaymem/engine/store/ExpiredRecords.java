@@ -24,8 +24,6 @@ final class ExpiredRecords {
     /** Dropping a namespace visits few of its records. The {@link Reclaimer} frees them, with a budget of its own. */
     private static final int MAX_NAMESPACE_COST_BYTES = 8 << 10;
 
-    private static final ThreadLocal<Prefetcher> PREFETCHER = ThreadLocal.withInitial(Prefetcher::new);
-
     private final MemoryStore store;
     private final SlotSchedule schedule;
 
@@ -62,7 +60,7 @@ final class ExpiredRecords {
             return 0;
         }
         collectBatch();
-        prefetchBatch(PREFETCHER.get());
+        prefetchBatch(Prefetcher.getForCurrentThread());
         long costBytes = 0;
         long group;
         for (int count = 0; count < BATCH_SIZE && (group = schedule.findExpiredGroup()) != NULL; count++) {

@@ -2,16 +2,13 @@ package io.relaymem.engine.store;
 
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
 import static io.relaymem.engine.offheap.NativeMemory.copyFromArray;
-import static io.relaymem.engine.offheap.NativeMemory.hashBytes;
 
-import io.relaymem.engine.format.StableHash;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.ByteLog;
 import io.relaymem.engine.offheap.FixedKeyIndex;
 import io.relaymem.engine.offheap.HashIndex;
 import io.relaymem.engine.offheap.Prefetcher;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.function.LongUnaryOperator;
 
 /** A FIFO of fixed-size entries that start with their key, and its hash index. The bytes are the snapshot format. */
@@ -19,16 +16,20 @@ public final class IndexedLog {
     /** The restored entries whose cache misses in the hash table overlap. */
     private static final int RESTORE_BATCH_SIZE = 64;
 
+    /** The same for the first entries, which are removed one or two at a time. */
+    private static final int REMOVAL_BATCH_SIZE = 16;
+
     private final int entryBytes;
     private final ByteLog entries;
     private final FixedKeyIndex keys;
     private final long table;
+    private final LogDigest digest;
     private long entryCount;
-    private long digest;
 
     IndexedLog(Allocator allocator, long hashSeed, int keyBytes, int entryBytes) {
         this.entryBytes = entryBytes;
         entries = new ByteLog(allocator);
+        digest = new LogDigest(entries, entryBytes);
         keys = new FixedKeyIndex(allocator, hashSeed, keyBytes);
         table = allocator.allocateZeroed(HashIndex.HEADER_BYTES);
     }
@@ -50,13 +51,13 @@ public final class IndexedLog {
         }
     }
 
-    void indexRestoredEntries(Prefetcher prefetcher) {
+    void indexRestoredEntries() {
         keys.presizeTable(table, entryCount);
         int batchBytes = RESTORE_BATCH_SIZE * entryBytes;
         for (ByteLog.Range range : entries.pinRanges(0)) {
             long end = range.address() + range.length();
             for (long start = range.address(); start < end; start += batchBytes) {
-                indexEntries(start, Math.min(end, start + batchBytes), prefetcher);
+                indexEntries(start, Math.min(end, start + batchBytes));
             }
         }
         entries.unpinRanges();
@@ -74,22 +75,9 @@ public final class IndexedLog {
         return maximum;
     }
 
-    /**
-     * Pins the current entries. Until they are unpinned, any thread may run the result, which throws {@link
-     * DamagedStateException} unless they match the current digest.
-     */
-    public Runnable createDigestCheck() {
-        List<ByteLog.Range> ranges = entries.pinRanges(0);
-        long expectedDigest = digest;
-        return () -> {
-            long actualDigest = 0;
-            for (ByteLog.Range range : ranges) {
-                for (int offset = 0; offset < range.length(); offset += entryBytes) {
-                    actualDigest += hashBytes(StableHash.HASHER, range.address() + offset, entryBytes);
-                }
-            }
-            DamagedStateException.requireDigest("request ids", actualDigest, expectedDigest);
-        };
+    /** See {@link LogDigest#createCheck}. A snapshot writes the entries from {@code writtenOffset} on. */
+    public Runnable createDigestCheck(long writtenOffset) {
+        return digest.createCheck(writtenOffset);
     }
 
     long getEntryCount() {
@@ -98,7 +86,7 @@ public final class IndexedLog {
 
     /** Returns the sum of the entries' hashes. */
     long getDigest() {
-        return digest;
+        return digest.getSum();
     }
 
     /** Returns the address of the entry, or null. */
@@ -114,14 +102,12 @@ public final class IndexedLog {
 
     void indexEntry(long entry) {
         keys.addItem(table, entry);
-        digest += hashBytes(StableHash.HASHER, entry, entryBytes);
+        digest.addLastEntry(entry);
     }
 
     /** Runs {@code change}, which keeps the key, on an entry that no snapshot has included. */
     void updateEntry(long entry, Runnable change) {
-        digest -= hashBytes(StableHash.HASHER, entry, entryBytes);
-        change.run();
-        digest += hashBytes(StableHash.HASHER, entry, entryBytes);
+        digest.updateEntry(entry, change);
     }
 
     long getFirstEntry() {
@@ -130,7 +116,11 @@ public final class IndexedLog {
 
     void removeFirstEntry() {
         long entry = getFirstEntry();
-        digest -= hashBytes(StableHash.HASHER, entry, entryBytes);
+        if (digest.getRemovedCount() % REMOVAL_BATCH_SIZE == 0) {
+            int byteCount = Math.min(entries.getHeadLength(), REMOVAL_BATCH_SIZE * entryBytes);
+            prefetchSlots(entry, entry + byteCount, Prefetcher.getForCurrentThread());
+        }
+        digest.removeFirstEntry(entry);
         keys.removeItem(table, entry);
         entries.discardBefore(entries.getHeadOffset() + entryBytes);
         entryCount--;
@@ -145,11 +135,19 @@ public final class IndexedLog {
         HashIndex.prefetchSlots(table, keys.hashPrefix(keyPrefix), prefetcher);
     }
 
-    private void indexEntries(long start, long end, Prefetcher prefetcher) {
+    private void prefetchSlots(long start, long end, Prefetcher prefetcher) {
         for (long entry = start; entry < end; entry += entryBytes) {
-            keys.prefetchAddition(table, entry, prefetcher);
+            HashIndex.prefetchDirectory(table, keys.hashItem(entry), prefetcher);
         }
         prefetcher.loadLines();
+        for (long entry = start; entry < end; entry += entryBytes) {
+            HashIndex.prefetchSlots(table, keys.hashItem(entry), prefetcher);
+        }
+        prefetcher.loadLines();
+    }
+
+    private void indexEntries(long start, long end) {
+        prefetchSlots(start, end, Prefetcher.getForCurrentThread());
         for (long entry = start; entry < end; entry += entryBytes) {
             indexEntry(entry);
         }

@@ -8,7 +8,6 @@ import static io.relaymem.engine.offheap.NativeMemory.putLong;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.offheap.Allocator;
-import io.relaymem.engine.offheap.Prefetcher;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +31,7 @@ final class RequestIdPartition {
     private final ShardLock lock = new ShardLock();
 
     private boolean isClosed;
+    private long latestRestoredTimeMs = Command.NO_REQUEST_TIME;
     private long oldestTimestampMs = Long.MAX_VALUE;
 
     /** Snapshots and digests hold only the sum over all partitions, so this is a change since the state was loaded. */
@@ -210,12 +210,15 @@ final class RequestIdPartition {
         return requestTimeMs;
     }
 
-    /** Builds the hash tables, and returns the end of the latest second that a UUIDv7 has, or {@link Command#NO_REQUEST_TIME}. */
-    long indexRestoredEntries(Prefetcher prefetcher) {
-        getLogs().forEach(log -> log.indexRestoredEntries(prefetcher));
+    void indexRestoredEntries() {
+        getLogs().forEach(IndexedLog::indexRestoredEntries);
         updateOldestTimestamp();
         long latestMs = Math.max(results.findMaximum(layout::getRequestTimeMs), evictedUuids.findLatestTimeMs());
-        return latestMs < 0 ? Command.NO_REQUEST_TIME : latestMs + ResultLayout.MS_PER_SECOND - 1;
+        latestRestoredTimeMs = latestMs < 0 ? Command.NO_REQUEST_TIME : latestMs + ResultLayout.MS_PER_SECOND - 1;
+    }
+
+    long getLatestRestoredTimeMs() {
+        return latestRestoredTimeMs;
     }
 
     void close() {

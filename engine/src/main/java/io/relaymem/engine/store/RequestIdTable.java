@@ -4,9 +4,9 @@ import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.offheap.Allocator;
-import io.relaymem.engine.offheap.Prefetcher;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -50,8 +50,6 @@ public final class RequestIdTable implements SummarySection {
 
     /** The current commands applied while version 2 results exist. Each reduces the capacity for those by one. */
     private long displacedResultCount;
-
-    private long latestRestoredTimeMs = Command.NO_REQUEST_TIME;
 
     /** The blocks have few sizes and leave in order, so each partition has an allocator apart from its indexes. */
     RequestIdTable(Supplier<Allocator> allocators, long hashSeed) {
@@ -216,17 +214,17 @@ public final class RequestIdTable implements SummarySection {
         partitions[1 + partition].freeDiscardedPages(byteCount);
     }
 
-    /** Builds the hash tables after the last {@link IndexedLog#restoreEntries}. It uses nothing that the memories use. */
-    public void indexRestoredEntries() {
-        Prefetcher prefetcher = new Prefetcher();
-        for (RequestIdPartition partition : partitions) {
-            latestRestoredTimeMs = Math.max(latestRestoredTimeMs, partition.indexRestoredEntries(prefetcher));
-        }
+    /**
+     * Builds the hash tables of {@code partition} after the last {@link IndexedLog#restoreEntries}. It uses nothing that the
+     * memories or other partitions use.
+     */
+    public void indexRestoredEntries(int partition) {
+        partitions[1 + partition].indexRestoredEntries();
     }
 
     /** Returns at least the time of each UUIDv7 that the loaded snapshot knows, or {@link Command#NO_REQUEST_TIME}. */
     public long getLatestRestoredTimeMs() {
-        return latestRestoredTimeMs;
+        return Arrays.stream(partitions).mapToLong(RequestIdPartition::getLatestRestoredTimeMs).max().orElseThrow();
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.engine.EngineRestore;
 import io.relaymem.engine.EngineSnapshot;
 import io.relaymem.engine.MemoryEngine;
+import io.relaymem.engine.store.EngineState;
 import io.relaymem.storage.snapshot.SnapshotContent;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -15,8 +16,9 @@ record EngineSnapshotContent(Supplier<MemoryEngine> engine, StateMachineHook hoo
     /** A smaller snapshot gains little from a second thread, and one thread costs the least CPU time. */
     private static final long MIN_BYTES_PER_LOAD_THREAD = 256 << 20;
 
-    /** One thread reads and distributes the frames, which limits the use of more. */
-    private static final int MAX_LOAD_THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() - 2L, 1, 16);
+    /** A node that loads serves no request. One more thread reads and distributes the frames, with a tenth of the work. */
+    private static final int MAX_LOAD_THREADS =
+            Math.min(Runtime.getRuntime().availableProcessors(), EngineState.PARTITION_COUNT);
 
     @Override
     public Capture beginCapture(boolean full) {
