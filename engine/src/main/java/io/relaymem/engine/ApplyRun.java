@@ -1,8 +1,10 @@
 package io.relaymem.engine;
 
+import io.relaymem.engine.offheap.Prefetcher;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.WritePrefetch;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 
@@ -16,6 +18,9 @@ final class ApplyRun {
 
     private final WritePrefetch prefetch = new WritePrefetch();
 
+    /** The writes of the current run that are not decoded yet. */
+    private final List<WriteTask> writes = new ArrayList<>(WritePrefetch.MAX_COMMAND_COUNT);
+
     /** The partitions whose permits this thread holds, in the order of their acquisition. */
     private final Queue<PartitionApplier> ownedPartitions = new ArrayDeque<>();
 
@@ -23,40 +28,43 @@ final class ApplyRun {
     private int finishedBytes;
 
     /** The cost of the tasks that wait for the current run. */
-    private int preparedBytes;
+    private int selectedBytes;
 
     static ApplyRun getForCurrentThread() {
         return CURRENT.get();
     }
 
     /** See {@link MemoryEngine#runApplyStep}. */
-    boolean runStep(List<PartitionApplier> appliers, int firstPartition, int budgetBytes) {
+    boolean runStep(EngineState state, List<PartitionApplier> appliers, int firstPartition, int budgetBytes) {
         finishedBytes = 0;
-        preparedBytes = 0;
+        selectedBytes = 0;
         try {
             for (int i = 0; i < EngineState.PARTITION_COUNT && finishedBytes < budgetBytes; i++) {
-                addPartition(appliers.get((firstPartition + i) % EngineState.PARTITION_COUNT), budgetBytes);
+                addPartition(state, appliers.get((firstPartition + i) % EngineState.PARTITION_COUNT), budgetBytes);
             }
-            runOwnedPartitions(budgetBytes);
+            runOwnedPartitions(state, budgetBytes);
         } finally {
             // An exception halts the node, which then needs all permits to close the engine.
             while (!ownedPartitions.isEmpty()) {
                 ownedPartitions.remove().releasePermit();
             }
+            writes.clear();
             prefetch.clear();
         }
         return finishedBytes > 0;
     }
 
     /** Runs the partition's tasks, except for a last few that wait for those of the next partitions. */
-    private void addPartition(PartitionApplier applier, int budgetBytes) {
+    private void addPartition(EngineState state, PartitionApplier applier, int budgetBytes) {
         while (applier.tryAcquirePermit()) {
             ownedPartitions.add(applier);
-            preparedBytes += applier.prepareTasks(prefetch, budgetBytes - finishedBytes - preparedBytes);
-            if (!prefetch.isFull() && finishedBytes + preparedBytes < budgetBytes && !applier.hasLongTask()) {
+            selectedBytes += applier.selectTasks(writes, budgetBytes - finishedBytes - selectedBytes);
+            if (writes.size() < WritePrefetch.MAX_COMMAND_COUNT
+                    && finishedBytes + selectedBytes < budgetBytes
+                    && !applier.hasLongTask()) {
                 return;
             }
-            runOwnedPartitions(budgetBytes);
+            runOwnedPartitions(state, budgetBytes);
             // A long task takes one step in each call, so that the caller can work between them.
             if (finishedBytes >= budgetBytes || applier.hasLongTask()) {
                 return;
@@ -64,9 +72,18 @@ final class ApplyRun {
         }
     }
 
-    private void runOwnedPartitions(int budgetBytes) {
+    private void runOwnedPartitions(EngineState state, int budgetBytes) {
+        Prefetcher prefetcher = Prefetcher.getForCurrentThread();
+        for (int i = 0; i < writes.size(); i++) {
+            writes.get(i).prefetchCommand(prefetcher);
+        }
+        prefetcher.loadLines();
+        for (int i = 0; i < writes.size(); i++) {
+            writes.get(i).prepare(state, prefetch);
+        }
+        writes.clear();
         prefetch.runStages();
-        preparedBytes = 0;
+        selectedBytes = 0;
         while (!ownedPartitions.isEmpty()) {
             finishedBytes += ownedPartitions.element().runTasks(budgetBytes);
             ownedPartitions.remove().releasePermit();

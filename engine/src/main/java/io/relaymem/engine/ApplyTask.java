@@ -2,7 +2,6 @@ package io.relaymem.engine;
 
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryStore;
-import io.relaymem.engine.store.WritePrefetch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
@@ -47,10 +46,7 @@ abstract class ApplyTask extends TaskQueue.Node {
     /** Returns whether this task may run while an earlier forget by filter in {@code slot} is unfinished. */
     abstract boolean canOvertake(int slot);
 
-    /** Adds what the task will access to {@code prefetch}. */
-    void prepare(EngineState state, MemoryStore memories, WritePrefetch prefetch) {}
-
-    /** Returns whether {@link #prepare} has been called, or is not needed. */
+    /** Returns false for a write until {@link WriteTask#prepare}, which precedes its other uses by the writer. */
     boolean isPrepared() {
         return true;
     }

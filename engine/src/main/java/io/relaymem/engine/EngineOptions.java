@@ -50,30 +50,47 @@ public record EngineOptions(
                 DEFAULT_RETENTION_MS,
                 DEFAULT_MAX_REQUEST_ID_COUNT,
                 DEFAULT_MAX_EXPIRIES_PER_ENTRY,
-                PROCESS_HASH_SEED, 1);
+                PROCESS_HASH_SEED,
+                1);
     }
 
     public EngineOptions withRequestIdRetentionMs(long value) {
-        return new EngineOptions(dimension, maxMemoryBytes, value, maxRequestIdCount, maxExpiriesPerEntry, hashSeed, rewriteFraction);
+        return new EngineOptions(
+                dimension, maxMemoryBytes, value, maxRequestIdCount, maxExpiriesPerEntry, hashSeed, rewriteFraction);
     }
 
     public EngineOptions withMaxRequestIdCount(int value) {
-        return new EngineOptions(dimension, maxMemoryBytes, requestIdRetentionMs, value, maxExpiriesPerEntry, hashSeed, rewriteFraction);
+        return new EngineOptions(
+                dimension, maxMemoryBytes, requestIdRetentionMs, value, maxExpiriesPerEntry, hashSeed, rewriteFraction);
     }
 
     public EngineOptions withMaxExpiriesPerEntry(int value) {
-        return new EngineOptions(dimension, maxMemoryBytes, requestIdRetentionMs, maxRequestIdCount, value, hashSeed, rewriteFraction);
+        return new EngineOptions(
+                dimension, maxMemoryBytes, requestIdRetentionMs, maxRequestIdCount, value, hashSeed, rewriteFraction);
     }
 
     /** Gives each node of a cluster another period, so that they rarely write a new base at the same time. */
     public EngineOptions withStaggeredRewrites(int nodeId, int nodeCount) {
         double fraction = 1 - REWRITE_FRACTION_SPREAD * (nodeId % nodeCount) / nodeCount;
-        return new EngineOptions(dimension, maxMemoryBytes, requestIdRetentionMs, maxRequestIdCount, maxExpiriesPerEntry, hashSeed, fraction);
+        return new EngineOptions(
+                dimension,
+                maxMemoryBytes,
+                requestIdRetentionMs,
+                maxRequestIdCount,
+                maxExpiriesPerEntry,
+                hashSeed,
+                fraction);
     }
 
     public EngineOptions withHashSeed(long value) {
         return new EngineOptions(
-                dimension, maxMemoryBytes, requestIdRetentionMs, maxRequestIdCount, maxExpiriesPerEntry, value, rewriteFraction);
+                dimension,
+                maxMemoryBytes,
+                requestIdRetentionMs,
+                maxRequestIdCount,
+                maxExpiriesPerEntry,
+                value,
+                rewriteFraction);
     }
 
     public Settings toSettings() {

@@ -92,17 +92,23 @@ final class PartitionApplier {
         return isRunnable() && writerPermit.tryAcquire();
     }
 
-    /** Prepares the first tasks until they cost {@code budgetBytes} or {@code prefetch} is full, and returns their cost. */
-    int prepareTasks(WritePrefetch prefetch, int budgetBytes) {
+    /**
+     * Adds the first writes that are not prepared to {@code writes}, until that holds one prefetch or the tasks cost {@code
+     * budgetBytes}. Returns their cost.
+     */
+    int selectTasks(List<WriteTask> writes, int budgetBytes) {
         ApplyTask task = tasks.peekTask();
         // Serial tasks run one at a time, and would each prepare only one more.
         if (task instanceof WriteTask && task.isPrepared()) {
             return task.getCostBytes();
         }
         int costBytes = 0;
-        for (; task != null && costBytes < budgetBytes && !prefetch.isFull(); task = TaskQueue.getNextTask(task)) {
-            task.prepare(state, memories, prefetch);
+        while (task != null && costBytes < budgetBytes && writes.size() < WritePrefetch.MAX_COMMAND_COUNT) {
+            if (task instanceof WriteTask write && !write.isPrepared()) {
+                writes.add(write);
+            }
             costBytes += task.getCostBytes();
+            task = TaskQueue.getNextTask(task);
         }
         return costBytes;
     }

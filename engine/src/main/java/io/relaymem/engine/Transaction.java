@@ -280,7 +280,8 @@ final class Transaction {
         int addedNamespaceCount = namespace == NULL && addedBytes > 0 ? 1 : 0;
         addedBytes += (long) addedNamespaceCount * command.namespace().length;
         return new Growth(
-                addedBytes, Overhead.computeExcess(addedBytes, addedCount, addedExpiringCount, addedTagCount, addedNamespaceCount));
+                addedBytes,
+                Overhead.computeExcess(addedBytes, addedCount, addedExpiringCount, addedTagCount, addedNamespaceCount));
     }
 
     private boolean keepsVersionHistory(StagedMemory memory) {
@@ -306,7 +307,7 @@ final class Transaction {
                 if (namespace == NULL) {
                     namespace = memories.createNamespace(command.namespace());
                 }
-                memories.raiseMaxRecordBytes(command.slot(), record);
+                memories.raiseMaxRecordBytes(command.slot(), namespace, record);
                 memories.saveDroppedVersion(namespace, memory.idHash, record, memory.storedRecord);
                 memories.putRecord(namespace, record, memory.storedRecord, memory.idHash);
             } else if (memory.storedRecord != NULL) {

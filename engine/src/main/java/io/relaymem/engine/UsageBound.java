@@ -48,7 +48,9 @@ final class UsageBound {
     }
 
     private long computeFreeBytes(Settings settings) {
-        return settings.maxMemoryBytes() - usedBytes - Overhead.computeCountedBytes(overheadExcess, settings.clusterVersion());
+        return settings.maxMemoryBytes()
+                - usedBytes
+                - Overhead.computeCountedBytes(overheadExcess, settings.clusterVersion());
     }
 
     private static long computeMaxGrowthBytes(WriteTask task) {

@@ -1,6 +1,7 @@
 package io.relaymem.engine;
 
 import io.relaymem.engine.format.Command;
+import io.relaymem.engine.offheap.Prefetcher;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.EvictionPolicy;
 import io.relaymem.engine.store.FirstResult;
@@ -65,12 +66,18 @@ final class WriteTask extends ApplyTask {
         return slot != otherSlot && !isLarge();
     }
 
-    @Override
-    void prepare(EngineState state, MemoryStore memories, WritePrefetch prefetch) {
-        Command command = isDecoded ? null : Command.decode(encodedCommand, slot, state.getDimension());
+    void prefetchCommand(Prefetcher prefetcher) {
+        if (encodedCommand.byteArray() == null && getCommandLength() > 0) {
+            prefetcher.addRange(encodedCommand.addressOffset(), getCommandLength());
+        }
+    }
+
+    /** Decodes the command, and adds what it will access to {@code prefetch}. */
+    void prepare(EngineState state, WritePrefetch prefetch) {
+        Command command = Command.decode(encodedCommand, slot, state.getDimension());
         isDecoded = true;
         if (command != null) {
-            preparedCommand = new PreparedCommand(state, memories, command, timestampMs);
+            preparedCommand = new PreparedCommand(state, state.getStores().get(partition), command, timestampMs);
             prefetch.addCommand(preparedCommand);
         }
     }

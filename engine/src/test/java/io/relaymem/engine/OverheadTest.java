@@ -117,7 +117,13 @@ final class OverheadTest {
                 ApplyResult result = sequential.applyCommand(command);
                 expected.add(result);
                 batched.engine.submitWrite(
-                        result.epoch(), result.index(), nowMs, ByteBuffer.wrap(command), 0, command.length, actual::add);
+                        result.epoch(),
+                        result.index(),
+                        nowMs,
+                        ByteBuffer.wrap(command),
+                        0,
+                        command.length,
+                        actual::add);
                 if (number % 1_000 == 0) {
                     batched.nowMs = nowMs;
                     batched.engine.applyPendingEntries();
@@ -128,7 +134,10 @@ final class OverheadTest {
                 }
             }
             assertThat(expected).anyMatch(result -> result.status() == WriteStatus.MEMORY_FULL.getCode());
-            assertThat(actual.stream().sorted(Comparator.comparingLong(ApplyResult::index)).toList()).isEqualTo(expected);
+            assertThat(actual.stream()
+                            .sorted(Comparator.comparingLong(ApplyResult::index))
+                            .toList())
+                    .isEqualTo(expected);
             assertThat(batched.engine.getStatistics().logicalBytes())
                     .isEqualTo(sequential.engine.getStatistics().logicalBytes());
         }
@@ -143,7 +152,9 @@ final class OverheadTest {
                 id, null, createTags(random.nextInt(4)), null, null, random.nextLong(1, 20_000), Operation.ANY_VERSION);
         int choice = random.nextInt(1_000);
         if (choice < 100) {
-            return new Operation[] {choice == 0 ? new Operation.ForgetAll() : new Operation.Forget(id, Operation.ANY_VERSION)};
+            return new Operation[] {
+                choice == 0 ? new Operation.ForgetAll() : new Operation.Forget(id, Operation.ANY_VERSION)
+            };
         }
         return choice < 300 ? new Operation[] {remember, update} : new Operation[] {remember};
     }

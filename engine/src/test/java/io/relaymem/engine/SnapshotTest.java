@@ -3,18 +3,18 @@ package io.relaymem.engine;
 import static io.relaymem.engine.Requests.createForget;
 import static io.relaymem.engine.Requests.createGet;
 import static io.relaymem.engine.Requests.createRemember;
+import static io.relaymem.engine.Requests.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.relaymem.api.ErrorCode;
-import io.relaymem.api.WriteRequest;
-import java.nio.ByteBuffer;
-import static io.relaymem.engine.Requests.toBytes;
 import io.relaymem.api.Operation;
+import io.relaymem.api.WriteRequest;
 import io.relaymem.engine.snapshot.NamespaceFrames;
-import java.util.Set;
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -67,7 +67,13 @@ final class SnapshotTest {
         for (int round = 0; round < 2; round++) {
             for (int number = 0; number < (2_000 >> round); number++) {
                 Operation remember = new Operation.Remember(
-                        toBytes("m" + number / 2), new byte[1_000], List.of(), null, null, 1_000L + number, Operation.ANY_VERSION);
+                        toBytes("m" + number / 2),
+                        new byte[1_000],
+                        List.of(),
+                        null,
+                        null,
+                        1_000L + number,
+                        Operation.ANY_VERSION);
                 driver.applyOperations(number % 2 == 0 ? "a" : "b", remember);
             }
             driver.nowMs += 1_100;
@@ -76,7 +82,8 @@ final class SnapshotTest {
             latest = new SnapshotCopy(driver.engine, latest).readAll();
             StringBuilder names = new StringBuilder();
             new NamespaceFrames(name -> names.append(Requests.toText(name)))
-                    .parseBytes(ByteBuffer.wrap(List.copyOf(latest.parts.values()).getLast()));
+                    .parseBytes(
+                            ByteBuffer.wrap(List.copyOf(latest.parts.values()).getLast()));
 
             assertThat(names).contains("ababababab");
             try (MemoryEngine loaded = new MemoryEngine(EngineDriver.createOptions(2))) {
@@ -90,8 +97,10 @@ final class SnapshotTest {
     void nodesWriteNewBasesAtDifferentTimes() {
         Set<Integer> deltaCounts = new HashSet<>();
         for (int nodeId = 0; nodeId < 5; nodeId++) {
-            try (EngineDriver node = new EngineDriver(EngineDriver.createOptions(2).withStaggeredRewrites(nodeId, 5))) {
-                IntStream.range(100, 200).forEach(id -> node.applyOperations("n", createRemember("m" + id, "text", null)));
+            try (EngineDriver node =
+                    new EngineDriver(EngineDriver.createOptions(2).withStaggeredRewrites(nodeId, 5))) {
+                IntStream.range(100, 200)
+                        .forEach(id -> node.applyOperations("n", createRemember("m" + id, "text", null)));
                 SnapshotCopy latest = new SnapshotCopy(node.engine, null).readAll();
                 long baseId = List.copyOf(latest.parts.keySet()).getLast();
                 int deltaCount = 0;

@@ -140,6 +140,7 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
                         config.nodeId(), config.nodes().size(), Timeouts.createDefault(settings.leaseMs()), limits),
                 NodeAddress.collectGenerations(config.nodes()),
                 config.toStorageConfig(),
-                EngineOptions.of(settings.dimension(), settings.maxMemoryBytes()).withStaggeredRewrites(config.nodeId(), config.nodes().size()));
+                EngineOptions.of(settings.dimension(), settings.maxMemoryBytes())
+                        .withStaggeredRewrites(config.nodeId(), config.nodes().size()));
     }
 }

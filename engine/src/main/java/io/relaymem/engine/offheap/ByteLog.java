@@ -3,6 +3,7 @@ package io.relaymem.engine.offheap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An off-heap FIFO of immutable entries. Entries never move, and each is contiguous. An offset counts the bytes
@@ -34,6 +35,7 @@ public final class ByteLog {
     private final List<Page> pages = new ArrayList<>();
 
     private final LongArrayList deferredFrees = new LongArrayList();
+    private @Nullable Page tailPage;
     private int headIndex;
     private long headOffset;
     private long tailOffset;
@@ -63,16 +65,24 @@ public final class ByteLog {
 
     /** Appends an uninitialized entry and returns its address. */
     public long appendEntry(int length) {
-        Page page = pages.isEmpty() ? null : pages.getLast();
+        Page page = tailPage;
         if (page == null || page.length + length > page.capacity) {
             int capacity = Math.max(length, Math.clamp(getByteCount(), MIN_PAGE_BYTES, MAX_PAGE_BYTES));
             page = new Page(tailOffset, allocator.allocate(capacity), capacity);
             pages.addLast(page);
+            tailPage = page;
         }
         long address = page.address + page.length;
         page.length += length;
         tailOffset += length;
         return address;
+    }
+
+    /** Queues the lines of the next few entries, unless they start a page. */
+    public void prefetchTail(Prefetcher prefetcher) {
+        if (tailPage != null) {
+            prefetcher.addRange(tailPage.address + tailPage.length, 2 * Prefetcher.LINE_BYTES);
+        }
     }
 
     /** Returns the address of the oldest entry of a non-empty log. */
@@ -105,6 +115,7 @@ public final class ByteLog {
         if (headIndex > pages.size() / 8) {
             pages.subList(0, headIndex).clear();
             headIndex = 0;
+            tailPage = pages.isEmpty() ? null : tailPage;
         }
         freeDiscardedPages(2 * MAX_PAGE_BYTES);
     }

@@ -33,7 +33,8 @@ final class MemoryPartEncoder implements PartEncoder {
         final StoreCapture capture;
 
         /** The records of the capture's current namespace, or null between namespaces. */
-        @Nullable RecordIterator records;
+        @Nullable
+        RecordIterator records;
 
         Cursor(StoreCapture capture) {
             this.capture = capture;

@@ -45,7 +45,10 @@ final class RequestIdPart {
      * kind. If they include this one, its encoder is added to {@code encoders}. The checks of the logs of this kind are added to {@code checks}.
      */
     List<RequestIdPart> planParts(
-            List<RequestIdPart> previousParts, List<IndexedLog> logs, List<PartEncoder> encoders, List<Runnable> checks) {
+            List<RequestIdPart> previousParts,
+            List<IndexedLog> logs,
+            List<PartEncoder> encoders,
+            List<Runnable> checks) {
         List<RequestIdPart> parts = selectRetainedParts(previousParts, logs);
         long[] startOffsets = new long[logs.size()];
         parts.forEach(part -> part.endOffsets.forEach((logIndex, endOffset) -> startOffsets[logIndex] = endOffset));

@@ -45,7 +45,8 @@ public final class SnapshotLoader {
         this.memoryLoader = threadCount == 1
                 ? new SerialMemoryLoader(state, _ -> true)
                 : new ParallelMemoryLoader(state, threadCount);
-        this.requestIdIndexing = Stream.generate(TaskSequence::new).limit(threadCount).toList();
+        this.requestIdIndexing =
+                Stream.generate(TaskSequence::new).limit(threadCount).toList();
     }
 
     public void beginPart(long id) {
@@ -139,14 +140,17 @@ public final class SnapshotLoader {
 
     private void indexRequestIds() {
         boolean isInline = requestIdIndexing.size() == 1 && requestIdBytes <= MAX_INLINE_REQUEST_ID_BYTES;
-        IntStream.range(RequestIdTable.VERSION_2_PARTITION, EngineState.PARTITION_COUNT).forEach(partition -> {
-            Runnable task = () -> state.getRequestIds().indexRestoredEntries(partition);
-            if (isInline) {
-                task.run();
-            } else {
-                requestIdIndexing.get(Math.floorMod(partition, requestIdIndexing.size())).submitTask(task);
-            }
-        });
+        IntStream.range(RequestIdTable.VERSION_2_PARTITION, EngineState.PARTITION_COUNT)
+                .forEach(partition -> {
+                    Runnable task = () -> state.getRequestIds().indexRestoredEntries(partition);
+                    if (isInline) {
+                        task.run();
+                    } else {
+                        requestIdIndexing
+                                .get(Math.floorMod(partition, requestIdIndexing.size()))
+                                .submitTask(task);
+                    }
+                });
     }
 
     private void applySummary(Summary decoded) {

@@ -160,11 +160,13 @@ public final class SnapshotPlanner {
         };
     }
 
-    private List<RequestIdPart> planRequestIdParts(long firstPartId, List<PartEncoder> encoders, List<Runnable> checks) {
+    private List<RequestIdPart> planRequestIdParts(
+            long firstPartId, List<PartEncoder> encoders, List<Runnable> checks) {
         List<IndexedLog> logs = state.getRequestIds().getLogs();
         RequestIdPart results = new RequestIdPart(firstPartId, /* holdsResults= */ true);
         RequestIdPart evictedIds = new RequestIdPart(firstPartId + 1, /* holdsResults= */ false);
-        List<RequestIdPart> parts = new ArrayList<>(results.planParts(previous.requestIdParts(), logs, encoders, checks));
+        List<RequestIdPart> parts =
+                new ArrayList<>(results.planParts(previous.requestIdParts(), logs, encoders, checks));
         parts.addAll(evictedIds.planParts(previous.requestIdParts(), logs, encoders, checks));
         return parts;
     }

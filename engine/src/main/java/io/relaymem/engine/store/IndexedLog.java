@@ -133,6 +133,7 @@ public final class IndexedLog {
 
     void prefetchAddition(long keyPrefix, Prefetcher prefetcher) {
         HashIndex.prefetchSlots(table, keys.hashPrefix(keyPrefix), prefetcher);
+        entries.prefetchTail(prefetcher);
     }
 
     private void prefetchSlots(long start, long end, Prefetcher prefetcher) {

@@ -77,12 +77,17 @@ final class LogDigest {
     Runnable createCheck(long writtenOffset) {
         long writtenNumber = Math.max(removedCount, toNumber(writtenOffset) / INTERVAL * INTERVAL);
         long firstEnd = Math.min(writtenNumber, (removedCount / INTERVAL + 1) * INTERVAL);
-        if (scrubbedCount < firstEnd || scrubbedCount >= writtenNumber || writtenNumber - firstEnd <= SCRUBBED_ENTRY_COUNT) {
+        if (scrubbedCount < firstEnd
+                || scrubbedCount >= writtenNumber
+                || writtenNumber - firstEnd <= SCRUBBED_ENTRY_COUNT) {
             scrubbedCount = firstEnd;
         }
         long scrubStart = scrubbedCount;
         scrubbedCount = Math.min(writtenNumber, scrubStart + SCRUBBED_ENTRY_COUNT);
-        List<Runnable> checks = List.of(createCheck(removedCount, firstEnd), createCheck(scrubStart, scrubbedCount), createCheck(writtenNumber, addedCount));
+        List<Runnable> checks = List.of(
+                createCheck(removedCount, firstEnd),
+                createCheck(scrubStart, scrubbedCount),
+                createCheck(writtenNumber, addedCount));
         return () -> checks.forEach(Runnable::run);
     }
 

@@ -75,10 +75,11 @@ public final class MemoryStore {
         return maxRecordBytes.get(slot / EngineState.PARTITION_COUNT);
     }
 
-    /** Must accompany each {@link #putRecord} in {@code slot}. */
-    public void raiseMaxRecordBytes(int slot, long record) {
-        if (MemoryRecord.getLogicalBytes(record) > getMaxRecordBytes(slot)) {
-            maxRecordBytes.set(slot / EngineState.PARTITION_COUNT, MemoryRecord.getLogicalBytes(record));
+    /** Must accompany each {@link #putRecord}. The namespace is in the CPU's cache, and usually saves the access to its slot. */
+    public void raiseMaxRecordBytes(int slot, long namespace, long record) {
+        int recordBytes = MemoryRecord.getLogicalBytes(record);
+        if (Namespace.raiseMaxRecordBytes(namespace, recordBytes) && recordBytes > getMaxRecordBytes(slot)) {
+            maxRecordBytes.set(slot / EngineState.PARTITION_COUNT, recordBytes);
         }
     }
 
@@ -408,7 +409,8 @@ public final class MemoryStore {
         boolean isExpired = isExpired(namespace, record);
         long previousDigest = Namespace.getDigest(namespace);
         indexes.removeRecord(namespace, record, idHash);
-        Totals change = Totals.ofRecord(record, previousDigest - Namespace.getDigest(namespace)).negate();
+        Totals change = Totals.ofRecord(record, previousDigest - Namespace.getDigest(namespace))
+                .negate();
         if (isExpired) {
             expiredRecordCount--;
         } else {

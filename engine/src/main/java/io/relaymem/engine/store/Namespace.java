@@ -31,7 +31,8 @@ public final class Namespace {
     private static final int MEMORY_COUNT = ID_TABLE + HashIndex.HEADER_BYTES;
     private static final int VERSION_INDEX = MEMORY_COUNT + Integer.BYTES;
     private static final int CAPTURE_ID = VERSION_INDEX + VersionIndex.HEADER_BYTES;
-    private static final int SHARD_INDEX = CAPTURE_ID + Integer.BYTES;
+    private static final int MAX_RECORD_BYTES = CAPTURE_ID + Integer.BYTES;
+    private static final int SHARD_INDEX = MAX_RECORD_BYTES + Integer.BYTES;
     private static final int DROPPED = SHARD_INDEX + 1;
 
     static final int NAME_LENGTH = DROPPED + 1;
@@ -145,6 +146,15 @@ public final class Namespace {
 
     static void setExpiryHeader(long namespace, long header) {
         putLong(namespace + EXPIRY_HEADER, header);
+    }
+
+    /** Returns whether {@code logicalBytes} exceeds the size of all the namespace's earlier records, and records it. */
+    static boolean raiseMaxRecordBytes(long namespace, int logicalBytes) {
+        boolean isLargest = logicalBytes > getInt(namespace + MAX_RECORD_BYTES);
+        if (isLargest) {
+            putInt(namespace + MAX_RECORD_BYTES, logicalBytes);
+        }
+        return isLargest;
     }
 
     static int getShardIndex(long namespace) {

@@ -22,8 +22,12 @@ public final class Overhead {
     private Overhead() {}
 
     /** Returns the excess of a state or of a change, in eighths of a byte. It is additive, and negative for large memories. */
-    public static long computeExcess(long contentBytes, long memoryCount, long expiringCount, long tagCount, long namespaceCount) {
-        long overheadBytes = memoryCount * MEMORY_BYTES + expiringCount * EXPIRY_BYTES + tagCount * TAG_BYTES + namespaceCount * NAMESPACE_BYTES;
+    public static long computeExcess(
+            long contentBytes, long memoryCount, long expiringCount, long tagCount, long namespaceCount) {
+        long overheadBytes = memoryCount * MEMORY_BYTES
+                + expiringCount * EXPIRY_BYTES
+                + tagCount * TAG_BYTES
+                + namespaceCount * NAMESPACE_BYTES;
         return overheadBytes * CONTENT_DIVISOR - contentBytes;
     }
 

@@ -80,6 +80,8 @@ public final class PreparedCommand {
         results.prefetchDirectory(command.getSlottedKeyPrefix(), prefetcher);
         if (insertedBodyLength > 0) {
             MemoryRecord.prefetchCreation(memories.getRecordAllocator(), insertedBodyLength, prefetcher);
+        } else {
+            memories.getDeletions().prefetchTail(prefetcher);
         }
     }
 
@@ -93,7 +95,9 @@ public final class PreparedCommand {
 
     void queueDirectories(Prefetcher prefetcher) {
         HashIndex.prefetchDirectory(Namespace.getIdTable(namespace), idHash, prefetcher);
-        VersionIndex.prefetchDirectory(namespace, prefetcher);
+        if (insertedBodyLength > 0) {
+            VersionIndex.prefetchLastPage(namespace, prefetcher);
+        }
         if (Namespace.getExpiryHeader(namespace) != NULL) {
             ExpiryHeader.prefetchFields(Namespace.getExpiryHeader(namespace), prefetcher);
         }
@@ -114,6 +118,7 @@ public final class PreparedCommand {
         record = HashIndex.findProbableItem(Namespace.getIdTable(namespace), idHash);
         if (record != NULL) {
             MemoryRecord.prefetchRemoval(record, prefetcher);
+            VersionIndex.prefetchDirectory(namespace, prefetcher);
         } else if (insertsVector) {
             memories.getVectorIndex().prefetchInsertion(namespace, prefetcher);
         }

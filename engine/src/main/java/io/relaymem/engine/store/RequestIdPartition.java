@@ -30,6 +30,9 @@ final class RequestIdPartition {
     /** Excludes {@link #containsId} while the writer adds or removes an id. */
     private final ShardLock lock = new ShardLock();
 
+    /** Only a snapshot leaves pages to be freed later. Without one, an eviction frees what it discards. */
+    private volatile boolean hasGarbage;
+
     private boolean isClosed;
     private long latestRestoredTimeMs = Command.NO_REQUEST_TIME;
     private long oldestTimestampMs = Long.MAX_VALUE;
@@ -51,19 +54,24 @@ final class RequestIdPartition {
 
     synchronized void unpinLogs() {
         getLogs().forEach(log -> log.getEntries().unpinRanges());
+        updateGarbage();
     }
 
-    synchronized boolean hasGarbage() {
-        return results.getEntries().hasGarbage()
-                || evictedUuids.getDeferredIds().getEntries().hasGarbage()
-                || fingerprints.getLog().getEntries().hasGarbage();
+    boolean hasGarbage() {
+        return hasGarbage;
     }
 
-    synchronized void freeDiscardedPages(int byteCount) {
-        if (!hasGarbage()) {
-            return;
+    void freeDiscardedPages(int byteCount) {
+        if (hasGarbage) {
+            synchronized (this) {
+                getLogs().forEach(log -> log.getEntries().freeDiscardedPages(byteCount));
+                updateGarbage();
+            }
         }
-        getLogs().forEach(log -> log.getEntries().freeDiscardedPages(byteCount));
+    }
+
+    private void updateGarbage() {
+        hasGarbage = getLogs().stream().anyMatch(log -> log.getEntries().hasGarbage());
     }
 
     IndexedLog getResults() {

@@ -224,7 +224,10 @@ public final class RequestIdTable implements SummarySection {
 
     /** Returns at least the time of each UUIDv7 that the loaded snapshot knows, or {@link Command#NO_REQUEST_TIME}. */
     public long getLatestRestoredTimeMs() {
-        return Arrays.stream(partitions).mapToLong(RequestIdPartition::getLatestRestoredTimeMs).max().orElseThrow();
+        return Arrays.stream(partitions)
+                .mapToLong(RequestIdPartition::getLatestRestoredTimeMs)
+                .max()
+                .orElseThrow();
     }
 
     @Override

@@ -151,6 +151,11 @@ public final class VersionIndex {
         prefetcher.addRange(getPage(namespace, 0), getPageCount(namespace) * DESCRIPTOR_BYTES);
     }
 
+    /** Queues the last page descriptor of a namespace that is not empty. */
+    static void prefetchLastPage(long namespace, Prefetcher prefetcher) {
+        prefetcher.addRange(getPage(namespace, getPageCount(namespace) - 1), DESCRIPTOR_BYTES);
+    }
+
     /** Queues the entry that the next record of a namespace that is not empty will get, unless it starts a page. */
     static void prefetchAppend(long namespace, Prefetcher prefetcher) {
         long page = getPage(namespace, getPageCount(namespace) - 1);

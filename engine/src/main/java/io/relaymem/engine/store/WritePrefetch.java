@@ -15,10 +15,6 @@ public final class WritePrefetch {
     private final PreparedCommand[] commands = new PreparedCommand[MAX_COMMAND_COUNT];
     private int commandCount;
 
-    public boolean isFull() {
-        return commandCount == MAX_COMMAND_COUNT;
-    }
-
     public void addCommand(PreparedCommand command) {
         commands[commandCount++] = command;
     }

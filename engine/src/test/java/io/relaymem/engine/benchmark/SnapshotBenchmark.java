@@ -77,7 +77,9 @@ final class SnapshotBenchmark {
         snapshot.commit();
         Files.write(
                 PART_LIST,
-                snapshot.getParts().stream().map(part -> Long.toString(part.id())).toList());
+                snapshot.getParts().stream()
+                        .map(part -> Long.toString(part.id()))
+                        .toList());
         System.out.printf(
                 "%d request ids, %d parts: capture %.1f ms, encoding %d MB in %d ms%n",
                 engine.getStatistics().requestIdCount(),

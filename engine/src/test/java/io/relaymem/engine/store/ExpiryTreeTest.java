@@ -36,7 +36,11 @@ final class ExpiryTreeTest {
             Key key = new Key(random.nextInt(timeCount), 8L * random.nextInt(1, 100_000));
             Key storedKey = expected.ceilingKey(key) == null ? expected.floorKey(key) : expected.ceilingKey(key);
             if (storedKey != null && (step >= 2 * MAX_ENTRY_COUNT || random.nextInt(4) == 0)) {
-                tree = trees.addTotals(tree, storedKey.timeMs(), storedKey.item(), expected.remove(storedKey).negate());
+                tree = trees.addTotals(
+                        tree,
+                        storedKey.timeMs(),
+                        storedKey.item(),
+                        expected.remove(storedKey).negate());
             } else {
                 Totals totals = new Totals(1, 0, random.nextInt(65), random.nextInt(100_000), random.nextLong());
                 tree = trees.addTotals(tree, key.timeMs(), key.item(), totals);
@@ -60,7 +64,8 @@ final class ExpiryTreeTest {
         assertThat(visited).isEqualTo(List.copyOf(expected.tailMap(limit).keySet()));
         assertThat(ExpiryTree.sumThrough(tree, timeMs))
                 .isEqualTo(expected.headMap(limit).values().stream().reduce(Totals.ZERO, Totals::plus));
-        assertThat(ExpiryTree.findTimeAfter(tree, timeMs)).isEqualTo(next == null ? MemoryRecord.NO_EXPIRY : next.timeMs());
+        assertThat(ExpiryTree.findTimeAfter(tree, timeMs))
+                .isEqualTo(next == null ? MemoryRecord.NO_EXPIRY : next.timeMs());
         assertThat(new Key(ExpiryTree.findFirstTimeMs(tree), ExpiryTree.findFirstItem(tree)))
                 .isEqualTo(expected.firstKey());
         assertThat(ExpiryTree.findLastTimeMs(tree)).isEqualTo(expected.lastKey().timeMs());
