@@ -26,7 +26,9 @@ NO_LEADER = encode_error("CLUSTERDOWN NO_LEADER election")
 
 
 @pytest.fixture
-def cluster():
+def cluster(monkeypatch):
+    # The sequence of attempts then does not depend on the speed of the machine.
+    monkeypatch.setattr("relaymem._retries._FIRST_ATTEMPT_TIMEOUT_S", 2)
     cluster = ScriptedCluster()
     cluster.replies = [ACKNOWLEDGEMENT]
     yield cluster
@@ -109,7 +111,9 @@ def test_paused_leader_does_not_exhaust_the_retry_budget(cluster):
     assert len(run_with_client(cluster, send_requests)) == 3000
 
 
-def test_blocked_event_loop_causes_no_retry(cluster):
+def test_blocked_event_loop_causes_no_retry(cluster, monkeypatch):
+    monkeypatch.setattr("relaymem._retries._FIRST_ATTEMPT_TIMEOUT_S", 0.3)
+
     async def send_request(client):
         request = asyncio.create_task(client.forget("u1", "m1"))
         while not request.done():

@@ -5,8 +5,18 @@ import asyncio
 import pytest
 
 from relaymem import AsyncClient, Client
-from scripted_cluster import ACKNOWLEDGEMENT, EMPTY_RECALL, NO_REPLY, DelayedReply, ScriptedCluster
-from test_probes import OLD_INDEX, ReportingCluster, wait_until
+from scripted_cluster import ACKNOWLEDGEMENT, EMPTY_RECALL, NO_REPLY, DelayedReply, ScriptedCluster, wait_until
+from test_probes import OLD_INDEX, ReportingCluster
+
+SLOW_REPLY_S = 2.5
+
+
+@pytest.fixture(autouse=True)
+def extend_timeouts(monkeypatch):
+    """Health checks then pass on a busy machine too, and only a failed one can end an attempt."""
+    monkeypatch.setattr("relaymem._retries._FIRST_ATTEMPT_TIMEOUT_S", 1.2)
+    for module in ("_node", "_shared_connection"):
+        monkeypatch.setattr(f"relaymem.{module}.MAX_ATTEMPT_TIMEOUT_S", 60)
 
 
 @pytest.fixture
@@ -27,7 +37,7 @@ def call_method(request, cluster):
 
 
 def test_slow_recall_on_a_healthy_node_is_sent_once(cluster, call_method):
-    cluster.replies = [DelayedReply(EMPTY_RECALL, 1.2)]
+    cluster.replies = [DelayedReply(EMPTY_RECALL, SLOW_REPLY_S)]
 
     assert call_method("get", "u1", "m1") is None
     assert len(cluster.commands) == 1
@@ -37,7 +47,7 @@ def test_slow_probed_recall_is_sent_once():
     cluster = ReportingCluster()
     create_reply = cluster.create_reply
     cluster.create_reply = lambda node, command: (
-        DelayedReply(create_reply(node, command), 1.2) if b"slow" in command else create_reply(node, command)
+        DelayedReply(create_reply(node, command), SLOW_REPLY_S) if b"slow" in command else create_reply(node, command)
     )
     with Client(cluster.nodes[0].address) as client:
         nodes = vars(client)["_executor"].discover_topology().clusters[0].nodes
@@ -50,9 +60,7 @@ def test_slow_probed_recall_is_sent_once():
 
 
 @pytest.mark.parametrize("fault", ["is_paused", "lacks_quorum"])
-def test_write_leaves_an_unhealthy_leader_before_the_attempt_limit(cluster, call_method, fault, monkeypatch):
-    for module in ("_node", "_shared_connection"):
-        monkeypatch.setattr(f"relaymem.{module}.MAX_ATTEMPT_TIMEOUT_S", 60)
+def test_write_leaves_an_unhealthy_leader_before_the_attempt_limit(cluster, call_method, fault):
     create_reply = cluster.create_reply
 
     def start_fault(node, command):

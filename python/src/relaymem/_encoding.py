@@ -120,7 +120,7 @@ def _encode_value(name: str, value: Any) -> Any:
     if name in _INTEGER_FIELDS:
         return _convert_integer(value)
     if name in ("metadata", "where"):
-        return _format_json(value)
+        return format_json(value)
     return float(value) if name == "min_score" else value
 
 
@@ -140,7 +140,7 @@ def _format_field(name: str, value: Any) -> bytes:
         return _format_vector(value)
     if name == "tags":
         value = list_tags(value)
-    return _format_json(_convert_integer(value) if name in _INTEGER_FIELDS else value)
+    return format_json(_convert_integer(value) if name in _INTEGER_FIELDS else value)
 
 
 def _format_vector(vector: Vector) -> bytes:
@@ -163,7 +163,7 @@ def _create_field_error(name: str, cause: Exception) -> RequestError:
     return RequestError(ErrorCode.INVALID_ARGUMENT, f"{name} cannot be encoded: {cause}")
 
 
-def _format_json(value: object) -> bytes:
+def format_json(value: object) -> bytes:
     return _JSON_ENCODER.encode(value).encode()
 
 

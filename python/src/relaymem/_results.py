@@ -50,7 +50,7 @@ def decode_recall(reply: Any) -> Recall:
     return Recall(index, cursor and cursor.decode(), list(map(_decode_memory, rows)))
 
 
-def _decode_metadata(text: str) -> Any:
+def decode_metadata(text: str) -> Any:
     try:
         # Stored metadata has no white space, for which `json.loads` would search.
         return _JSON_DECODER.raw_decode(text)[0]
@@ -66,7 +66,7 @@ def _decode_memory(row: Any) -> Memory:
         version,
         text.decode(),
         tags and list(map(bytes.decode, tags)),
-        metadata and _decode_metadata(metadata.decode()),
+        metadata and decode_metadata(metadata.decode()),
         score and float(score),
     )
     if len(row) > _BASIC_FIELD_COUNT:

@@ -63,8 +63,13 @@ class ClientFleetTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void installedPythonClientPassesItsTestsAndItsReadmeExample(boolean hasHiredis) {
-        ProcessBuilder pytest =
-                new ProcessBuilder(PythonEnvironment.INTERPRETER, "-m", "pytest", "--quiet", "../python/tests");
+        ProcessBuilder pytest = new ProcessBuilder(
+                PythonEnvironment.INTERPRETER,
+                "-m",
+                "pytest",
+                "--quiet",
+                "../python/tests",
+                "--ignore=../python/tests/store");
         pytest.environment().put("RELAYMEM_TEST_WITHOUT_HIREDIS", hasHiredis ? "" : "1");
         pytest.environment().put("RELAYMEM_TEST_ADDRESS", Addresses.formatAddress(endpoint.getAddress()));
 

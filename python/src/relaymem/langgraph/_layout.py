@@ -1,0 +1,88 @@
+"""Maps LangGraph's namespaces to relaymem's, and lists them."""
+
+import re
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import TypeAlias
+from urllib.parse import unquote
+
+from langgraph.store.base import InvalidNamespaceError, ListNamespacesOp, MatchCondition
+from redis.crc import key_slot
+
+from .._namespaces import NamespaceListing
+from .._plans import Plan
+from .._routing import Topology
+
+Labels: TypeAlias = tuple[str, ...]
+
+_RESERVED_CHARACTER = re.compile(r"[%{}]")
+_WILDCARD = "*"
+
+
+@dataclass(frozen=True)
+class Layout:
+    """With the defaults, `("memories", "u1", "facts")` is `langgraph/{memories.u1.}facts.`.
+
+    Each label ends in a dot, so a name is a prefix of exactly its descendants' names. The braces are a hash tag: all
+    namespaces that share their first `partition_depth` labels are in one cluster.
+    """
+
+    prefix: str
+    partition_depth: int
+
+    def __post_init__(self) -> None:
+        if "{" in self.prefix or "}" in self.prefix:
+            raise ValueError(f"prefix must not contain braces, got {self.prefix!r}")
+        if self.partition_depth < 1:
+            raise ValueError(f"partition_depth must be at least 1, got {self.partition_depth}")
+
+    def encode_name(self, labels: Sequence[str]) -> str:
+        if isinstance(labels, str):
+            raise InvalidNamespaceError(f"a namespace must be a tuple of labels, got {labels!r}")
+        name = self.prefix + "{"
+        for depth, label in enumerate(labels, 1):
+            if not isinstance(label, str) or not label or "." in label:
+                raise InvalidNamespaceError(f"a label must be a non-empty string without periods, got {label!r}")
+            name += _RESERVED_CHARACTER.sub(_escape_character, label) + (".}" if depth == self.partition_depth else ".")
+        return name
+
+    def decode_name(self, name: str) -> Labels:
+        return tuple(map(unquote, name[len(self.prefix) + 1 :].replace("}", "").split(".")[:-1]))
+
+    def create_listing(self, topology: Topology, labels: Sequence[str]) -> NamespaceListing:
+        """Return a listing of the namespace `labels` and its descendants."""
+        name = self.encode_name(labels)
+        if len(labels) < self.partition_depth:
+            return NamespaceListing(topology.clusters, name)
+        return NamespaceListing([topology.get_cluster(key_slot(name.encode()))], name)
+
+
+def list_namespaces(layout: Layout, topology: Topology, operation: ListNamespacesOp) -> Plan[list[Labels]]:
+    """Return the namespaces in the order of their names. It stops reading once the requested range is complete."""
+    conditions = operation.match_conditions or ()
+    prefixes = [tuple(condition.path) for condition in conditions if condition.match_type == "prefix"]
+    prefix = prefixes[0] if prefixes else ()
+    listing = layout.create_listing(topology, prefix[: prefix.index(_WILDCARD)] if _WILDCARD in prefix else prefix)
+    end_index = operation.offset + operation.limit
+    namespaces: dict[Labels, None] = {}
+    while len(namespaces) < end_index and (names := (yield from listing.fetch_names())):
+        for labels in map(layout.decode_name, names):
+            if all(_matches_condition(labels, condition) for condition in conditions):
+                namespaces[labels[: operation.max_depth]] = None
+                if len(namespaces) == end_index:
+                    break
+    return list(namespaces)[operation.offset :]
+
+
+def _matches_condition(labels: Labels, condition: MatchCondition) -> bool:
+    length = len(condition.path)
+    if condition.match_type not in ("prefix", "suffix"):
+        raise ValueError(f"match_type must be prefix or suffix, got {condition.match_type!r}")
+    compared_labels = labels[:length] if condition.match_type == "prefix" else labels[len(labels) - length :]
+    return len(labels) >= length and all(
+        pattern in (_WILDCARD, label) for pattern, label in zip(condition.path, compared_labels, strict=True)
+    )
+
+
+def _escape_character(match: re.Match[str]) -> str:
+    return f"%{ord(match[0]):02X}"
