@@ -64,6 +64,10 @@ public enum RequestKind {
         return (requiredMask & field.getMask()) != 0;
     }
 
+    public boolean acceptsField(Field field) {
+        return ((requiredMask | optionalMask) & field.getMask()) != 0;
+    }
+
     int getRequiredMask() {
         return requiredMask;
     }

@@ -1,5 +1,6 @@
 package io.relaymem.server.http;
 
+import com.google.common.collect.Sets;
 import io.netty.handler.codec.http.HttpMethod;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RequestException;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +35,7 @@ public final class OperatorEndpoints {
     private final StatusSource statusSource;
     private final ReplicaGateway replica;
     private final NodeMetrics metrics;
-    private final Map<String, Consumer<HttpExchange>> staticHandlers = DashboardFiles.createHandlers();
+    private final Map<String, Consumer<HttpExchange>> staticHandlers = StaticFiles.createHandlers();
     private final Map<String, Consumer<HttpExchange>> getHandlers = new HashMap<>(staticHandlers);
     private final Map<String, BiConsumer<HttpExchange, byte[]>> postHandlers = new HashMap<>();
 
@@ -74,7 +76,11 @@ public final class OperatorEndpoints {
         return postHandlers.containsKey(path) ? HttpMethod.POST : null;
     }
 
-    /** Returns whether {@code path} is a file of the dashboard, which holds no data. */
+    Set<String> listPaths() {
+        return Sets.union(getHandlers.keySet(), postHandlers.keySet());
+    }
+
+    /** Returns whether {@code path} is one of the {@link StaticFiles}, which hold no data. */
     boolean isStaticResource(String path) {
         return staticHandlers.containsKey(path);
     }
