@@ -1,0 +1,147 @@
+import type { Cluster } from "./cluster.js";
+import { type CredentialOptions, Credentials } from "./credentials.js";
+import { RequestError } from "./errors.js";
+import { Fleet } from "./fleet.js";
+import { generateRequestId } from "./request-ids.js";
+import { computeSlot } from "./slots.js";
+import type { Memory, Operation, Recall, Request, Schemas, WriteResult } from "./types.js";
+
+/** Nodes keep the result of a request id for 10 minutes, so retries must end before then. */
+const MAX_TIMEOUT_MS = 300_000;
+const MAX_PAGE_SIZE = 1000;
+const MAX_REQUEST_BYTES = 4 << 20;
+
+export interface ClientOptions extends CredentialOptions {
+  /** The time for a request with all its retries. The default is 10,000. */
+  timeoutMs?: number;
+}
+
+/**
+ * A client of a cluster or a fleet. Each method takes the body of its HTTP request, and rejects with `RequestError`.
+ * A write's `request_id` is by default a new UUIDv7, and the write applies once however often it is retried.
+ */
+export class Client {
+  readonly #fleet: Fleet;
+
+  /** Each address is the `HOST:PORT` of an HTTP port. The first request learns the other nodes from one of them. */
+  constructor(addresses: string | readonly string[], options: ClientOptions = {}) {
+    const seeds = [addresses].flat();
+    const { timeoutMs = 10_000 } = options;
+    if (seeds.length === 0) {
+      throw new TypeError("addresses must contain at least one HOST:PORT");
+    }
+    if (!(timeoutMs > 0 && timeoutMs <= MAX_TIMEOUT_MS)) {
+      throw new RangeError(`timeoutMs must be positive and at most ${MAX_TIMEOUT_MS}, got ${timeoutMs}`);
+    }
+    this.#fleet = new Fleet(seeds, new Credentials(options), timeoutMs);
+  }
+
+  /** Inserts or replaces a whole memory. */
+  remember(request: Request<"RememberRequest">): Promise<WriteResult> {
+    return this.#sendWrite("remember", request);
+  }
+
+  /** Replaces the given fields, or rejects with `NOT_FOUND`. */
+  update(request: Request<"UpdateRequest">): Promise<WriteResult> {
+    return this.#sendWrite("update", request);
+  }
+
+  /** Deletes a memory. The result's `count` is 0 if it was absent. */
+  forget(request: Request<"ForgetRequest">): Promise<WriteResult> {
+    return this.#sendWrite("forget", request);
+  }
+
+  /** Deletes the memories that match `tags` and `filter`, or all of the namespace if the request has neither key. */
+  async forgetAll(request: Request<"ForgetAllRequest">): Promise<WriteResult> {
+    for (const name of ["tags", "filter"] as const) {
+      if (name in request && request[name] === undefined) {
+        throw new RequestError("INVALID_ARGUMENT", `${name} must not be undefined; omit it to delete all memories`);
+      }
+    }
+    return this.#sendWrite("forget-all", request);
+  }
+
+  /** Applies up to 1,000 operations atomically. */
+  writeBatch(request: Omit<Request<"BatchRequest">, "operations"> & { operations: Operation[] }): Promise<WriteResult> {
+    return this.#sendWrite("batch", request);
+  }
+
+  async get(request: Request<"GetRequest">): Promise<Memory | undefined> {
+    return (await this.#sendRequest<Recall>("get", request)).memories[0];
+  }
+
+  /** Returns one page, highest version first. */
+  listMemories(request: Request<"ListRequest">): Promise<Recall> {
+    return this.#sendRequest("list", request);
+  }
+
+  /** Returns the `k` best by cosine similarity. */
+  search(request: Request<"SearchRequest">): Promise<Recall> {
+    return this.#sendRequest("search", request);
+  }
+
+  async countMemories(request: Request<"CountRequest">): Promise<number> {
+    return (await this.#sendRequest<Schemas["Count"]>("count", request)).count;
+  }
+
+  /** Yields the namespaces that start with `prefix`, cluster by cluster, and in order within each. */
+  async *listNamespaces(prefix = ""): AsyncGenerator<string> {
+    for (const cluster of await this.#fleet.discoverClusters(prefix)) {
+      let cursor: string | null = null;
+      do {
+        const request = { prefix, limit: MAX_PAGE_SIZE, cursor };
+        const page: Schemas["NamespacePage"] = await this.#sendRequest("namespaces", request, cluster);
+        yield* page.namespaces;
+        cursor = page.cursor;
+      } while (cursor !== null);
+    }
+  }
+
+  /** Closes the idle connections. They do not keep the process alive, and a later request opens a new one. */
+  close(): void {
+    this.#fleet.close();
+  }
+
+  #sendWrite(name: string, request: { request_id?: string }): Promise<WriteResult> {
+    return this.#sendRequest(name, { ...request, request_id: request.request_id ?? generateRequestId() });
+  }
+
+  async #sendRequest<Result>(name: string, request: Record<string, unknown>, cluster?: Cluster): Promise<Result> {
+    const slot = computeSlot(String(request.namespace ?? request.prefix));
+    const requestId = request.request_id as string | undefined;
+    return this.#fleet.executeCall({ path: `/v1/${name}`, body: encodeBody(request), slot, requestId, cluster });
+  }
+}
+
+function encodeBody(request: Record<string, unknown>): string {
+  checkValue(request.filter ?? null, "filter");
+  const operations = Array.isArray(request.operations) ? request.operations.map(convertFields) : request.operations;
+  const body = JSON.stringify(convertFields({ ...request, operations }));
+  // A node may close the connection instead of answering, which would cause retries.
+  if (Buffer.byteLength(body) > MAX_REQUEST_BYTES) {
+    throw new RequestError("TOO_LARGE", `a request must have at most ${MAX_REQUEST_BYTES} bytes`);
+  }
+  return body;
+}
+
+function convertFields(fields: Record<string, unknown>): Record<string, unknown> {
+  for (const [name, value] of Object.entries(fields)) {
+    // The node would read the null of `JSON.stringify` as an absent field, such as a permanent memory.
+    if (typeof value === "number") {
+      checkValue(value, name);
+    }
+  }
+  return ArrayBuffer.isView(fields.vector) ? { ...fields, vector: Array.from(fields.vector as Float32Array) } : fields;
+}
+
+/** `JSON.stringify` would drop an undefined condition, which widens a filter, and turn NaN into null. */
+function checkValue(value: unknown, path: string): void {
+  if (value === undefined || (typeof value === "number" && !Number.isFinite(value))) {
+    throw new RequestError("INVALID_ARGUMENT", `${path} must not be ${value}`);
+  }
+  if (typeof value === "object" && value !== null) {
+    for (const [key, member] of Object.entries(value)) {
+      checkValue(member, `${path}.${key}`);
+    }
+  }
+}
