@@ -6,7 +6,10 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.errorprone.annotations.CheckReturnValue;
 import io.relaymem.api.filter.Comparison;
 import java.time.Instant;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,28 @@ public final class MemoryFilter {
 
     private MemoryFilter(ObjectNode json) {
         this.json = json;
+    }
+
+    /** Returns the filter of the memories that satisfy at least one of {@code filters}, which must not be empty. */
+    public static MemoryFilter anyOf(MemoryFilter... filters) {
+        return combineFilters("or", filters);
+    }
+
+    /** Returns the filter of the memories that satisfy all {@code filters}. These may repeat an operator for one key. */
+    public static MemoryFilter allOf(MemoryFilter... filters) {
+        return combineFilters("and", filters);
+    }
+
+    /** Returns the filter of the memories that do not satisfy {@code filter}, which must have a condition. */
+    public static MemoryFilter not(MemoryFilter filter) {
+        return new MemoryFilter(JsonNodeFactory.instance.objectNode().set("not", filter.json));
+    }
+
+    private static MemoryFilter combineFilters(String operator, MemoryFilter... filters) {
+        ObjectNode combined = JsonNodeFactory.instance.objectNode();
+        combined.putArray(operator)
+                .addAll(Stream.of(filters).map(filter -> filter.json).toList());
+        return new MemoryFilter(combined);
     }
 
     public MemoryFilter withAllTags(String... tags) {
@@ -49,18 +74,33 @@ public final class MemoryFilter {
         return addCondition(ROOT_POINTER, "updated_at_ms", comparison.getJsonName(), time.toEpochMilli());
     }
 
+    /** Compares the id with a {@link String}, or for {@code IN} and {@code NOT_IN} with a collection of them. */
+    public MemoryFilter whereId(Comparison comparison, Object operand) {
+        return addCondition(ROOT_POINTER, "id", comparison.getJsonName(), operand);
+    }
+
     /**
      * Compares a metadata value, which must have the JSON type of {@code operand}.
      *
      * @param key a top-level key, or a JSON Pointer such as {@code /source/page}
-     * @param operand a {@link String} or a finite {@link Number}; for equality also a {@link Boolean} or null
+     * @param operand a {@link String} or a finite {@link Number}; for equality and {@code CONTAINS} also a {@link Boolean} or
+     *     null; for {@code IN} and {@code NOT_IN} a collection of these; for {@code EXISTS} a {@link Boolean}
      */
     public MemoryFilter whereMetadata(String key, Comparison comparison, @Nullable Object operand) {
-        // Jackson would write these as strings.
-        boolean isNonFinite = (operand instanceof Double || operand instanceof Float)
-                && !Double.isFinite(((Number) operand).doubleValue());
-        Arguments.requireValid(!isNonFinite, "operand must be finite, got " + operand);
+        Arguments.requireValid(!hasNonFiniteNumber(operand), "operand must be finite, got " + operand);
         return addCondition("/metadata", key, comparison.getJsonName(), operand);
+    }
+
+    /** Jackson would write such a number as a string. */
+    private static boolean hasNonFiniteNumber(@Nullable Object operand) {
+        return switch (operand) {
+            case Double number -> !Double.isFinite(number);
+            case Float number -> !Float.isFinite(number);
+            case Collection<?> elements -> elements.stream().anyMatch(MemoryFilter::hasNonFiniteNumber);
+            case Object[] elements -> hasNonFiniteNumber(Arrays.asList(elements));
+            case double[] numbers -> !Arrays.stream(numbers).allMatch(Double::isFinite);
+            case null, default -> false;
+        };
     }
 
     String toJson() {

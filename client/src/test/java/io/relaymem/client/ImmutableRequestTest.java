@@ -2,6 +2,7 @@ package io.relaymem.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.relaymem.api.Operation;
 import io.relaymem.api.filter.Comparison;
@@ -66,6 +67,25 @@ class ImmutableRequestTest {
                 .isEqualTo("{'tags':{'all':['a'],'any':['b'],'none':['c']},"
                         + "'metadata':{'n':{'gt':1,'lt':5},'/o/s':{'eq':null}},"
                         + "'created_at_ms':{'lt':8},'updated_at_ms':{'lt':9}}");
+    }
+
+    @Test
+    void combinedFiltersLeaveTheirPartsUnchanged() {
+        MemoryFilter byId = new MemoryFilter().whereId(Comparison.IN, List.of("m1", "m2"));
+        MemoryFilter byKey = new MemoryFilter().whereMetadata("done", Comparison.EXISTS, true);
+
+        MemoryFilter combined = MemoryFilter.anyOf(byId, MemoryFilter.allOf(MemoryFilter.not(byKey), byId))
+                .whereId(Comparison.NOT_EQUAL, "m3");
+
+        assertThat(combined.toJson().replace('"', '\''))
+                .isEqualTo("{'or':[{'id':{'in':['m1','m2']}},{'and':[{'not':{'metadata':{'done':{'exists':true}}}},"
+                        + "{'id':{'in':['m1','m2']}}]}],'id':{'ne':'m3'}}");
+        assertThat(byId.toJson()).isEqualTo("{\"id\":{\"in\":[\"m1\",\"m2\"]}}");
+        assertThat(Query.list().withFilter(combined).toRequest(NAMESPACE))
+                .extracting("filter")
+                .isNotNull();
+        assertThatThrownBy(() -> byKey.whereMetadata("n", Comparison.IN, List.of(1, Double.NaN)))
+                .hasMessageContaining("finite");
     }
 
     @Test
