@@ -2,6 +2,7 @@ package io.relaymem.client;
 
 import io.relaymem.api.Credentials;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Settings of a client.
@@ -11,7 +12,8 @@ import java.time.Duration;
  * @param pipelineDepth the maximum number of unanswered requests on one connection
  * @param maxPendingRequests the unfinished requests per cluster beyond which new ones fail with {@code OVERLOADED}
  * @param credentials the token and the TLS settings
- * @param probes whether the client confirms linearizable recalls itself, in one round trip; needs {@code pipelineDepth > 1}
+ * @param probeUse when the client confirms linearizable recalls itself, in one round trip; needs {@code pipelineDepth > 1}
+ * @param zone the client's zone, as the nodes name it; if null, the client measures which nodes are nearest
  */
 public record ClientOptions(
         Duration timeout,
@@ -19,12 +21,13 @@ public record ClientOptions(
         int pipelineDepth,
         int maxPendingRequests,
         Credentials credentials,
-        boolean probes) {
+        ProbeUse probeUse,
+        @Nullable String zone) {
     /** Nodes keep the result of a request id for 10 minutes, so retries must end before then. */
     private static final Duration MAX_TIMEOUT = Duration.ofMinutes(5);
 
     public static final ClientOptions DEFAULTS =
-            new ClientOptions(Duration.ofSeconds(10), 1, 1024, 65_536, Credentials.NONE);
+            new ClientOptions(Duration.ofSeconds(10), 1, 1024, 65_536, Credentials.NONE, ProbeUse.AUTOMATIC, null);
 
     public ClientOptions {
         if (!timeout.isPositive() || timeout.compareTo(MAX_TIMEOUT) > 0) {
@@ -34,16 +37,10 @@ public record ClientOptions(
         requirePositive("connectionsPerNode", connectionsPerNode);
         requirePositive("pipelineDepth", pipelineDepth);
         requirePositive("maxPendingRequests", maxPendingRequests);
-    }
-
-    /** Creates options with probes on. */
-    public ClientOptions(
-            Duration timeout,
-            int connectionsPerNode,
-            int pipelineDepth,
-            int maxPendingRequests,
-            Credentials credentials) {
-        this(timeout, connectionsPerNode, pipelineDepth, maxPendingRequests, credentials, /* probes= */ true);
+        if (zone != null && (zone.isBlank() || !zone.equals(zone.strip()))) {
+            throw new IllegalArgumentException(
+                    "zone must be a name without surrounding whitespace, got '" + zone + "'");
+        }
     }
 
     private static void requirePositive(String name, int value) {
@@ -53,22 +50,37 @@ public record ClientOptions(
     }
 
     public ClientOptions withTimeout(Duration timeout) {
-        return new ClientOptions(timeout, connectionsPerNode, pipelineDepth, maxPendingRequests, credentials, probes);
+        return new ClientOptions(
+                timeout, connectionsPerNode, pipelineDepth, maxPendingRequests, credentials, probeUse, zone);
     }
 
     public ClientOptions withConnections(int connectionsPerNode, int pipelineDepth) {
-        return new ClientOptions(timeout, connectionsPerNode, pipelineDepth, maxPendingRequests, credentials, probes);
+        return new ClientOptions(
+                timeout, connectionsPerNode, pipelineDepth, maxPendingRequests, credentials, probeUse, zone);
     }
 
     public ClientOptions withMaxPendingRequests(int maxPendingRequests) {
-        return new ClientOptions(timeout, connectionsPerNode, pipelineDepth, maxPendingRequests, credentials, probes);
+        return new ClientOptions(
+                timeout, connectionsPerNode, pipelineDepth, maxPendingRequests, credentials, probeUse, zone);
     }
 
+    public ClientOptions withZone(@Nullable String zone) {
+        return new ClientOptions(
+                timeout, connectionsPerNode, pipelineDepth, maxPendingRequests, credentials, probeUse, zone);
+    }
+
+    /** Selects {@link ProbeUse#AUTOMATIC} or {@link ProbeUse#NEVER}. */
     public ClientOptions withProbes(boolean probes) {
-        return new ClientOptions(timeout, connectionsPerNode, pipelineDepth, maxPendingRequests, credentials, probes);
+        return withProbes(probes ? ProbeUse.AUTOMATIC : ProbeUse.NEVER);
+    }
+
+    public ClientOptions withProbes(ProbeUse probeUse) {
+        return new ClientOptions(
+                timeout, connectionsPerNode, pipelineDepth, maxPendingRequests, credentials, probeUse, zone);
     }
 
     public ClientOptions withCredentials(Credentials credentials) {
-        return new ClientOptions(timeout, connectionsPerNode, pipelineDepth, maxPendingRequests, credentials, probes);
+        return new ClientOptions(
+                timeout, connectionsPerNode, pipelineDepth, maxPendingRequests, credentials, probeUse, zone);
     }
 }

@@ -12,10 +12,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -32,7 +35,8 @@ class ProbingClientTest {
     private static final long OLD_INDEX = 10;
     private static final long NEW_INDEX = 20;
     private static final long BARRIER_INDEX = 99;
-    private static final ClientOptions OPTIONS = ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(60));
+    private static final ClientOptions OPTIONS =
+            ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(60)).withProbes(ProbeUse.ALWAYS);
 
     private final List<ReportingNode> nodes = new ArrayList<>();
     private RelaymemClient client;
@@ -275,7 +279,7 @@ class ProbingClientTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 3})
-    void theRoundTripSelectsTheProbeCount(int delayMs) {
+    void probesABareMajorityInTheModeOfTheRoundTrip(int delayMs) {
         delayReports(Duration.ofMillis(delayMs));
         waitUntilAllNodesAreProbed();
         String expectedMode = delayMs == 0 ? "ONCE" : "REPEAT";
@@ -289,7 +293,61 @@ class ProbingClientTest {
                         .filter(List.of("MEM.PROBE", "u" + i)::equals)
                         .count())
                 .toList();
-        assertThat(probeCounts).contains(delayMs == 0 ? 2L : 4L);
+        assertThat(Collections.frequency(probeCounts, 2L)).isGreaterThan(50);
+    }
+
+    @Test
+    void anOverdueProbeIsSentToTheOtherNodes() {
+        delayReports(Duration.ofMillis(20));
+        waitUntilAllNodesAreProbed();
+        recallUntil(() -> recallIndex("u1") == OLD_INDEX);
+        AtomicInteger probeCount = new AtomicInteger();
+        for (ReportingNode node : nodes) {
+            Function<List<String>, String> replies = node.server.probeReplies;
+            node.server.probeReplies = command ->
+                    command.equals(List.of("MEM.PROBE", "last")) && probeCount.incrementAndGet() <= 2
+                            ? NO_REPLY
+                            : replies.apply(command);
+        }
+
+        assertThat(recallIndex("last")).isEqualTo(OLD_INDEX);
+
+        assertThat(probeCount).hasValue(4);
+        assertThat(listProbeCommands())
+                .filteredOn(command -> !isProbe(command) && command.contains("last"))
+                .hasSize(1);
+    }
+
+    @Test
+    void repeatsAnOutdatedResultOnItsNodeWithTheSameReports() {
+        waitUntilAllNodesAreProbed();
+        for (ReportingNode node : nodes) {
+            node.reportedIndex = NEW_INDEX;
+            Function<List<String>, String> replies = node.server.probeReplies;
+            node.server.probeReplies = command -> {
+                node.resultIndex =
+                        Collections.frequency(node.server.probeCommands, command) > 1 ? NEW_INDEX : OLD_INDEX;
+                return replies.apply(command);
+            };
+        }
+
+        List<Long> indexes = recallIndexes(200);
+
+        assertThat(indexes).doesNotContain(OLD_INDEX);
+        List<List<String>> commands = listProbeCommands();
+        assertThat(IntStream.range(0, 200))
+                .anyMatch(i -> indexes.get(i) == NEW_INDEX
+                        && Collections.frequency(commands, List.of("MEM.PROBE", "u" + i)) == 2);
+    }
+
+    @Test
+    void aNamespaceThatIsNeverConfirmedDoesNotStopTheProbesOfOthers() {
+        waitUntilAllNodesAreProbed();
+        nodes.forEach(node -> node.reportedIndex = NEW_INDEX);
+        List<Recall> recalls = recallTogether(Collections.nCopies(5_000, "hot"));
+        assertThat(recalls).allMatch(recall -> recall.index() == BARRIER_INDEX);
+
+        assertThat(IntStream.range(0, 100).mapToObj(_ -> recallIndex("idle"))).contains(OLD_INDEX);
     }
 
     @ParameterizedTest

@@ -40,6 +40,7 @@ final class ScriptedNode implements AutoCloseable {
     /** The delay for each {@link #CHUNK_BYTES} of a command or a reply. */
     volatile Duration chunkDelay = Duration.ZERO;
 
+    final Deque<List<String>> cancellations = new ConcurrentLinkedDeque<>();
     final AtomicInteger handshakeCount = new AtomicInteger();
     final Semaphore discoveries = new Semaphore(0);
 
@@ -99,6 +100,10 @@ final class ScriptedNode implements AutoCloseable {
         return switch (command.getFirst()) {
             case "CLUSTER" -> formatBulk(command.contains("INFO") ? clusterInfo : nodeTable);
             case "CLIENT", "PING" -> {
+                if (command.contains("CANCEL")) {
+                    cancellations.add(command);
+                    yield "-ERR INVALID_ARGUMENT unknown subcommand\r\n";
+                }
                 handshakeCount.incrementAndGet();
                 yield "+OK\r\n";
             }

@@ -114,6 +114,24 @@ class SlowScanTest {
     }
 
     @Test
+    void aScanIsCancelledAfterItsTimeout() {
+        client.close();
+        client = RelaymemClient.connect(
+                ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(2)),
+                nodes.getFirst().getAddress());
+        CompletableFuture<Count> scan = client.countAsync("large", Query.list());
+
+        while (nodes.stream().allMatch(node -> node.cancellations.isEmpty())) {
+            LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+            serveOtherUsers(1);
+        }
+
+        assertThat(scan).isCompletedExceptionally();
+        serveOtherUsers(100);
+        assertThat(nodes).allMatch(node -> node.cancellations.size() <= 1);
+    }
+
+    @Test
     void waitingScansStartWhenTheNamespaceIsFastAgain() {
         completeSlowScan();
         scanReplies = () -> COUNTED;

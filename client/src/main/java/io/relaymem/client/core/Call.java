@@ -37,6 +37,11 @@ final class Call {
     /** How the next attempt is made linearizable. It never returns to an earlier value. */
     RecallPath path;
 
+    /** The path and the node's rank in the first attempt, to which the call's latency is attributed. */
+    RecallPath firstPath = RecallPath.NONE;
+
+    Proximity firstProximity = Proximity.PRIMARY;
+
     /** The attempt whose result was too old, if its reports can confirm the next one. They never become outdated. */
     @Nullable
     Attempt outdatedAttempt;

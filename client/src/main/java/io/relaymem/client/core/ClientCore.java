@@ -1,10 +1,7 @@
 package io.relaymem.client.core;
 
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
-import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.HashSlots;
@@ -13,14 +10,13 @@ import io.relaymem.api.Request;
 import io.relaymem.client.ClientOptions;
 import io.relaymem.client.core.ClusterLayout.SlotRange;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -36,11 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClientCore {
     private static final long TIMER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-    private static final int MIN_READ_BYTES = 32 << 10;
-    private static final int MAX_READ_BYTES = 128 << 10;
 
     private final EventLoop loop;
-    private final ChannelFactory<? extends Channel> channelFactory;
+    private final Connector connector;
     private final Protocol protocol;
     private final ClientOptions options;
     private final boolean singleCluster;
@@ -54,12 +48,11 @@ public final class ClientCore {
     /** A former leader redirects all its held writes at once, and parsing an address may need DNS. */
     private final Map<String, CompletableFuture<InetSocketAddress>> redirectAddresses = new HashMap<>();
 
-    /** The clusters that have had a request. The client connects to no others. */
-    private final Set<ClusterRouter> activeRouters = new LinkedHashSet<>();
+    /** The clusters that have had a request since they were last idle. */
+    private final List<ClusterRouter> activeRouters = new ArrayList<>();
 
     private final PendingCalls pendingCalls = new PendingCalls();
     private final RetryScheduler retries = new RetryScheduler(this::routeCall);
-    private @Nullable ClusterRouter lastRouter;
     private @Nullable KnownClusters knownClusters;
     private Runnable disconnectListener = () -> {};
 
@@ -78,7 +71,7 @@ public final class ClientCore {
             List<ClusterLayout> clusters,
             ClientOptions options) {
         this.loop = loop;
-        this.channelFactory = channelFactory;
+        connector = new Connector(this, loop, channelFactory);
         this.protocol = protocol;
         this.options = options;
         singleCluster = clusters.size() == 1;
@@ -151,7 +144,8 @@ public final class ClientCore {
 
     /** Starts {@code request} on the cluster that owns {@code routingSlot}. */
     public void submitRequest(Request request, int routingSlot, Callback callback) {
-        ClusterQuota quota = routersBySlot[routingSlot].getQuota();
+        ClusterRouter router = routersBySlot[routingSlot];
+        ClusterQuota quota = router.getQuota();
         if (closed) {
             callback.onFailed(ErrorCode.INVALID_ARGUMENT, "the client is closed");
         } else if (quota.pendingCount >= options.maxPendingRequests()) {
@@ -162,6 +156,7 @@ public final class ClientCore {
             pendingCalls.addCall(call);
             quota.retryBudget.recordRequest();
             routeCall(call);
+            router.recordRequest(call, nowNanos);
         }
     }
 
@@ -181,9 +176,9 @@ public final class ClientCore {
         ClusterRouter router = call.request instanceof RecallRequest.ListNamespaces
                 ? findListedOwner(call.routingSlot)
                 : routersBySlot[call.routingSlot];
-        if (!router.equals(lastRouter)) {
+        if (!router.active) {
             activeRouters.add(router);
-            lastRouter = router;
+            router.active = true;
         }
         router.enqueueCall(call);
     }
@@ -223,8 +218,8 @@ public final class ClientCore {
 
     private void flushRouters() {
         // A callback may activate another router.
-        for (ClusterRouter router : List.copyOf(activeRouters)) {
-            router.flushCalls(nowNanos);
+        for (int index = 0; index < activeRouters.size(); index++) {
+            activeRouters.get(index).flushCalls(nowNanos);
         }
     }
 
@@ -238,7 +233,13 @@ public final class ClientCore {
 
     private void runDueTimers() {
         long now = nowNanos;
-        activeRouters.forEach(router -> router.runTimers(now));
+        for (int index = 0; index < activeRouters.size(); index++) {
+            activeRouters.get(index).runTimers(now);
+        }
+        activeRouters.removeIf(router -> {
+            router.active = !router.isIdle();
+            return !router.active;
+        });
         retries.sendDueCalls(now);
         pendingCalls.expireCalls(now, timeoutMessage);
     }
@@ -262,22 +263,16 @@ public final class ClientCore {
         }
     }
 
-    Connection openConnection(Node node) {
-        Channel channel = channelFactory.newChannel();
-        channel.config().setOption(ChannelOption.TCP_NODELAY, true);
-        channel.config()
-                .setRecvByteBufAllocator(
-                        new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
-        Connection connection = new Connection(this, node, channel, nowNanos);
-        ClientTls.addHandler(channel.pipeline(), node.getAddress(), options.credentials());
-        protocol.initializePipeline(channel.pipeline(), connection);
-        channel.pipeline().addLast(connection);
-        // A separate task, because a channel can close while its node iterates over the connections.
-        var _ = channel.closeFuture().addListener(_ -> loop.execute(connection::onClosed));
-        var _ = loop.register(channel).addListener(_ -> {
-            var _ = channel.connect(node.getAddress()).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-        });
-        return connection;
+    Connector getConnector() {
+        return connector;
+    }
+
+    Zones getZones() {
+        return knownClusters == null ? Zones.NONE : knownClusters.getZones();
+    }
+
+    long getSubmissionNanos(Call call) {
+        return call.deadlineNanos - timeoutNanos;
     }
 
     boolean finishCall(Call call) {

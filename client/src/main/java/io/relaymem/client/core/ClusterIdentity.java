@@ -12,7 +12,8 @@ import java.util.stream.Stream;
  *
  * @param lineage {@code clusterId}, and the id of the cluster whose backup the node restored, if any
  */
-record ClusterIdentity(String clusterId, List<SlotRange> slots, List<String> addresses, List<String> lineage) {
+record ClusterIdentity(
+        String clusterId, List<SlotRange> slots, List<String> addresses, List<String> lineage, Zones zones) {
     private static final Pattern FIELDS =
             Pattern.compile("relaymem_cluster_id:(\\S+)\r\nrelaymem_slots:(\\S+)\r\nrelaymem_addresses:(\\S+)"
                     + "(?:\r\nrelaymem_restored_from:(\\S+))?");
@@ -23,16 +24,18 @@ record ClusterIdentity(String clusterId, List<SlotRange> slots, List<String> add
         if (!fields.find()) {
             return Optional.empty();
         }
+        List<String> addresses = Stream.of(fields.group(3).split(","))
+                .map(Addresses::parseWithoutLookup)
+                .map(Addresses::formatAddress)
+                .toList();
         return Optional.of(new ClusterIdentity(
                 fields.group(1),
                 Stream.of(fields.group(2).split(","))
                         .map(Discovery::parseSlotRange)
                         .toList(),
-                Stream.of(fields.group(3).split(","))
-                        .map(Addresses::parseWithoutLookup)
-                        .map(Addresses::formatAddress)
-                        .toList(),
+                addresses,
                 Stream.concat(Stream.of(fields.group(1)), Stream.ofNullable(fields.group(4)))
-                        .toList()));
+                        .toList(),
+                Zones.parseZones(clusterInfo, addresses)));
     }
 }

@@ -9,17 +9,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Chooses the node for each attempt within one cluster. Writes go to the leader. The recalls of a namespace prefer one
- * node, whose CPU caches then hold its data, unless another node has a third fewer unanswered recalls.
- */
+/** Queues the calls of one cluster, and sends each attempt to a node. Writes go to the leader. */
 final class ClusterRouter {
     private static final long LEADER_SEARCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-    private static final int AFFINITY_BONUS = 8;
-    private static final int SLOW_SCAN_LOAD = 1 << 8;
-    private static final int LATE_REPORT_PENALTY = 1 << 8;
-    private static final int PREVIOUS_NODE_PENALTY = 1 << 22;
-    private static final int SILENCE_PENALTY = 1 << 24;
 
     private final ClientCore core;
     private final List<Node> nodes = new ArrayList<>();
@@ -28,6 +20,9 @@ final class ClusterRouter {
     private final HedgePolicy hedgePolicy = new HedgePolicy();
     private final ArrayDeque<Call> leaderQueue = new ArrayDeque<>();
     private final ArrayDeque<Call> anyNodeQueue = new ArrayDeque<>();
+    private final NodeSelector selector = new NodeSelector(nodes);
+    private final NodeRanking ranking;
+    private final RecallPlanner planner;
     private final SlowNamespaces slowNamespaces;
     private final ProbePolicy probePolicy;
     private final ProbeSender probeSender;
@@ -35,13 +30,18 @@ final class ClusterRouter {
     private @Nullable Node leader;
     private long nextLeaderSearchNanos;
 
+    /** Whether the core flushes this router and runs its timers. */
+    boolean active;
+
     ClusterRouter(ClientCore core, long nowNanos) {
         this.core = core;
+        ranking = new NodeRanking(core, nodes);
+        planner = new RecallPlanner(core, nodes, ranking, nowNanos);
         slowNamespaces = new SlowNamespaces(
                 nodes, hedgePolicy, Math.ceilDiv(core.getOptions().maxPendingRequests(), 2));
         probePolicy = new ProbePolicy(nodes, nowNanos);
         probeSender = new ProbeSender(nodes, probePolicy, hedgePolicy);
-        confirmer = new RecallConfirmer(core, probePolicy, hedgePolicy, slowNamespaces);
+        confirmer = new RecallConfirmer(core, probePolicy, this);
         nextLeaderSearchNanos = nowNanos;
     }
 
@@ -52,6 +52,7 @@ final class ClusterRouter {
             leader = node;
         }
         nodes.add(node);
+        ranking.markOutdated();
         throughputs.add(node.getThroughput());
         return node;
     }
@@ -59,6 +60,10 @@ final class ClusterRouter {
     /** The attempts on {@code node} are retried when its connections have closed. */
     void removeNode(Node node) {
         nodes.remove(node);
+        ranking.markOutdated();
+        if (node.equals(leader)) {
+            leader = null;
+        }
         throughputs.remove(node.getThroughput());
         node.closeConnections();
     }
@@ -69,6 +74,19 @@ final class ClusterRouter {
 
     RecallConfirmer getConfirmer() {
         return confirmer;
+    }
+
+    void recordRequest(Call call, long nowNanos) {
+        planner.recordRequest(call, nowNanos);
+    }
+
+    /** Returns whether nothing waits for a flush, a timer or a reply. */
+    boolean isIdle() {
+        return !hasQueuedCalls() && nodes.stream().noneMatch(node -> node.isWaiting() || node.hasOutput());
+    }
+
+    private boolean hasQueuedCalls() {
+        return !leaderQueue.isEmpty() || !anyNodeQueue.isEmpty() || slowNamespaces.hasWaitingCalls();
     }
 
     /** Queues an attempt of {@code call} for the next {@link #flushCalls}. */
@@ -85,17 +103,21 @@ final class ClusterRouter {
         if (nodes.isEmpty()) {
             return;
         }
+        if (hasQueuedCalls()) {
+            ranking.updateRanks(leader, nowNanos);
+            planner.requireConnections(leader, nowNanos);
+        }
         drainQueue(leaderQueue, call -> selectWriteNode(call, nowNanos), nowNanos);
         if (!anyNodeQueue.isEmpty() || slowNamespaces.hasWaitingCalls()) {
             probePolicy.updateReachability();
-            hedgePolicy.setRoundTrip(probePolicy.getRoundTripNanos());
+            hedgePolicy.setRoundTrip(Math.max(probePolicy.getRoundTripNanos(), ranking.getNearestNanos()));
             slowNamespaces.releaseFastCalls(anyNodeQueue::addLast);
             drainQueue(anyNodeQueue, call -> selectServingNode(call, nowNanos), nowNanos);
             slowNamespaces.sendCalls(call -> trySendCall(call, selectNode(call, nowNanos), nowNanos), nowNanos);
             slowNamespaces.removeExcessCalls(call -> core.failCall(call, SlowNamespaces.QUEUED));
             probeSender.sendOpenRound(nowNanos);
         }
-        if (core.getProtocol().usesProbes()) {
+        if (planner.mayUseProbes()) {
             probeSender.detectReporters(nowNanos);
         }
         nodes.forEach(Node::flushOutput);
@@ -117,10 +139,20 @@ final class ClusterRouter {
     }
 
     private boolean trySendCall(Call call, @Nullable Node node, long nowNanos) {
-        if (node != null) {
-            node.sendAttempt(probeSender.createAttempt(call, node, nowNanos));
+        if (node == null) {
+            return false;
         }
-        return node != null;
+        boolean isFirst = call.lastNode == null;
+        if (isFirst && call.path.usesProbes() && !planner.drawProbes()) {
+            call.path = RecallPath.BARRIER;
+        }
+        Attempt attempt = probeSender.createAttempt(call, node, nowNanos);
+        if (isFirst) {
+            call.firstPath = call.path;
+            call.firstProximity = node.getProximity();
+        }
+        node.sendAttempt(attempt);
+        return true;
     }
 
     /**
@@ -129,7 +161,10 @@ final class ClusterRouter {
      * redirects to the failed leader.
      */
     private @Nullable Node selectWriteNode(Call call, long nowNanos) {
-        if (leader != null && leader.isResponsive()) {
+        if (leader != null) {
+            leader.markNeeded(nowNanos);
+        }
+        if (leader != null && leader.isViable(nowNanos)) {
             return leader.hasCapacity(call) ? leader : null;
         }
         Node candidate = nowNanos - nextLeaderSearchNanos >= 0 ? selectNode(call, nowNanos) : null;
@@ -140,61 +175,27 @@ final class ClusterRouter {
     }
 
     private @Nullable Node selectServingNode(Call call, long nowNanos) {
-        Node preferred = probePolicy.selectNode(call, nowNanos);
-        boolean available = preferred != null
-                && preferred.isResponsive()
-                && preferred.hasCapacity(call)
-                && preferred.getHealth().getRecentRefusalCount() == 0
-                && preferred.getHealth().getOverloadPenalty(nowNanos) == 0
-                && preferred.getHealth().drawFailurePenalty(nowNanos) == 0;
-        return available ? preferred : selectNode(call, nowNanos);
+        Node preferred = probePolicy.selectNode(call, planner.isRateHigh(), nowNanos);
+        return preferred != null && NodeSelector.isAvailable(preferred, call, nowNanos)
+                ? preferred
+                : selectNode(call, nowNanos);
     }
 
     private @Nullable Node selectNode(Call call, long nowNanos) {
-        Node best = null;
-        int lowestCost = Integer.MAX_VALUE;
-        boolean hasHealthyNode = false;
-        boolean hasHealthyCapacity = false;
-        int nodeCount = nodes.size();
-        int preferredIndex = choosePreferredIndex(call);
-        for (int i = preferredIndex; i < preferredIndex + nodeCount; i++) {
-            Node node = nodes.get(i < nodeCount ? i : i - nodeCount);
-            int load = call.namespaceScans == null ? node.getRecallLoad() : SLOW_SCAN_LOAD * node.getSlowScanCount();
-            int failurePenalty =
-                    node.getHealth().drawFailurePenalty(nowNanos) + (node.isResponsive() ? 0 : SILENCE_PENALTY);
-            int cost = (i == preferredIndex ? load : load + load / 2 + AFFINITY_BONUS)
-                    + node.getHealth().getRecentRefusalCount()
-                    + node.getHealth().getOverloadPenalty(nowNanos)
-                    + failurePenalty
-                    + (node.getReporter().isLate() ? LATE_REPORT_PENALTY : 0)
-                    + (node.equals(call.lastNode) ? PREVIOUS_NODE_PENALTY : 0);
-            boolean hasCapacity = node.hasCapacity(call);
-            hasHealthyNode |= failurePenalty == 0;
-            hasHealthyCapacity |= failurePenalty == 0 && hasCapacity;
-            if (cost < lowestCost && hasCapacity) {
-                best = node;
-                lowestCost = cost;
-            }
-        }
-        // While the healthy nodes are full, a recall waits: a recovering node's refusals would use up the budget.
-        return call.write || hasHealthyCapacity || !hasHealthyNode ? best : null;
-    }
-
-    /** The namespaces of a failed node are divided among the others, so that each is still cached only once. */
-    private int choosePreferredIndex(Call call) {
-        long hash = call.namespaceHash;
-        int index = Math.floorMod(hash, nodes.size());
-        if (nodes.get(index).isResponsive() || nodes.size() == 1) {
-            return index;
-        }
-        return (index + 1 + Math.floorMod(hash >> Integer.SIZE, nodes.size() - 1)) % nodes.size();
+        return selector.selectNode(call, planner.drawNodes(), nowNanos);
     }
 
     void runTimers(long nowNanos) {
         RecallThroughput.updateWeights(throughputs);
-        probeSender.removeOverdueRounds(nowNanos, confirmer::onRoundOverdue);
+        probeSender.removeOverdueRounds(nowNanos, round -> {
+            confirmer.onRoundOverdue(round);
+            ranking.requireConnections(nodes.size() / 2 + 2, nowNanos);
+        });
         for (Node node : nodes) {
             node.runTimers(nowNanos, hedgePolicy.getDelayNanos());
+            if (node.isSilent()) {
+                ranking.requireConnections(1, nowNanos);
+            }
         }
     }
 
@@ -206,7 +207,13 @@ final class ClusterRouter {
      */
     void hedgeCall(Call call, Node slowNode, boolean overtaken) {
         boolean isSlowScan = (overtaken && call.isExhaustive()) || slowNamespaces.isSlow(call);
-        if (call.isSuperseded(slowNode) || (isSlowScan && !slowNode.isSilent()) || !hasAlternative(slowNode)) {
+        if (call.isSuperseded(slowNode) || (isSlowScan && !slowNode.isSilent())) {
+            return;
+        }
+        if (!hasAlternative(slowNode)) {
+            if (!call.write && !slowNode.isSilent()) {
+                ranking.requireConnections(2, core.getNowNanos());
+            }
             return;
         }
         if (!call.write) {
@@ -230,6 +237,22 @@ final class ClusterRouter {
         return false;
     }
 
+    /** The new connection may be the first to which the overdue attempts can be hedged. */
+    void onNodeConnected() {
+        if (nodes.stream().filter(Node::isResponsive).count() <= 2) {
+            nodes.forEach(Node::resetHedging);
+        }
+    }
+
+    void onRecallDelivered(Attempt attempt) {
+        Call call = attempt.call();
+        if (!slowNamespaces.isSlow(call)) {
+            long nowNanos = core.getNowNanos();
+            hedgePolicy.recordLatency(nowNanos - attempt.sentNanos());
+            planner.recordLatency(call, nowNanos - core.getSubmissionNanos(call));
+        }
+    }
+
     void onWriteAccepted(Node node) {
         if (leader == null || !leader.isResponsive()) {
             leader = node;
@@ -251,6 +274,10 @@ final class ClusterRouter {
 
     /** Returns true if the refusal concerns only the slow scans of one namespace. */
     boolean onRefused(Node node, Attempt attempt, ErrorCode code) {
+        if (attempt.call().finished && attempt.call().scan && code == ErrorCode.OVERLOADED) {
+            // The client may have cancelled it.
+            return true;
+        }
         boolean isSlowScan = code == ErrorCode.OVERLOADED
                 && slowNamespaces.recordAttempt(attempt, /* served= */ false, core.getNowNanos());
         if (code.isRetryable() && !isSlowScan) {

@@ -12,6 +12,7 @@ import io.relaymem.api.ErrorCode;
 import io.relaymem.api.WriteResult;
 import io.relaymem.api.probe.ReportHeader;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -25,16 +26,22 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     /** One connection occupies at most one of the node's cores. With this many unanswered recalls, it needs another. */
     private static final int BUSY_RECALL_COUNT = 256;
 
+    private static final long MIN_CANCELLED_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final int PRELOAD_COUNT = 32;
 
     private final ClientCore core;
     private final Node node;
     private final Channel channel;
     private final CommandWindow window = new CommandWindow();
+
+    /** The sequence numbers of the old scans before {@link #nextOldScanSequence} that may need to be cancelled. */
+    private final ArrayDeque<Long> oldScans = new ArrayDeque<>();
+
     private final TransferTracker transfers;
     private final @Nullable String token;
     private long lastTransferNanos;
     private long nextHedgeSequence;
+    private long nextOldScanSequence;
     private long highestAnsweredSequence;
     private int attemptCount;
     private int recallCount;
@@ -75,8 +82,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
         recallCount += attempt.call().write ? 0 : 1;
     }
 
-    void addProbe(ProbeRound round) {
-        window.addCommand(round);
+    /** Adds a command that is not an attempt. */
+    void addCommand(SentCommand command) {
+        window.addCommand(command);
     }
 
     void writeBytes(OutputBuffer output) {
@@ -145,6 +153,32 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
         }
     }
 
+    /** Cancels the old scans whose call has timed out or has been answered by another node. */
+    void cancelAbandonedScans(long nowNanos) {
+        nextOldScanSequence = Math.max(nextOldScanSequence, window.getOldestSequence());
+        for (; nextOldScanSequence < window.getNextSequence(); nextOldScanSequence++) {
+            if (window.findCommand(nextOldScanSequence) instanceof Attempt attempt) {
+                if (nowNanos - attempt.sentNanos() < MIN_CANCELLED_AGE_NANOS) {
+                    break;
+                }
+                if (attempt.call().scan) {
+                    oldScans.add(nextOldScanSequence);
+                }
+            }
+        }
+        for (int remaining = oldScans.size(); remaining > 0; remaining--) {
+            Long sequence = oldScans.remove();
+            if (window.findCommand(sequence) instanceof Attempt attempt) {
+                // A node that has answered nothing later has not started the scan, or is paused.
+                if (attempt.call().finished && sequence < highestAnsweredSequence) {
+                    node.sendCancellation(this, sequence, nowNanos);
+                } else {
+                    oldScans.add(sequence);
+                }
+            }
+        }
+    }
+
     /** Makes {@link #hedgeOverdueCalls} visit the unanswered attempts again. */
     void resetHedging() {
         nextHedgeSequence = 0;
@@ -165,6 +199,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
             window.removeCommand(window.getOldestSequence());
             switch (command) {
                 case ProbeRound round -> node.getRouter().getConfirmer().onProbeFailed(round, node, refusal);
+                case Cancellation _ -> {}
                 case Attempt attempt -> {
                     node.onAttemptEnded(attempt.call());
                     core.onAttemptLost(attempt.call(), node, refusal);
@@ -261,6 +296,14 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     }
 
     @Override
+    public void onAcknowledged(long sequence) {
+        if (!(window.getCommand(sequence) instanceof Cancellation)) {
+            throw createMismatch(sequence);
+        }
+        window.removeCommand(sequence);
+    }
+
+    @Override
     public void onRedirected(long sequence, String target) {
         InetSocketAddress address = core.resolveRedirect(target);
         core.onRedirected(endAttempt(sequence).call(), node, address);
@@ -272,6 +315,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
                 && !Objects.equals(token, core.getOptions().credentials().readCurrentToken())) {
             // Its attempts are repeated on a connection that presents the new token.
             close("had a replaced token");
+            return;
+        }
+        if (window.getCommand(sequence) instanceof Cancellation) {
+            window.removeCommand(sequence);
             return;
         }
         if (window.getCommand(sequence) instanceof ProbeRound round) {

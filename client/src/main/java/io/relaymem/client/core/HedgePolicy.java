@@ -26,7 +26,8 @@ final class HedgePolicy {
 
     long getDelayNanos() {
         return Math.max(
-                2 * roundTripNanos, Math.clamp(MEDIAN_MULTIPLE * latency.getValue(), MIN_DELAY_NANOS, MAX_DELAY_NANOS));
+                MEDIAN_MULTIPLE * roundTripNanos,
+                Math.clamp(MEDIAN_MULTIPLE * latency.getValue(), MIN_DELAY_NANOS, MAX_DELAY_NANOS));
     }
 
     /** Returns the latency above which a scan counts as slow. A recall through the barrier takes two round trips. */

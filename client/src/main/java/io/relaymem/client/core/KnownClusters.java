@@ -17,6 +17,7 @@ public final class KnownClusters {
     private final Map<List<SlotRange>, Set<String>> lineageBySlots = new HashMap<>();
 
     private final Predicate<String> acceptsClusterId;
+    private volatile Zones zones = Zones.NONE;
 
     public KnownClusters() {
         this(_ -> true);
@@ -25,6 +26,11 @@ public final class KnownClusters {
     /** {@code acceptsClusterId} is a further condition for each id that is new to the client. */
     public KnownClusters(Predicate<String> acceptsClusterId) {
         this.acceptsClusterId = acceptsClusterId;
+    }
+
+    /** Returns what the admitted nodes have stated. */
+    Zones getZones() {
+        return zones;
     }
 
     /** Requires that {@code clusters} is the reply of an admitted node. */
@@ -53,6 +59,7 @@ public final class KnownClusters {
                                         && 2 * knownCount > identity.addresses().size()))
                         && acceptsClusterId.test(identity.clusterId()));
         if (isAdmitted) {
+            zones = zones.mergeZones(identity.zones());
             clusterIdsBySlots.put(identity.slots(), identity.clusterId());
             lineageBySlots
                     .computeIfAbsent(identity.slots(), _ -> new HashSet<>())

@@ -2,17 +2,20 @@ package io.relaymem.client.core;
 
 /** Moves by a fixed ratio towards each sample. It converges to the median, which outliers do not move. */
 final class MovingMedian {
-    private final int stepDivisor;
+    private final int maxStepDivisor;
+    private int stepDivisor = 2;
     private long value;
 
     /** With an {@code initialValue} of 0, the estimate starts at the first sample. */
-    MovingMedian(long initialValue, int stepDivisor) {
-        this.stepDivisor = stepDivisor;
+    MovingMedian(long initialValue, int maxStepDivisor) {
+        this.maxStepDivisor = maxStepDivisor;
         value = initialValue;
     }
 
     void addSample(long sample) {
         value = value == 0 ? sample : value + Long.signum(sample - value) * (1 + value / stepDivisor);
+        // The first steps are large, because a client with a low rate has few samples.
+        stepDivisor = Math.min(stepDivisor + 1, maxStepDivisor);
     }
 
     long getValue() {

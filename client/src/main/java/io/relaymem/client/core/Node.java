@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class Node {
     private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MIN_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** After this time without a connection, requests stop waiting for it and select another node. */
+    private static final long CONNECT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private static final int LIVENESS_CHECK_DELAY_DIVISOR = 4;
 
     /** With the largest request, this bounds {@link #output}, which never shrinks. */
@@ -26,6 +30,8 @@ final class Node {
     private final ClientCore core;
     private final ClusterRouter router;
     private final InetSocketAddress address;
+    private final String name;
+    private final RoundTrip roundTrip = new RoundTrip();
     private final NodeHealth health;
     private final Reporter reporter;
     private final ConcurrencyLimit recallLimit;
@@ -52,11 +58,15 @@ final class Node {
     private boolean silent;
     private boolean livenessCheckSent;
     private boolean down;
+    private boolean needed;
+    private long neededSinceNanos;
+    private Proximity proximity = Proximity.NEAR;
 
     Node(ClientCore core, ClusterRouter router, InetSocketAddress address, long nowNanos) {
         this.core = core;
         this.router = router;
         this.address = address;
+        name = Addresses.formatAddress(address);
         health = new NodeHealth(nowNanos);
         reporter = new Reporter(nowNanos);
         recallLimit = new ConcurrencyLimit(nowNanos);
@@ -73,6 +83,31 @@ final class Node {
 
     InetSocketAddress getAddress() {
         return address;
+    }
+
+    /** Returns the address as {@code host:port}. */
+    String getName() {
+        return name;
+    }
+
+    RoundTrip getRoundTrip() {
+        return roundTrip;
+    }
+
+    /** Returns {@link RoundTrip#UNKNOWN} before the handshakes have been timed. Probes can only lower the result. */
+    long getRoundTripNanos() {
+        long handshakeNanos = roundTrip.getNanos();
+        return handshakeNanos == RoundTrip.UNKNOWN
+                ? handshakeNanos
+                : Math.min(handshakeNanos, reporter.getRoundTripNanos());
+    }
+
+    Proximity getProximity() {
+        return proximity;
+    }
+
+    void setProximity(Proximity proximity) {
+        this.proximity = proximity;
     }
 
     NodeHealth getHealth() {
@@ -110,6 +145,34 @@ final class Node {
 
     boolean isResponsive() {
         return readyCount > 0 && !silent;
+    }
+
+    /** Returns whether the node is responsive, or has no connection and no failure yet. */
+    boolean isViable(long nowNanos) {
+        return readyCount > 0 ? !silent : !down && (!needed || nowNanos - neededSinceNanos < CONNECT_WAIT_NANOS);
+    }
+
+    boolean isNeeded() {
+        return needed;
+    }
+
+    /** Connects to the node, and keeps reconnecting. */
+    void markNeeded(long nowNanos) {
+        if (!needed) {
+            needed = true;
+            neededSinceNanos = nowNanos;
+            openConnections(nowNanos);
+        }
+    }
+
+    /** Returns whether a command or a handshake is unanswered. */
+    boolean isWaiting() {
+        return inFlightCount > 0 || reporter.hasPendingProbes() || readyCount < connections.size();
+    }
+
+    /** Makes the next {@link #runTimers} offer the overdue attempts for hedging again. */
+    void resetHedging() {
+        connections.forEach(Connection::resetHedging);
     }
 
     boolean hasCapacity(Call call) {
@@ -166,17 +229,28 @@ final class Node {
     }
 
     /** Requires a ready connection. The probe shares the packet of this iteration's requests unless all connections are full. */
-    void sendProbe(ProbeRound round, OutputBuffer command) {
+    void sendProbe(ProbeRound round, byte[] command, int length) {
         reporter.recordProbe();
         if (availableConnections.isEmpty()) {
             Connection connection =
                     connections.stream().filter(Connection::isReady).findFirst().orElseThrow();
-            connection.addProbe(round);
-            connection.writeBytes(command);
+            connection.addCommand(round);
+            output.appendBytes(command, 0, length);
+            connection.writeBytes(output);
+            discardOutput();
         } else {
-            selectOutputConnection().addProbe(round);
-            output.appendBytes(command.getArray(), 0, command.getLength());
+            selectOutputConnection().addCommand(round);
+            output.appendBytes(command, 0, length);
         }
+    }
+
+    /** Asks the node to stop the recall {@code sequence} of {@code connection}. */
+    void sendCancellation(Connection connection, long sequence, long nowNanos) {
+        flushOutput();
+        connection.addCommand(new Cancellation(nowNanos));
+        RespEncoder.encodeCommand(output, "CLIENT", "CANCEL", Long.toString(sequence));
+        connection.writeBytes(output);
+        discardOutput();
     }
 
     /** Requires an available connection. */
@@ -243,6 +317,9 @@ final class Node {
             if (!connection.isTransferring(nowNanos)) {
                 connection.hedgeOverdueCalls(nowNanos - hedgeDelayNanos);
             }
+            if (core.getProtocol().cancelsRecalls()) {
+                connection.cancelAbandonedScans(nowNanos);
+            }
             connection.checkTimeout(nowNanos);
         }
     }
@@ -260,9 +337,9 @@ final class Node {
     /** A node that is down gets one connection attempt at a time. */
     private void openConnections(long nowNanos) {
         int targetCount = down ? 1 : core.getOptions().connectionsPerNode();
-        if (connections.size() < targetCount && nowNanos - nextConnectNanos >= 0) {
+        if (needed && connections.size() < targetCount && nowNanos - nextConnectNanos >= 0) {
             try {
-                connections.add(core.openConnection(this));
+                connections.add(core.getConnector().openConnection(this, nowNanos));
             } catch (ChannelException _) {
                 // The process has no free file descriptor. The pending calls must still reach their timeouts.
                 nextConnectNanos = nowNanos + RECONNECT_DELAY_NANOS;
@@ -286,7 +363,9 @@ final class Node {
             down = false;
             health.beginSlowStart(core.getNowNanos());
         }
-        readyCount++;
+        if (readyCount++ == 0) {
+            router.onNodeConnected();
+        }
         onReply();
         onConnectionAvailable(connection);
     }
@@ -334,6 +413,6 @@ final class Node {
 
     @Override
     public String toString() {
-        return Addresses.formatAddress(address);
+        return name;
     }
 }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides for one cluster whether to probe, and whom. These choices affect only speed. */
 final class ProbePolicy {
-    /** From this round trip on, waiting for a node costs more than waking all of them. */
+    /** From this round trip on, a further one costs more than repeated work on a node. */
     private static final long SLOW_NETWORK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** The leader is busy if its median recall takes this much longer than the median probe. */
@@ -108,12 +108,15 @@ final class ProbePolicy {
 
     /** Returns the node that should serve {@code call}, if any. The leader's results are never outdated. */
     @Nullable
-    Node selectNode(Call call, long nowNanos) {
+    Node selectNode(Call call, boolean isRateHigh, long nowNanos) {
         if (call.outdatedAttempt != null && call.repeatCount == 1 && !isNetworkSlow()) {
             return call.lastNode;
         }
         boolean preferred = call.path == RecallPath.CONFIRMED
                 && isNetworkSlow()
+                && isRateHigh
+                && leader != null
+                && leader.getProximity().isNear()
                 && !isSuspended(call, nowNanos)
                 && call.lastNode == null
                 && nowNanos - leaderExclusionEndNanos >= 0
@@ -123,11 +126,11 @@ final class ProbePolicy {
     }
 
     /**
-     * Adds the nodes to probe to {@code targets}: on a fast network the leader, the nodes that get a packet anyway, and
+     * Adds the nodes to probe to {@code targets}: the leader, the nodes that get a packet anyway, and
      * the fastest others up to a majority. {@code recallNode} serves all recalls of the round, and reports with them.
      */
     void selectTargets(List<Node> targets, @Nullable Node recallNode, long timeoutNanos, long nowNanos) {
-        boolean probesAll = isNetworkSlow() || probeAllEndNanos - nowNanos > 0;
+        boolean probesAll = (Variants.PROBE_ALL && isNetworkSlow()) || probeAllEndNanos - nowNanos > 0;
         int timelyCount = recallNode == null ? 0 : 1;
         for (Node node : nodes) {
             if (isCandidate(node, recallNode) && (probesAll || node.hasOutput() || node.equals(leader))) {

@@ -5,6 +5,7 @@ import io.relaymem.api.probe.ProbeQuorum;
 import io.relaymem.api.probe.ReportHeader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -27,9 +28,17 @@ final class ProbeRound implements SentCommand {
     private int reportBytes;
     private boolean expired;
 
+    /** The usable nodes that get the probe only if it becomes overdue, and the command for them. */
+    private List<Node> standbyNodes = List.of();
+
+    private byte[] command = EMPTY;
+    private boolean hedged;
+    private long lastSentNanos;
+
     ProbeRound(long sentNanos, ProbeMode mode) {
         this.sentNanos = sentNanos;
         this.mode = mode;
+        lastSentNanos = sentNanos;
     }
 
     @Override
@@ -39,6 +48,38 @@ final class ProbeRound implements SentCommand {
 
     ProbeMode getMode() {
         return mode;
+    }
+
+    long getLastSentNanos() {
+        return lastSentNanos;
+    }
+
+    long getSentNanos(Node node) {
+        return hedged && standbyNodes.contains(node) ? lastSentNanos : sentNanos;
+    }
+
+    void setStandbyNodes(List<Node> nodes, OutputBuffer encodedCommand) {
+        standbyNodes = nodes;
+        command = Arrays.copyOf(encodedCommand.getArray(), encodedCommand.getLength());
+    }
+
+    /** Sends the probe to the standby nodes, once. Returns false if there are none, or their reports would not help. */
+    boolean tryHedge(long nowNanos) {
+        if (hedged || !expectsReports()) {
+            return false;
+        }
+        List<Node> targets = standbyNodes.stream()
+                .filter(node -> node.getReporter().isUsable())
+                .toList();
+        if (targets.isEmpty()) {
+            return false;
+        }
+        hedged = true;
+        lastSentNanos = nowNanos;
+        reports = Arrays.copyOf(reports, reports.length + targets.size() * reportBytes);
+        pendingNodes.addAll(targets);
+        targets.forEach(node -> node.sendProbe(this, command, command.length));
+        return true;
     }
 
     /** Allocates the storage for the reports of all {@link #pendingNodes}. */
@@ -56,7 +97,7 @@ final class ProbeRound implements SentCommand {
     void addReport(ReportHeader header, byte[] input, int offset, int length) {
         int start = headers.size() * reportBytes;
         System.arraycopy(input, offset, reports, start, length);
-        java.util.Arrays.fill(reports, start + length, start + reportBytes, (byte) 0x7F);
+        Arrays.fill(reports, start + length, start + reportBytes, (byte) 0x7F);
         headers.add(header);
     }
 
@@ -106,8 +147,9 @@ final class ProbeRound implements SentCommand {
         return false;
     }
 
-    boolean isExpired() {
-        return expired;
+    /** Returns whether the probe to {@code node} has timed out. */
+    boolean isOverdue(Node node) {
+        return expired || getSentNanos(node) != lastSentNanos;
     }
 
     void markExpired() {

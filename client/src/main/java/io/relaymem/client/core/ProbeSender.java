@@ -1,6 +1,7 @@
 package io.relaymem.client.core;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -63,8 +64,17 @@ final class ProbeSender {
             openRound = null;
             policy.selectTargets(round.pendingNodes, recallNode, hedgePolicy.getDelayNanos(), nowNanos);
             sendRound(round, namespaces.getNames());
+            addStandbyNodes(round);
             namespaces.clear();
             sentRounds.addLast(round);
+        }
+    }
+
+    private void addStandbyNodes(ProbeRound round) {
+        if (round.pendingNodes.size() < nodes.size()) {
+            List<Node> standbyNodes = new ArrayList<>(nodes);
+            standbyNodes.removeIf(node -> round.pendingNodes.contains(node) || node.equals(recallNode));
+            round.setStandbyNodes(standbyNodes, command);
         }
     }
 
@@ -91,16 +101,24 @@ final class ProbeSender {
         RespEncoder.encodeProbe(names, command);
         Node leader = Variants.LEADER_NAMES ? policy.findUsableLeader() : null;
         for (Node node : round.pendingNodes) {
-            node.sendProbe(round, leader == null || leader.equals(node) ? command : emptyCommand);
+            OutputBuffer sent = leader == null || leader.equals(node) ? command : emptyCommand;
+            node.sendProbe(round, sent.getArray(), sent.getLength());
         }
     }
 
-    /** Passes each round whose timeout has passed without all replies to {@code action}, once. */
+    /** Hedges each round whose timeout has passed without all replies, or else passes it to {@code action}, once. */
     void removeOverdueRounds(long nowNanos, Consumer<ProbeRound> action) {
         long timeoutNanos = hedgePolicy.getDelayNanos();
-        while (!sentRounds.isEmpty() && nowNanos - sentRounds.getFirst().sentNanos() > timeoutNanos) {
+        while (!sentRounds.isEmpty()
+                && (sentRounds.getFirst().pendingNodes.isEmpty()
+                        || nowNanos - sentRounds.getFirst().getLastSentNanos() > timeoutNanos)) {
             ProbeRound round = sentRounds.removeFirst();
-            if (!round.pendingNodes.isEmpty()) {
+            for (Node node : round.pendingNodes) {
+                node.getReporter().recordTimeout();
+            }
+            if (round.tryHedge(nowNanos)) {
+                sentRounds.addLast(round);
+            } else if (!round.pendingNodes.isEmpty()) {
                 action.accept(round);
             }
         }

@@ -24,6 +24,11 @@ public interface Protocol {
         return false;
     }
 
+    /** Returns true if the connections speak unordered RESP, whose sequence numbers can name a recall to cancel. */
+    default boolean cancelsRecalls() {
+        return false;
+    }
+
     /** Receives the replies of one connection. {@code sequence} counts its requests from 0. */
     interface ReplyListener {
         /** Returns true if the handshake must ask for the node's cluster, and pass the reply to {@link #onClusterInfo}. */
@@ -50,6 +55,11 @@ public interface Protocol {
         /** The reply to a probe is the report of {@code length} bytes at {@code offset} of {@code input}. */
         default void onReported(long sequence, ReportHeader header, byte[] input, int offset, int length) {
             throw new IllegalStateException("reply " + sequence + " is a report, but no probe was sent");
+        }
+
+        /** The reply is a simple string. */
+        default void onAcknowledged(long sequence) {
+            throw new IllegalStateException("reply " + sequence + " is a simple string, but no cancellation was sent");
         }
 
         void onRedirected(long sequence, String target);

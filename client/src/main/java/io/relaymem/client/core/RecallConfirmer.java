@@ -12,16 +12,14 @@ final class RecallConfirmer {
 
     private final ClientCore core;
     private final ProbePolicy policy;
-    private final HedgePolicy hedgePolicy;
-    private final SlowNamespaces slowNamespaces;
+    private final ClusterRouter router;
     private final ProbeQuorum quorum = new ProbeQuorum();
     private final ArrayDeque<RecallReply> replyPool = new ArrayDeque<>();
 
-    RecallConfirmer(ClientCore core, ProbePolicy policy, HedgePolicy hedgePolicy, SlowNamespaces slowNamespaces) {
+    RecallConfirmer(ClientCore core, ProbePolicy policy, ClusterRouter router) {
         this.core = core;
         this.policy = policy;
-        this.hedgePolicy = hedgePolicy;
-        this.slowNamespaces = slowNamespaces;
+        this.router = router;
     }
 
     void onResult(Attempt attempt, Node node, RecallReply reply) {
@@ -40,7 +38,8 @@ final class RecallConfirmer {
 
     void onReport(ProbeRound round, Node node, ReportHeader header, byte[] input, int offset, int length) {
         // The time of the iteration's first event would understate the round trip.
-        node.getReporter().recordReport(header, round, System.nanoTime());
+        long nowNanos = System.nanoTime();
+        node.getReporter().recordReport(header, nowNanos - round.getSentNanos(node), round.isOverdue(node), nowNanos);
         policy.recordReport(node, header, node.getReporter().getLastLatencyNanos());
         round.pendingNodes.remove(node);
         round.addReport(header, input, offset, length);
@@ -55,7 +54,6 @@ final class RecallConfirmer {
 
     void onRoundOverdue(ProbeRound round) {
         round.markExpired();
-        round.pendingNodes.forEach(node -> node.getReporter().recordTimeout());
         resolveHeldResults(round);
     }
 
@@ -119,9 +117,7 @@ final class RecallConfirmer {
     private void deliverResult(Attempt attempt, Node node, RecallReply reply) {
         Call call = attempt.call();
         if (core.finishCall(call)) {
-            if (!slowNamespaces.isSlow(call)) {
-                hedgePolicy.recordLatency(core.getNowNanos() - attempt.sentNanos());
-            }
+            router.onRecallDelivered(attempt);
             reply.setPath(call.path);
             reply.setSource(node.getAddress());
             call.callback.onRecalled(reply);

@@ -55,6 +55,10 @@ final class Reporter {
         return Math.min(minLatencyNanos, previousMinLatencyNanos);
     }
 
+    boolean hasPendingProbes() {
+        return pendingCount > 0;
+    }
+
     void recordProbe() {
         pendingCount++;
     }
@@ -63,10 +67,10 @@ final class Reporter {
         late = true;
     }
 
-    void recordReport(ReportHeader reportHeader, ProbeRound round, long nowNanos) {
+    void recordReport(ReportHeader reportHeader, long latencyNanos, boolean isOverdue, long nowNanos) {
         header = reportHeader;
-        late &= --pendingCount > 0 && round.isExpired();
-        lastLatencyNanos = nowNanos - round.sentNanos();
+        late &= --pendingCount > 0 && isOverdue;
+        lastLatencyNanos = latencyNanos;
         if (nowNanos - windowStartNanos > ROUND_TRIP_WINDOW_NANOS) {
             windowStartNanos = nowNanos;
             previousMinLatencyNanos = minLatencyNanos;

@@ -9,6 +9,7 @@ import io.netty.handler.codec.DecoderException;
 import io.relaymem.api.Credentials;
 import io.relaymem.api.Request;
 import io.relaymem.client.ClientOptions;
+import io.relaymem.client.ProbeUse;
 import io.relaymem.client.core.RespReader.IncompleteInputException;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
@@ -29,7 +30,7 @@ public final class RespProtocol implements Protocol {
 
     public RespProtocol(ClientOptions options) {
         unordered = options.pipelineDepth() > 1;
-        probes = unordered && options.probes();
+        probes = unordered && options.probeUse() != ProbeUse.NEVER;
         credentials = options.credentials();
     }
 
@@ -56,6 +57,11 @@ public final class RespProtocol implements Protocol {
     @Override
     public boolean usesProbes() {
         return probes;
+    }
+
+    @Override
+    public boolean cancelsRecalls() {
+        return unordered;
     }
 
     /** Performs the handshake of one connection and splits its input into replies. */

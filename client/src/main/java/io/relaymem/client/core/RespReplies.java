@@ -37,6 +37,9 @@ final class RespReplies {
         byte type = reader.peekType();
         if (type == '-') {
             decodeError(reader.readLine(), sequence, listener);
+        } else if (type == '+') {
+            reader.readLine();
+            listener.onAcknowledged(sequence);
         } else if (type == '$') {
             int length = reader.readBulk();
             ReportHeader header = decodeHeader(reader, length, ReportHeader.ENCODED_BYTES);

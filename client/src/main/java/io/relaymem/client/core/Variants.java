@@ -8,6 +8,10 @@ public final class Variants {
     static final boolean SUSPEND = Boolean.getBoolean("relaymem.client.suspend");
     static final int HOT_PERCENT = Integer.getInteger("relaymem.client.hotPercent", 0);
     static final boolean LEADER_NAMES = Boolean.getBoolean("relaymem.client.leaderNames");
+    static final String PATH = System.getProperty("relaymem.client.path", "measured");
+    static final String HOME = System.getProperty("relaymem.client.home", "follower");
+    static final boolean PROBE_ALL = Boolean.getBoolean("relaymem.client.probeAll");
+    static final boolean IGNORE_ZONE = Boolean.getBoolean("relaymem.client.ignoreZone");
     public static final boolean COALESCE = !Boolean.getBoolean("relaymem.client.noCoalesce");
 
     private Variants() {}

@@ -9,6 +9,7 @@ import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.WriteResult;
 import io.relaymem.client.ClientOptions;
+import io.relaymem.client.ProbeUse;
 import io.relaymem.client.core.Callback;
 import io.relaymem.client.core.ClientCore;
 import io.relaymem.client.core.ClusterLayout;
@@ -25,6 +26,7 @@ import io.relaymem.verification.transport.ClientCodec;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -36,6 +38,9 @@ public final class ProbingClients implements AutoCloseable {
     private static final ClientOptions OPTIONS =
             ClientOptions.DEFAULTS.withTimeout(Duration.ofMillis(1500)).withMaxPendingRequests(512);
 
+    /** One recall in this many is also sent through a client with the default use of probes. */
+    private static final int DEFAULT_CLIENT_PERIOD = 3;
+
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("probing-clients", true), NioIoHandler.newFactory());
     private final EventLoop loop = group.next();
@@ -43,6 +48,10 @@ public final class ProbingClients implements AutoCloseable {
     private final HistoryWriter history;
     private final List<ClientLinks> links;
     private final List<ClientCore> clients;
+
+    /** One for each of {@link #clients}, on the same links. At a low rate it connects on demand and prefers the barrier. */
+    private final List<ClientCore> defaultClients;
+
     private final AtomicInteger inFlightCount = new AtomicInteger();
 
     public ProbingClients(List<ClusterNode> nodes, int clientCount, HistoryWriter history) {
@@ -51,8 +60,13 @@ public final class ProbingClients implements AutoCloseable {
         List<ClusterLayout> layout = List.of(ClusterLayout.ofAllSlots(
                 nodes.stream().map(ClusterNode::getRespAddress).toList()));
         links = Stream.generate(ClientLinks::new).limit(clientCount).toList();
-        clients = links.stream()
-                .map(channels -> new ClientCore(loop, channels, new RespProtocol(OPTIONS), layout, OPTIONS))
+        clients = createClients(layout, OPTIONS.withProbes(ProbeUse.ALWAYS));
+        defaultClients = createClients(layout, OPTIONS);
+    }
+
+    private List<ClientCore> createClients(List<ClusterLayout> layout, ClientOptions options) {
+        return links.stream()
+                .map(channels -> new ClientCore(loop, channels, new RespProtocol(options), layout, options))
                 .toList();
     }
 
@@ -62,9 +76,16 @@ public final class ProbingClients implements AutoCloseable {
 
     /** Sends {@code call} without blocking; {@code callback} runs once, on another thread. */
     public void sendRecall(int client, RecallCall call, Consumer<Reply> callback) {
+        submitRecall(clients, client, call, callback);
+        if (ThreadLocalRandom.current().nextInt(DEFAULT_CLIENT_PERIOD) == 0) {
+            submitRecall(defaultClients, client, call, _ -> {});
+        }
+    }
+
+    private void submitRecall(List<ClientCore> cores, int client, RecallCall call, Consumer<Reply> callback) {
         RecallRequest request = ClientCodec.createRequest(call);
         inFlightCount.incrementAndGet();
-        loop.execute(() -> clients.get(client).submitRequest(request, new Recorder(client, call, callback)));
+        loop.execute(() -> cores.get(client).submitRequest(request, new Recorder(client, call, callback)));
     }
 
     /** Returns once the links between {@code client} and the nodes {@code nodeIds} have {@code state}. */
@@ -81,7 +102,9 @@ public final class ProbingClients implements AutoCloseable {
 
     @Override
     public void close() {
-        var _ = loop.submit(() -> clients.forEach(ClientCore::close)).syncUninterruptibly();
+        var _ = loop.submit(() ->
+                        Stream.concat(clients.stream(), defaultClients.stream()).forEach(ClientCore::close))
+                .syncUninterruptibly();
         var _ = group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 

@@ -1,0 +1,149 @@
+package io.relaymem.client.core;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Orders the nodes of one cluster by their distance from the client: by zone if possible, and else by round trip. */
+final class NodeRanking {
+    private static final long UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** A node is near if its round trip exceeds the shortest by at most this, or by half. */
+    private static final long NEAR_MARGIN_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
+
+    private static final Comparator<Node> BY_PROXIMITY = Comparator.comparing(Node::getProximity)
+            .thenComparingLong(Node::getRoundTripNanos)
+            .thenComparing(Node::getName);
+
+    private final ClientCore core;
+    private final List<Node> nodes;
+
+    /** Failed nodes stay in these lists, so that the other nodes keep their namespaces. */
+    private final List<Node> nearNodes = new ArrayList<>();
+
+    private final List<Node> primaryNodes = new ArrayList<>();
+    private final List<Node> secondaryNodes = new ArrayList<>();
+    private final List<Node> farNodes = new ArrayList<>();
+    private boolean byZone;
+    private long nearestNanos = RoundTrip.UNKNOWN;
+    private long nextUpdateNanos;
+    private boolean outdated = true;
+
+    NodeRanking(ClientCore core, List<Node> nodes) {
+        this.core = core;
+        this.nodes = nodes;
+    }
+
+    /** Must be called when a node has been added or removed. */
+    void markOutdated() {
+        outdated = true;
+    }
+
+    /** Requires at least one node. {@code leader} is the presumed one. */
+    void updateRanks(@Nullable Node leader, long nowNanos) {
+        if (!outdated && nowNanos - nextUpdateNanos < 0) {
+            return;
+        }
+        outdated = false;
+        nextUpdateNanos = nowNanos + UPDATE_INTERVAL_NANOS;
+        Zones zones = core.getZones();
+        String zone = Variants.IGNORE_ZONE ? null : core.getOptions().zone();
+        List<Node> candidates = selectIfAny(
+                selectIfAny(
+                        nodes,
+                        node -> node.isViable(nowNanos) && node.getHealth().getOverloadPenalty(nowNanos) == 0),
+                node -> !zones.isDrained(node));
+        byZone = false;
+        nearestNanos = RoundTrip.UNKNOWN;
+        for (Node node : candidates) {
+            byZone |= zones.isInZone(node, zone);
+            nearestNanos = Math.min(nearestNanos, node.getRoundTripNanos());
+        }
+        long marginNanos = Math.max(NEAR_MARGIN_NANOS, nearestNanos / 2);
+        Predicate<Node> isNear = node -> Variants.HOME.equals("none")
+                || (byZone ? zones.isInZone(node, zone) : node.getRoundTripNanos() - nearestNanos <= marginNanos);
+        Node primary = selectPrimary(selectIfAny(candidates, isNear), leader);
+        List.of(primaryNodes, nearNodes, secondaryNodes, farNodes).forEach(List::clear);
+        for (Node node : nodes) {
+            if (node.equals(primary)) {
+                addNode(node, Proximity.PRIMARY, primaryNodes);
+            } else if (zones.isDrained(node)) {
+                node.setProximity(Proximity.DRAINED);
+            } else if (isNear.test(node)) {
+                addNode(node, Proximity.NEAR, secondaryNodes);
+            } else {
+                addNode(node, Proximity.FAR, farNodes);
+            }
+        }
+    }
+
+    private static List<Node> selectIfAny(List<Node> nodes, Predicate<Node> condition) {
+        List<Node> selected = new ArrayList<>(nodes);
+        selected.removeIf(condition.negate());
+        return selected.isEmpty() ? nodes : selected;
+    }
+
+    /** The choice depends on nothing that differs among the clients of a zone. */
+    private Node selectPrimary(List<Node> candidates, @Nullable Node leader) {
+        // Until the distances are known, the leader's connection serves everything.
+        boolean prefersLeader = (!byZone && nearestNanos == RoundTrip.UNKNOWN) || Variants.HOME.equals("leader");
+        return Collections.min(
+                selectIfAny(candidates, node -> node.equals(leader) == prefersLeader),
+                Comparator.comparing(Node::getName));
+    }
+
+    private void addNode(Node node, Proximity proximity, List<Node> group) {
+        node.setProximity(proximity);
+        group.add(node);
+        if (proximity.isNear()) {
+            nearNodes.add(node);
+        }
+    }
+
+    /** Returns a list of one node. */
+    List<Node> getPrimaryNodes() {
+        return primaryNodes;
+    }
+
+    /** Returns the near nodes other than the primary. */
+    List<Node> getSecondaryNodes() {
+        return secondaryNodes;
+    }
+
+    List<Node> getNearNodes() {
+        return nearNodes;
+    }
+
+    List<Node> getFarNodes() {
+        return farNodes;
+    }
+
+    /** Returns whether the near nodes are those of the client's zone. */
+    boolean isByZone() {
+        return byZone;
+    }
+
+    /** Returns the round trip to the nearest usable node, or 0 if it has not been measured. */
+    long getNearestNanos() {
+        return byZone || nearestNanos == RoundTrip.UNKNOWN ? 0 : nearestNanos;
+    }
+
+    /** Connects to the nearest nodes until {@code nodeCount} usable ones have a connection or are getting one. */
+    void requireConnections(int nodeCount, long nowNanos) {
+        int missingCount = nodeCount;
+        for (Node node : nodes) {
+            missingCount -= node.isNeeded() && node.isViable(nowNanos) ? 1 : 0;
+        }
+        if (missingCount > 0) {
+            nodes.stream()
+                    .filter(node -> !node.isNeeded())
+                    .sorted(BY_PROXIMITY)
+                    .limit(missingCount)
+                    .forEach(node -> node.markNeeded(nowNanos));
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package io.relaymem.client.core;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the node for one attempt. The recalls of a namespace prefer one node of a group, whose CPU caches then hold its
+ * data, unless another node has a third fewer unanswered recalls. All costs are in units of those.
+ */
+final class NodeSelector {
+    private static final int AFFINITY_BONUS = 8;
+    private static final int DISTANCE_PENALTY = 1 << 7;
+    private static final int SLOW_SCAN_LOAD = 1 << 8;
+    private static final int LATE_REPORT_PENALTY = 1 << 8;
+    private static final int DRAIN_PENALTY = 1 << 19;
+    private static final int PREVIOUS_NODE_PENALTY = 1 << 22;
+    private static final int SILENCE_PENALTY = 1 << 24;
+
+    private final List<Node> nodes;
+
+    NodeSelector(List<Node> nodes) {
+        this.nodes = nodes;
+    }
+
+    /** Returns whether nothing speaks against sending {@code call} to {@code node}, apart from its load. */
+    static boolean isAvailable(Node node, Call call, long nowNanos) {
+        return node.isResponsive()
+                && node.hasCapacity(call)
+                && node.getHealth().getRecentRefusalCount() == 0
+                && node.getHealth().getOverloadPenalty(nowNanos) == 0
+                && drawFailurePenalty(node, nowNanos) == 0;
+    }
+
+    /** Returns null if {@code call} should wait. If the best node has no connection, it gets one for later calls. */
+    @Nullable
+    Node selectNode(Call call, List<Node> group, long nowNanos) {
+        Node preferred = selectPreferredNode(call, group, nowNanos);
+        Node best = null;
+        Node bestUnconnected = null;
+        int lowestCost = Integer.MAX_VALUE;
+        int lowestUnconnectedCost = Integer.MAX_VALUE;
+        int bestFailurePenalty = 0;
+        boolean hasHealthyNode = false;
+        boolean hasHealthyCapacity = false;
+        int nodeCount = nodes.size();
+        int firstIndex = nodes.indexOf(preferred);
+        for (int i = firstIndex; i < firstIndex + nodeCount; i++) {
+            Node node = nodes.get(i < nodeCount ? i : i - nodeCount);
+            int failurePenalty = drawFailurePenalty(node, nowNanos);
+            int cost = computeCost(node, call, i == firstIndex, nowNanos) + failurePenalty;
+            boolean hasCapacity = node.hasCapacity(call);
+            if (i == firstIndex && cost <= AFFINITY_BONUS && hasCapacity) {
+                return node;
+            }
+            hasHealthyNode |= failurePenalty == 0 && node.isResponsive();
+            hasHealthyCapacity |= failurePenalty == 0 && hasCapacity;
+            if (cost < lowestCost && hasCapacity) {
+                best = node;
+                lowestCost = cost;
+                bestFailurePenalty = failurePenalty;
+            } else if (cost < lowestUnconnectedCost && !node.isResponsive() && node.isViable(nowNanos)) {
+                bestUnconnected = node;
+                lowestUnconnectedCost = cost;
+            }
+        }
+        if (bestUnconnected != null && lowestUnconnectedCost < lowestCost) {
+            bestUnconnected.markNeeded(nowNanos);
+            if (bestFailurePenalty > DRAIN_PENALTY) {
+                return null;
+            }
+        }
+        // While the healthy nodes are full, a recall waits: a recovering node's refusals would use up the budget.
+        return call.write || hasHealthyCapacity || !hasHealthyNode ? best : null;
+    }
+
+    private static int drawFailurePenalty(Node node, long nowNanos) {
+        return node.getHealth().drawFailurePenalty(nowNanos)
+                + (node.getProximity() == Proximity.DRAINED ? DRAIN_PENALTY : 0)
+                + (node.isViable(nowNanos) ? 0 : SILENCE_PENALTY);
+    }
+
+    private static int computeCost(Node node, Call call, boolean isPreferred, long nowNanos) {
+        int load = call.namespaceScans == null ? node.getRecallLoad() : SLOW_SCAN_LOAD * node.getSlowScanCount();
+        return (isPreferred ? load : load + load / 2 + AFFINITY_BONUS)
+                + (isPreferred || node.getProximity().isNear() ? 0 : DISTANCE_PENALTY)
+                + node.getHealth().getRecentRefusalCount()
+                + node.getHealth().getOverloadPenalty(nowNanos)
+                + (node.getReporter().isLate() ? LATE_REPORT_PENALTY : 0)
+                + (node.equals(call.lastNode) ? PREVIOUS_NODE_PENALTY : 0);
+    }
+
+    /** The namespaces of a failed node are divided among the others, so that each is still cached only once. */
+    private static Node selectPreferredNode(Call call, List<Node> group, long nowNanos) {
+        int size = group.size();
+        int index = (int) (((call.namespaceHash >>> Integer.SIZE) * size) >>> Integer.SIZE);
+        if (size == 1 || group.get(index).isViable(nowNanos)) {
+            return group.get(index);
+        }
+        return group.get((index + 1 + Math.floorMod((int) call.namespaceHash, size - 1)) % size);
+    }
+}
