@@ -11,6 +11,8 @@ final class NamespaceScans {
     private static final int MAX_LIMIT = 256;
     private static final int PEAK_DECAY_DIVISOR = 8;
 
+    final long namespaceHash;
+
     /** Oldest first. */
     final ArrayDeque<Call> waitingCalls = new ArrayDeque<>();
 
@@ -19,7 +21,8 @@ final class NamespaceScans {
     private long peakLatencyNanos;
     private long lastDecreaseNanos;
 
-    NamespaceScans(long firstSentNanos) {
+    NamespaceScans(long namespaceHash, long firstSentNanos) {
+        this.namespaceHash = namespaceHash;
         lastDecreaseNanos = firstSentNanos;
     }
 

@@ -152,6 +152,10 @@ final class Node {
         return readyCount > 0 ? !silent : !down && (!needed || nowNanos - neededSinceNanos < CONNECT_WAIT_NANOS);
     }
 
+    boolean isConnectingFirstTime() {
+        return needed && readyCount == 0 && !down;
+    }
+
     boolean isNeeded() {
         return needed;
     }

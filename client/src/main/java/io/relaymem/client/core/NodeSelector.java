@@ -40,6 +40,7 @@ final class NodeSelector {
         int lowestCost = Integer.MAX_VALUE;
         int lowestUnconnectedCost = Integer.MAX_VALUE;
         int bestFailurePenalty = 0;
+        boolean hasUsableNode = false;
         boolean hasHealthyNode = false;
         boolean hasHealthyCapacity = false;
         int nodeCount = nodes.size();
@@ -52,6 +53,7 @@ final class NodeSelector {
             if (i == firstIndex && cost <= AFFINITY_BONUS && hasCapacity) {
                 return node;
             }
+            hasUsableNode |= failurePenalty < DRAIN_PENALTY || node.isConnectingFirstTime();
             hasHealthyNode |= failurePenalty == 0 && node.isResponsive();
             hasHealthyCapacity |= failurePenalty == 0 && hasCapacity;
             if (cost < lowestCost && hasCapacity) {
@@ -65,9 +67,11 @@ final class NodeSelector {
         }
         if (bestUnconnected != null && lowestUnconnectedCost < lowestCost) {
             bestUnconnected.markNeeded(nowNanos);
-            if (bestFailurePenalty > DRAIN_PENALTY) {
-                return null;
-            }
+        }
+        // Any node that is full, in slow start or still connecting is better than one that has just refused or is
+        // silent.
+        if (bestFailurePenalty > DRAIN_PENALTY && hasUsableNode) {
+            return null;
         }
         // While the healthy nodes are full, a recall waits: a recovering node's refusals would use up the budget.
         return call.write || hasHealthyCapacity || !hasHealthyNode ? best : null;

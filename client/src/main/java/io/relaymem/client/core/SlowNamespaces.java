@@ -3,9 +3,7 @@ package io.relaymem.client.core;
 import io.relaymem.api.ErrorCode;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -16,12 +14,13 @@ import org.jspecify.annotations.Nullable;
  * See journal/client-isolation.md.
  */
 final class SlowNamespaces {
-    private static final int MAX_NAMESPACE_COUNT = 256;
+    private static final int SLOT_COUNT = 512;
     private static final int MIN_SCANS_PER_NODE = 2;
     static final Refusal QUEUED =
             new Refusal(ErrorCode.OVERLOADED, "the namespace gets more slow scans than the nodes can serve", 0);
 
-    private final Map<Long, NamespaceScans> scansByHash = new HashMap<>();
+    /** A namespace has one of two adjacent slots. */
+    private final @Nullable NamespaceScans[] slots = new NamespaceScans[SLOT_COUNT];
 
     /** The namespaces that have waiting calls, in the order of their turns. */
     private final List<NamespaceScans> backlog = new ArrayList<>();
@@ -45,8 +44,28 @@ final class SlowNamespaces {
     }
 
     private @Nullable NamespaceScans findSlowScans(Call call) {
-        NamespaceScans scans = call.scan && !scansByHash.isEmpty() ? scansByHash.get(call.namespaceHash) : null;
+        NamespaceScans scans = call.scan ? findScans(call.namespaceHash) : null;
         return scans != null && isSlow(scans) ? scans : null;
+    }
+
+    private @Nullable NamespaceScans findScans(long namespaceHash) {
+        int slot = findSlot(namespaceHash);
+        return slot < 0 ? null : slots[slot];
+    }
+
+    private int findSlot(long namespaceHash) {
+        int first = getFirstSlot(namespaceHash);
+        for (int slot = first; slot <= first + 1; slot++) {
+            NamespaceScans scans = slots[slot];
+            if (scans != null && scans.namespaceHash == namespaceHash) {
+                return slot;
+            }
+        }
+        return -1;
+    }
+
+    private static int getFirstSlot(long namespaceHash) {
+        return (int) namespaceHash & (SLOT_COUNT - 2);
     }
 
     private boolean isSlow(NamespaceScans scans) {
@@ -133,23 +152,32 @@ final class SlowNamespaces {
         if (!call.scan) {
             return false;
         }
-        boolean isSlowAttempt = nowNanos - attempt.sentNanos() > hedgePolicy.getSlowScanNanos();
-        NamespaceScans scans = scansByHash.isEmpty() ? null : scansByHash.get(call.namespaceHash);
+        NamespaceScans scans = findScans(call.namespaceHash);
+        if (scans == null && nowNanos - attempt.sentNanos() > hedgePolicy.getSlowScanNanos()) {
+            scans = tryAddScans(call.namespaceHash, attempt.sentNanos());
+        }
         if (scans == null) {
-            if (!isSlowAttempt || !reserveEntry()) {
-                return false;
-            }
-            scans = new NamespaceScans(attempt.sentNanos());
-            scansByHash.put(call.namespaceHash, scans);
+            return false;
         }
         scans.recordScan(served, attempt.sentNanos(), MIN_SCANS_PER_NODE * nodes.size(), nowNanos);
         if (!isSlow(scans) && scans.isIdle()) {
-            scansByHash.remove(call.namespaceHash);
+            slots[findSlot(call.namespaceHash)] = null;
         }
         return isSlow(scans);
     }
 
-    private boolean reserveEntry() {
-        return scansByHash.size() < MAX_NAMESPACE_COUNT || scansByHash.values().removeIf(NamespaceScans::isIdle);
+    /** Uses a free slot, or else that of an idle namespace. */
+    private @Nullable NamespaceScans tryAddScans(long namespaceHash, long firstSentNanos) {
+        int slot = getFirstSlot(namespaceHash);
+        NamespaceScans first = slots[slot];
+        if (first != null && (slots[slot + 1] == null || !first.isIdle())) {
+            slot++;
+        }
+        NamespaceScans previous = slots[slot];
+        if (previous != null && !previous.isIdle()) {
+            return null;
+        }
+        slots[slot] = new NamespaceScans(namespaceHash, firstSentNanos);
+        return slots[slot];
     }
 }

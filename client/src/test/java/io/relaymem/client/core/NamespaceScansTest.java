@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class NamespaceScansTest {
     private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private final NamespaceScans scans = new NamespaceScans(0);
+    private final NamespaceScans scans = new NamespaceScans(0, 0);
 
     private static Call createCall(long deadlineNanos) {
         RecallRequest count = new RecallRequest.Count(new byte[] {'u'}, List.of(), null, RecallRequest.LINEARIZABLE);
