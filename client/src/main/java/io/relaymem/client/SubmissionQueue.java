@@ -12,17 +12,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Passes requests from any thread to the I/O thread, in batches. A batch costs the client and the nodes the same system
- * calls whatever its size, so at a high rate the I/O thread waits for a larger one. See journal/client-cpu.md.
+ * Passes requests from any thread to the I/O thread, in batches. While the core would not send them anyway, the I/O thread
+ * sleeps briefly instead of being woken for each. See journal/client-cpu.md.
  */
 final class SubmissionQueue {
     private static final long BATCH_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
     /** The kernel prolongs each wait by this time. */
     private static final long TIMER_SLACK_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
-
-    /** The wait must not slow callers who each wait for their answer, so many more must be in flight than wait here. */
-    private static final int MIN_IN_FLIGHT_COUNT = 32;
 
     private final EventLoop loop;
     private final ClientCore core;
@@ -89,14 +86,14 @@ final class SubmissionQueue {
 
     private void waitForLargerBatch() {
         long waitNanos = lastDrainNanos + BATCH_INTERVAL_NANOS - System.nanoTime();
-        if (Variants.COALESCE && waitNanos > TIMER_SLACK_NANOS && isRateHigh()) {
+        if (Variants.COALESCE && waitNanos > TIMER_SLACK_NANOS && wouldBeDeferred()) {
             // The selector's timeouts are whole milliseconds.
             LockSupport.parkNanos(waitNanos - TIMER_SLACK_NANOS);
         }
     }
 
-    private synchronized boolean isRateHigh() {
-        return !waiting.isEmpty() && core.getPendingCount() >= MIN_IN_FLIGHT_COUNT + waiting.size();
+    private synchronized boolean wouldBeDeferred() {
+        return !waiting.isEmpty() && core.defersRequests(waiting.size());
     }
 
     /** Fails the requests for which no drain could be scheduled. */

@@ -52,6 +52,7 @@ public final class ClientCore {
     private final List<ClusterRouter> activeRouters = new ArrayList<>();
 
     private final PendingCalls pendingCalls = new PendingCalls();
+    private final FlushPacer pacer = new FlushPacer(System.nanoTime());
     private final RetryScheduler retries = new RetryScheduler(this::routeCall);
     private @Nullable KnownClusters knownClusters;
     private Runnable disconnectListener = () -> {};
@@ -157,12 +158,13 @@ public final class ClientCore {
             quota.retryBudget.recordRequest();
             routeCall(call);
             router.recordRequest(call, nowNanos);
+            pacer.recordRequest(nowNanos);
         }
     }
 
-    /** Returns the number of requests that have no outcome yet. */
-    public int getPendingCount() {
-        return pendingCalls.getCount();
+    /** Returns whether {@code requestCount} further requests would wait for a larger batch before they are sent. */
+    public boolean defersRequests(int requestCount) {
+        return pacer.defersFlush(pendingCalls.getCount() - requestCount, System.nanoTime());
     }
 
     /** Fails the pending requests and closes all connections. */
@@ -209,7 +211,11 @@ public final class ClientCore {
     private void flushCalls() {
         flushScheduled = false;
         nowNanos = System.nanoTime();
-        runSendingTask(ClientCore::flushRouters);
+        // A deferred flush follows the next submission, reply or timer.
+        if (!pacer.defersFlush(pendingCalls.getCount(), nowNanos)) {
+            pacer.recordFlush(nowNanos);
+            runSendingTask(ClientCore::flushRouters);
+        }
         if (!timerScheduled && pendingCalls.getCount() > 0) {
             var _ = loop.schedule(this::runTimers, TIMER_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
             timerScheduled = true;

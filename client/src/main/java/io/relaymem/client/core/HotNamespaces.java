@@ -12,7 +12,7 @@ final class HotNamespaces {
     private static final int BUCKET_COUNT = 1_024;
 
     /** A failure adds this to a score and a success removes 1, so the score rises above a failure rate of a quarter. */
-    private static final int FAILURE_SCORE = 100 / Math.max(1, Variants.HOT_PERCENT) - 1;
+    private static final int FAILURE_SCORE = 3;
 
     private static final int MAX_SCORE = 16 * FAILURE_SCORE;
 
@@ -24,7 +24,7 @@ final class HotNamespaces {
     /** Records whether the first result of a recall was confirmed. */
     void recordResult(long namespaceHash, boolean confirmed, long nowNanos) {
         int bucket = getBucket(namespaceHash);
-        if (scores[bucket] < MAX_SCORE && Variants.HOT_PERCENT > 0) {
+        if (scores[bucket] < MAX_SCORE && Variants.HOT_BARRIER) {
             scores[bucket] = (short) Math.clamp(scores[bucket] + (confirmed ? -1 : FAILURE_SCORE), 0, MAX_SCORE);
             if (scores[bucket] == MAX_SCORE) {
                 suspensionEndNanos[bucket] = nowNanos + SUSPENSION_NANOS;

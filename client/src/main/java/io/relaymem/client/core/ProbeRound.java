@@ -89,7 +89,7 @@ final class ProbeRound implements SentCommand {
     }
 
     void requireReportLength(int length) {
-        if (length != reportBytes && !(Variants.LEADER_NAMES && length == ReportHeader.ENCODED_BYTES)) {
+        if (length != reportBytes && length != ReportHeader.ENCODED_BYTES) {
             throw new DecoderException("expected a report of " + reportBytes + " bytes, got " + length);
         }
     }

@@ -6,7 +6,8 @@ public final class Variants {
     static final boolean PRELOAD = !Boolean.getBoolean("relaymem.client.noPreload");
     static final boolean OLD_REPEAT = Boolean.getBoolean("relaymem.client.oldRepeat");
     static final boolean SUSPEND = Boolean.getBoolean("relaymem.client.suspend");
-    static final int HOT_PERCENT = Integer.getInteger("relaymem.client.hotPercent", 0);
+    static final boolean HOT_BARRIER = Boolean.getBoolean("relaymem.client.hotBarrier");
+    static final int FLUSH_MICROS = Integer.getInteger("relaymem.client.flushMicros", 450);
     static final boolean LEADER_NAMES = Boolean.getBoolean("relaymem.client.leaderNames");
     static final String PATH = System.getProperty("relaymem.client.path", "measured");
     static final String HOME = System.getProperty("relaymem.client.home", "follower");
