@@ -193,11 +193,11 @@ class LowRateClientTest {
             @Override
             public void connect(
                     ChannelHandlerContext context, SocketAddress remote, SocketAddress local, ChannelPromise promise) {
+                Runnable connect = () -> {
+                    var _ = context.connect(remote, local, promise);
+                };
                 var _ = context.executor()
-                        .schedule(
-                                () -> context.connect(remote, local, promise),
-                                remote.equals(nearAddress) ? 0 : 100,
-                                TimeUnit.MILLISECONDS);
+                        .schedule(connect, remote.equals(nearAddress) ? 0 : 100, TimeUnit.MILLISECONDS);
             }
         });
         return channel;

@@ -320,6 +320,7 @@ class ProbingClientTest {
 
     @Test
     void repeatsAnOutdatedResultOnItsNodeWithTheSameReports() {
+        nodes.getFirst().leader = true;
         waitUntilAllNodesAreProbed();
         for (ReportingNode node : nodes) {
             node.reportedIndex = NEW_INDEX;

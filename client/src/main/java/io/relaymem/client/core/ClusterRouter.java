@@ -210,6 +210,9 @@ final class ClusterRouter {
         if (call.isSuperseded(slowNode) || (isSlowScan && !slowNode.isSilent())) {
             return;
         }
+        if (!call.write && !overtaken) {
+            slowNode.markStalled();
+        }
         if (!hasAlternative(slowNode)) {
             if (!call.write && !slowNode.isSilent()) {
                 ranking.requireConnections(2, core.getNowNanos());

@@ -56,6 +56,7 @@ final class Node {
     private long lastProgressNanos;
     private long nextConnectNanos;
     private boolean silent;
+    private boolean stalled;
     private boolean livenessCheckSent;
     private boolean down;
     private boolean needed;
@@ -141,6 +142,15 @@ final class Node {
     /** Returns true if the node has unanswered requests and has sent nothing for a long time, as when paused. */
     boolean isSilent() {
         return silent;
+    }
+
+    /** Returns true if a recall is overdue, and the node has answered nothing since that was sent. */
+    boolean isStalled() {
+        return stalled;
+    }
+
+    void markStalled() {
+        stalled = true;
     }
 
     boolean isResponsive() {
@@ -397,6 +407,7 @@ final class Node {
     void onReply() {
         lastProgressNanos = core.getNowNanos();
         livenessCheckSent = false;
+        stalled = false;
         if (silent) {
             silent = false;
             health.beginCatchUp(lastProgressNanos);

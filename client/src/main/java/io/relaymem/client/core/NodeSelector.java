@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class NodeSelector {
     private static final int AFFINITY_BONUS = 8;
+    private static final int STALL_PENALTY = 2 * AFFINITY_BONUS;
     private static final int DISTANCE_PENALTY = 1 << 7;
     private static final int SLOW_SCAN_LOAD = 1 << 8;
     private static final int LATE_REPORT_PENALTY = 1 << 8;
@@ -34,7 +35,10 @@ final class NodeSelector {
     /** Returns null if {@code call} should wait. If the best node has no connection, it gets one for later calls. */
     @Nullable
     Node selectNode(Call call, List<Node> group, long nowNanos) {
-        Node preferred = selectPreferredNode(call, group, nowNanos);
+        int groupIndex = (int) (((call.namespaceHash >>> Integer.SIZE) * group.size()) >>> Integer.SIZE);
+        Node owner = group.get(groupIndex);
+        int ownerPenalty = drawFailurePenalty(owner, nowNanos);
+        Node preferred = ownerPenalty == 0 ? owner : selectSubstitute(call, group, groupIndex);
         Node best = null;
         Node bestUnconnected = null;
         int lowestCost = Integer.MAX_VALUE;
@@ -47,7 +51,7 @@ final class NodeSelector {
         int firstIndex = nodes.indexOf(preferred);
         for (int i = firstIndex; i < firstIndex + nodeCount; i++) {
             Node node = nodes.get(i < nodeCount ? i : i - nodeCount);
-            int failurePenalty = drawFailurePenalty(node, nowNanos);
+            int failurePenalty = node.equals(owner) ? ownerPenalty : drawFailurePenalty(node, nowNanos);
             int cost = computeCost(node, call, i == firstIndex, nowNanos) + failurePenalty;
             boolean hasCapacity = node.hasCapacity(call);
             if (i == firstIndex && cost <= AFFINITY_BONUS && hasCapacity) {
@@ -89,17 +93,14 @@ final class NodeSelector {
                 + (isPreferred || node.getProximity().isNear() ? 0 : DISTANCE_PENALTY)
                 + node.getHealth().getRecentRefusalCount()
                 + node.getHealth().getOverloadPenalty(nowNanos)
+                + (node.isStalled() ? STALL_PENALTY : 0)
                 + (node.getReporter().isLate() ? LATE_REPORT_PENALTY : 0)
                 + (node.equals(call.lastNode) ? PREVIOUS_NODE_PENALTY : 0);
     }
 
-    /** The namespaces of a failed node are divided among the others, so that each is still cached only once. */
-    private static Node selectPreferredNode(Call call, List<Node> group, long nowNanos) {
+    /** The namespaces of a failed or returning node are divided among the others, so that each is cached only once. */
+    private static Node selectSubstitute(Call call, List<Node> group, int ownerIndex) {
         int size = group.size();
-        int index = (int) (((call.namespaceHash >>> Integer.SIZE) * size) >>> Integer.SIZE);
-        if (size == 1 || group.get(index).isViable(nowNanos)) {
-            return group.get(index);
-        }
-        return group.get((index + 1 + Math.floorMod((int) call.namespaceHash, size - 1)) % size);
+        return group.get(size == 1 ? 0 : (ownerIndex + 1 + Math.floorMod((int) call.namespaceHash, size - 1)) % size);
     }
 }

@@ -94,7 +94,8 @@ final class RecallConfirmer {
 
     /**
      * With sufficient reports, the same node only has to apply the writes that they name, which it has usually done by
-     * now. New reports would name newer writes. The leader is next, and then the barrier.
+     * now. New reports would name newer writes. The leader is next, and then the barrier. Without a leader, the
+     * writes may be undecided, and only the barrier waits for the election.
      */
     private void repeatRecall(Attempt attempt, Node node, boolean hasSufficientReports) {
         Call call = attempt.call();
@@ -105,10 +106,9 @@ final class RecallConfirmer {
             policy.recordConfirmation(call, /* confirmed= */ false, core.getNowNanos());
         }
         boolean keepsReports = hasSufficientReports && !Variants.OLD_REPEAT;
-        boolean repeatsOnNode = ++call.repeatCount == 1 && keepsReports && !policy.isNetworkSlow();
-        boolean repeatsOnLeader =
-                call.repeatCount <= (keepsReports ? MAX_REPEAT_COUNT : 1) && policy.findUsableLeader() != null;
-        boolean repeats = call.path.usesProbes() && (repeatsOnNode || repeatsOnLeader);
+        boolean repeats = ++call.repeatCount <= (keepsReports ? MAX_REPEAT_COUNT : 1)
+                && call.path.usesProbes()
+                && policy.findUsableLeader() != null;
         call.path = repeats ? RecallPath.REPEATED : RecallPath.BARRIER;
         call.outdatedAttempt = repeats && keepsReports ? attempt : null;
         core.repeatRecall(call);
