@@ -4,7 +4,7 @@ dependencies:
   - python=3.11
   - redis-py=7.4.0
   - hatchling=1.32.4
-  - hiredis=3.3.1
+  - hiredis=3.3.0
   - langgraph=1.1.3
   - mypy=2.3.0
   - numpy=2.4.6
