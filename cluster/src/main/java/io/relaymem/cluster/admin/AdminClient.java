@@ -10,6 +10,7 @@ import io.relaymem.api.ErrorCode;
 import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.support.JsonFiles;
 import io.relaymem.consensus.request.MigrationStep;
+import io.relaymem.server.config.HostNames;
 import io.relaymem.server.config.SettingsChange;
 import java.net.ConnectException;
 import java.net.URI;
@@ -49,6 +50,8 @@ public final class AdminClient implements MigrationTarget {
             .expireAfterAccess(Duration.ofMinutes(1))
             .build(CacheLoader.from(AdminClient::createHttpClient));
 
+    private static final ConnectionLimiter CONNECTION_LIMITER = new ConnectionLimiter();
+
     private final URI baseUri;
     private final Credentials credentials;
     private final @Nullable Supplier<NodeIdentity> expectedIdentity;
@@ -64,8 +67,14 @@ public final class AdminClient implements MigrationTarget {
         this.expectedIdentity = expectedIdentity;
         this.credentials = credentials;
         try {
-            baseUri =
-                    new URI(credentials.tlsContext() == null ? "http" : "https", null, host, httpPort, "/", null, null);
+            baseUri = new URI(
+                    credentials.tlsContext() == null ? "http" : "https",
+                    null,
+                    credentials.tlsContext() == null ? host : HostNames.removeFinalDot(host),
+                    httpPort,
+                    "/",
+                    null,
+                    null);
         } catch (URISyntaxException e) {
             throw new ClusterException("host is invalid: '" + host + "'", e);
         }
@@ -157,8 +166,17 @@ public final class AdminClient implements MigrationTarget {
                 postCommand("/v1/settings", JsonFiles.toTree(change).toString()).requireSuccess());
     }
 
+    /** Repeats a node's first request among those to many nodes once, because the burst of connections may have failed it. */
     public AdminResponse get(String path) {
-        return sendRequest(HttpRequest.newBuilder(baseUri.resolve(path)).timeout(GET_TIMEOUT));
+        boolean isFirstRequest = !CONNECTION_LIMITER.isRecent(baseUri.getAuthority());
+        try {
+            return sendGet(path);
+        } catch (AdminException e) {
+            if (isFirstRequest && CONNECTION_LIMITER.hasManyAddresses()) {
+                return sendGet(path);
+            }
+            throw e;
+        }
     }
 
     public AdminResponse post(String path, String json) {
@@ -172,6 +190,10 @@ public final class AdminClient implements MigrationTarget {
             decodeResponse(response).requireSuccess();
         }
         return response.body();
+    }
+
+    private AdminResponse sendGet(String path) {
+        return sendRequest(HttpRequest.newBuilder(baseUri.resolve(path)).timeout(GET_TIMEOUT));
     }
 
     private AdminResponse postCommand(String path, String json) {
@@ -209,8 +231,8 @@ public final class AdminClient implements MigrationTarget {
         }
         HttpRequest request = builder.build();
         HttpClient client = HTTP_CLIENTS.getUnchecked(Optional.ofNullable(credentials.tlsContext()));
-        CompletableFuture<HttpResponse<byte[]>> response =
-                client.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+        CompletableFuture<HttpResponse<byte[]>> response = CONNECTION_LIMITER.startRequest(
+                baseUri.getAuthority(), () -> client.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()));
         try {
             return waitForResponse(response, request.timeout().orElseThrow());
         } catch (ExecutionException | TimeoutException e) {
