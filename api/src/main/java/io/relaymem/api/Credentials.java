@@ -103,7 +103,9 @@ public record Credentials(
     }
 
     private static KeyStore readTrustStore(Path file) throws IOException, GeneralSecurityException {
-        byte[] pem = Files.readString(file).replace("\uFEFF", "").getBytes(UTF_8);
+        byte[] pem = new String(Files.readAllBytes(file), UTF_8)
+                .replace("\uFEFF", "")
+                .getBytes(UTF_8);
         KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
         store.load(null, null);
         for (Certificate certificate :

@@ -1,7 +1,10 @@
 package io.relaymem.cluster.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.util.NetUtil;
 import io.relaymem.cluster.ClusterException;
+import io.relaymem.server.config.HostNames;
 import io.relaymem.server.config.PrivateFiles;
 import java.io.IOException;
 import java.io.StringReader;
@@ -180,12 +183,12 @@ record CertifiedKey(X509CertificateHolder certificate, PrivateKey key) {
         if (!DNS_NAME.matcher(host).matches()) {
             throw new ClusterException("hosts must be host names or IP addresses, got '" + host + "'");
         }
-        return new GeneralName(GeneralName.dNSName, host);
+        return new GeneralName(GeneralName.dNSName, HostNames.removeFinalDot(host));
     }
 
     private static <T> List<T> readPem(Path file, Class<T> type, String description) throws IOException {
         try (PEMParser parser =
-                new PEMParser(new StringReader(Files.readString(file).replace("\uFEFF", "")))) {
+                new PEMParser(new StringReader(new String(Files.readAllBytes(file), UTF_8).replace("\uFEFF", "")))) {
             List<T> values = new ArrayList<>();
             for (Object value = parser.readObject(); value != null; value = parser.readObject()) {
                 if (type.isInstance(value)) {

@@ -6,6 +6,7 @@ import io.netty.util.NetUtil;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.parse.RequestErrors;
+import io.relaymem.server.config.HostNames;
 import io.relaymem.server.config.NodeConfig;
 import java.util.Set;
 import java.util.TreeSet;
@@ -19,8 +20,8 @@ final class OriginGuard {
 
     OriginGuard(NodeConfig config) {
         hostNames.add("localhost");
-        hostNames.add(config.getNode(config.nodeId()).host());
-        hostNames.addAll(config.security().httpHosts());
+        hostNames.add(HostNames.removeFinalDot(config.getNode(config.nodeId()).host()));
+        config.security().httpHosts().stream().map(HostNames::removeFinalDot).forEach(hostNames::add);
     }
 
     /** Throws {@link RequestException} unless the Host header is an IP address or a name of this node. */
@@ -35,7 +36,9 @@ final class OriginGuard {
 
     boolean hasKnownHost(HttpHeaders headers) {
         String host = parseHost(headers);
-        return hostNames.contains(host) || NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
+        return hostNames.contains(HostNames.removeFinalDot(host))
+                || NetUtil.isValidIpV4Address(host)
+                || NetUtil.isValidIpV6Address(host);
     }
 
     /** Throws {@link RequestException} if the Host header is repeated, because a proxy may have used another value. */
