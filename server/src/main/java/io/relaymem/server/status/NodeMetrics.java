@@ -67,6 +67,15 @@ public final class NodeMetrics {
     private static List<MetricSnapshot> createViewMetrics(ClusterView view) {
         return List.of(
                 createGauge("view_version", "Version of the cluster view", view.version()),
+                createGauge("cluster_version", "The cluster version that this node has applied", view.clusterVersion()),
+                GaugeSnapshot.builder()
+                        .name(PREFIX + "build")
+                        .help("1 for the version and commit of this node's program")
+                        .dataPoint(GaugeDataPointSnapshot.builder()
+                                .labels(Labels.of("build", BuildInfo.getBuild()))
+                                .value(1)
+                                .build())
+                        .build(),
                 createStateGauge("phase", "1 for the current migration phase", view.phase()),
                 createStateGauge("owner", "1 for the layer that owns writes", view.owner()),
                 createGauge("epoch", "Epoch of the write authority", view.epoch()),

@@ -7,7 +7,10 @@ const COLOR_BY_DISK_STATUS = { stale: "failure", unverified: "warning", current:
 
 export function renderCluster(status) {
   document.title = `${status.cluster}, node ${status.node} - relaymem`;
-  setContent("identity", `cluster ${status.cluster}, as node ${status.node} sees it`);
+  setContent(
+    "identity",
+    `cluster ${status.cluster} at version ${status.cluster_version}, as node ${status.node} (build ${status.build}) sees it`,
+  );
   renderAuthority(status);
   renderLayers(status);
   renderNodes(status);
