@@ -33,6 +33,7 @@ import picocli.CommandLine.Option;
         subcommands = {
             FleetMigrateCommand.class,
             FleetRestartCommand.class,
+            FleetRepairCommand.class,
             FleetConfigureCommand.class,
             FleetBackupCommand.class,
             FleetSetCommand.class

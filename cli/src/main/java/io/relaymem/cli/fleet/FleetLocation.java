@@ -44,6 +44,11 @@ final class FleetLocation {
                 : LocalFleet.findFleet(file, overrides);
     }
 
+    /** Returns the fleet file of a fleet that is not local. */
+    Path requireFile() {
+        return Objects.requireNonNull(file);
+    }
+
     LocalFleet openLocalFleet() {
         return findLocalFleet(Credentials.NONE)
                 .orElseThrow(

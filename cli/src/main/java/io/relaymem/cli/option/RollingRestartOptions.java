@@ -1,6 +1,5 @@
 package io.relaymem.cli.option;
 
-import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.upgrade.RestartOptions;
@@ -34,9 +33,6 @@ public final class RollingRestartOptions {
     private int nodeTimeoutSeconds = (int) RestartOptions.DEFAULTS.nodeTimeout().toSeconds();
 
     public boolean hasCommand() {
-        if (command != null && command.isBlank()) {
-            throw new ClusterException("--command must not be empty");
-        }
         return command != null;
     }
 

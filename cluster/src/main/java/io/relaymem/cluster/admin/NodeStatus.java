@@ -126,6 +126,14 @@ public record NodeStatus(
         return getDiskStatus().equals("current");
     }
 
+    public boolean isDiskStale() {
+        return getDiskStatus().equals("stale");
+    }
+
+    public boolean isLoading() {
+        return json.at("/recovery/loading").asBoolean();
+    }
+
     /** Returns the lower status of the two layers: {@code stale}, {@code unverified} or {@code current}. */
     public String getDiskStatus() {
         return json.at("/recovery/disk")

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,7 @@ public record ClusterAdmin(FleetCluster cluster, @Nullable String clusterId, Cre
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(45);
 
     /** The pause between two queries of a cluster that a command waits for. */
-    public static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     /** Limits the open sockets of a command that queries a whole fleet. */
     public static final int QUERY_CONCURRENCY = 100;
@@ -104,6 +105,17 @@ public record ClusterAdmin(FleetCluster cluster, @Nullable String clusterId, Cre
                 errorsByNodeId);
     }
 
+    /** Returns the first health that {@code isFinal}, or the last one before {@code timeout}. */
+    public ClusterHealth pollHealth(Duration timeout, Predicate<ClusterHealth> isFinal) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        ClusterHealth health = queryHealth();
+        while (!isFinal.test(health) && System.nanoTime() - deadlineNanos < 0) {
+            Polling.sleepFor(POLL_INTERVAL);
+            health = queryHealth();
+        }
+        return health;
+    }
+
     @Override
     public NodeStatus migrate(MigrationStep step) {
         return Polling.retryAdminCall(RETRY_TIMEOUT, () -> selectNode().migrate(step));
@@ -152,7 +164,9 @@ public record ClusterAdmin(FleetCluster cluster, @Nullable String clusterId, Cre
             boolean isUnreachable =
                     e instanceof AdminException error && error.getCode().equals(AdminException.UNREACHABLE);
             errorHandler.accept(
-                    isUnreachable ? "is unreachable at " + node.formatHttpAddress() : "failed with " + e.getMessage());
+                    isUnreachable
+                            ? ClusterHealth.UNREACHABLE_PREFIX + node.formatHttpAddress()
+                            : "failed with " + e.getMessage());
         }
         return Optional.empty();
     }

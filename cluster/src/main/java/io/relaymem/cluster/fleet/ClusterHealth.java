@@ -20,6 +20,9 @@ import java.util.TreeMap;
  * @param errorsByNodeId why each other node gave no status
  */
 public record ClusterHealth(FleetCluster cluster, List<NodeStatus> statuses, Map<Integer, String> errorsByNodeId) {
+    /** Begins the error of a node that sent no reply. */
+    static final String UNREACHABLE_PREFIX = "is unreachable at ";
+
     private static final List<String> VIEW_FIELDS = List.of("phase", "owner", "epoch");
 
     public Optional<NodeStatus> findLeader() {
@@ -44,7 +47,7 @@ public record ClusterHealth(FleetCluster cluster, List<NodeStatus> statuses, Map
 
     /** Returns how many more nodes can fail before writes stop, or nothing if they have stopped. */
     public Optional<Integer> findToleratedFailureCount() {
-        int majority = cluster.nodes().size() / 2 + 1;
+        int majority = computeMajority();
         return findLeader()
                 .map(_ ->
                         Math.max(0, cluster.nodes().size() - listNodeProblems().size() - majority));
@@ -58,6 +61,23 @@ public record ClusterHealth(FleetCluster cluster, List<NodeStatus> statuses, Map
     /** Returns the distinct builds of the nodes that answered. */
     public List<String> listBuilds() {
         return statuses.stream().map(NodeStatus::getBuild).distinct().sorted().toList();
+    }
+
+    public int computeMajority() {
+        return cluster.nodes().size() / 2 + 1;
+    }
+
+    /** Returns whether the nodes that answered form a quorum once all others are present, even with empty disks. */
+    public boolean needsOnlyPresence() {
+        return statuses.stream().filter(status -> !status.isDiskStale()).count() > computeMajority();
+    }
+
+    public List<Integer> listUnreachableIds() {
+        return errorsByNodeId.entrySet().stream()
+                .filter(entry -> entry.getValue().startsWith(UNREACHABLE_PREFIX))
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList();
     }
 
     public Optional<NodeStatus> findStatus(int nodeId) {

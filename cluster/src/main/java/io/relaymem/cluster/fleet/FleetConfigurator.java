@@ -35,10 +35,10 @@ import org.apache.commons.io.file.PathUtils;
  * @param dataDirectory the data directory on each host
  */
 public record FleetConfigurator(int nodeCount, int basePort, Path dataDirectory, NodeSettings settings, boolean tls) {
-    private static final Path FLEET_FILE = Path.of("fleet.json");
-    private static final Path SECRET_FILE = Path.of("secret");
-    private static final Path TOKENS_FILE = Path.of("tokens.json");
-    private static final String UNIT_FILE_NAME = "relaymem.service";
+    static final Path FLEET_FILE = Path.of("fleet.json");
+    static final Path SECRET_FILE = Path.of("secret");
+    static final Path TOKENS_FILE = Path.of("tokens.json");
+    static final String UNIT_FILE_NAME = "relaymem.service";
 
     public FleetConfigurator {
         if (!dataDirectory.isAbsolute()) {

@@ -106,21 +106,19 @@ public final class FleetMigration {
 
     /** Returns the leader's status. */
     private NodeStatus waitUntilHealthy(ClusterAdmin cluster) {
-        long deadlineNanos = System.nanoTime() + policy.healthTimeout().toNanos();
-        for (int attemptCount = 1; ; attemptCount++) {
-            ClusterHealth health = cluster.queryHealth();
-            Optional<String> violation = policy.findViolation(health);
-            if (violation.isEmpty()) {
-                return health.findLeader().orElseThrow();
-            }
-            if (System.nanoTime() - deadlineNanos >= 0) {
-                throw new ClusterException("it is unhealthy: " + violation.get());
-            }
-            if (attemptCount == 1) {
-                progress.accept("  " + cluster.getName() + ": waiting until it is healthy; " + violation.get());
-            }
-            Polling.sleepFor(ClusterAdmin.POLL_INTERVAL);
+        ClusterHealth health = cluster.queryHealth();
+        Optional<String> violation = policy.findViolation(health);
+        if (violation.isPresent() && policy.healthTimeout().isPositive()) {
+            progress.accept("  " + cluster.getName() + ": waiting until it is healthy; " + violation.get());
+            health = cluster.pollHealth(
+                    policy.healthTimeout(),
+                    latest -> policy.findViolation(latest).isEmpty());
+            violation = policy.findViolation(health);
         }
+        if (violation.isPresent()) {
+            throw new ClusterException("it is unhealthy: " + violation.get());
+        }
+        return health.findLeader().orElseThrow();
     }
 
     private static void requireEqualDigests(ClusterAdmin cluster) {

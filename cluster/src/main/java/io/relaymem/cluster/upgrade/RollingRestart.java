@@ -5,7 +5,7 @@ import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.fleet.ClusterHealth;
-import io.relaymem.cluster.support.Polling;
+import io.relaymem.cluster.support.NodeShellCommand;
 import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.consensus.message.MessageCodec;
 import io.relaymem.server.status.BuildInfo;
@@ -44,7 +44,9 @@ public final class RollingRestart {
     /** Returns a restart that runs the shell command {@code command} for each node. */
     public static RollingRestart ofCommand(ClusterAdmin admin, String command, RestartOptions options) {
         return new RollingRestart(
-                admin, new CommandRestarter(admin.cluster(), command, options.nodeTimeout()), options);
+                admin,
+                new CommandRestarter(admin.cluster(), new NodeShellCommand(command, options.nodeTimeout())),
+                options);
     }
 
     /** Throws if the restart cannot begin. It restarts only the node that an interrupted run has left stopped. */
@@ -154,19 +156,15 @@ public final class RollingRestart {
 
     /** Returns the first health for which {@code listObstacles} is empty. */
     private ClusterHealth waitForHealth(Duration timeout, Function<ClusterHealth, List<String>> listObstacles) {
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        while (true) {
+        ClusterHealth health = admin.pollHealth(timeout, latest -> {
             restarter.requireAllRunning();
-            ClusterHealth health = admin.queryHealth();
-            List<String> obstacles = listObstacles.apply(health);
-            if (obstacles.isEmpty()) {
-                return health;
-            }
-            if (System.nanoTime() - deadlineNanos >= 0) {
-                throw new ClusterException("after %d s, %s, but a rolling restart needs all nodes"
-                        .formatted(timeout.toSeconds(), String.join("; ", obstacles)));
-            }
-            Polling.sleepFor(ClusterAdmin.POLL_INTERVAL);
+            return listObstacles.apply(latest).isEmpty();
+        });
+        List<String> obstacles = listObstacles.apply(health);
+        if (!obstacles.isEmpty()) {
+            throw new ClusterException("after %d s, %s, but a rolling restart needs all nodes"
+                    .formatted(timeout.toSeconds(), String.join("; ", obstacles)));
         }
+        return health;
     }
 }

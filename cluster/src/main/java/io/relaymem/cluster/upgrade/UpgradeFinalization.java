@@ -29,9 +29,8 @@ public final class UpgradeFinalization {
         requireUpgradedNodes(health);
         if (!health.listFailures().isEmpty()) {
             progress.accept("Waiting until all nodes serve: " + String.join("; ", health.listFailures()));
-            Polling.pollUntil(
-                    HEALTH_TIMEOUT, () -> cluster.queryHealth().listFailures().isEmpty());
-            health = cluster.queryHealth();
+            health = cluster.pollHealth(
+                    HEALTH_TIMEOUT, latest -> latest.listFailures().isEmpty());
             requireUpgradedNodes(health);
             if (!health.listFailures().isEmpty()) {
                 throw new ClusterException(String.join("; ", health.listFailures())

@@ -1,0 +1,90 @@
+package io.relaymem.cluster.fleet;
+
+import io.relaymem.cluster.ClusterException;
+import io.relaymem.cluster.security.SecurityDirectory;
+import io.relaymem.cluster.support.FileLocks;
+import io.relaymem.cluster.support.JsonFiles;
+import io.relaymem.server.config.FleetCluster;
+import io.relaymem.server.config.FleetMap;
+import io.relaymem.server.config.FleetNode;
+import io.relaymem.server.config.NodeAddress;
+import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.server.config.PrivateFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The output of {@link FleetConfigurator}, which {@code fleetFile} is part of, when a machine is replaced. */
+public record DeploymentDirectory(Path fleetFile) {
+    private static final String CONFIG_FILE_NAME = "node.json";
+
+    public DeploymentDirectory {
+        fleetFile = fleetFile.toAbsolutePath();
+    }
+
+    public Path getHostDirectory(String host) {
+        return fleetFile.resolveSibling("hosts").resolve(host);
+    }
+
+    /** Gives {@code newHost} the files of {@code oldHost}, with the current tokens and its own certificate. Returns its configuration. */
+    public Path createHost(String oldHost, String newHost) {
+        Path source = getHostDirectory(oldHost);
+        Path target = getHostDirectory(newHost);
+        Path configFile = target.resolve(CONFIG_FILE_NAME);
+        if (Files.exists(configFile)) {
+            NodeConfig config = NodeConfigFile.readConfig(configFile);
+            NodeConfig oldConfig = NodeConfigFile.readConfig(source.resolve(CONFIG_FILE_NAME));
+            if (!config.clusterId().equals(oldConfig.clusterId()) || config.nodeId() != oldConfig.nodeId()) {
+                throw new ClusterException(
+                        target + " holds the files of another node; move it away if that host is spare");
+            }
+            return configFile;
+        }
+        SecurityDirectory security = SecurityDirectory.resolveIn(fleetFile.resolveSibling(""));
+        try {
+            if (NodeConfigFile.readConfig(source.resolve(CONFIG_FILE_NAME))
+                            .security()
+                            .tls()
+                    != null) {
+                security.issueCertificate(List.of(newHost), target);
+            }
+            PrivateFiles.writeText(
+                    target.resolve(FleetConfigurator.TOKENS_FILE), Files.readString(security.getTokensFile()));
+            // The configuration is last, because it marks the directory as complete.
+            for (Path name : List.of(
+                    FleetConfigurator.SECRET_FILE,
+                    FleetConfigurator.FLEET_FILE,
+                    Path.of(FleetConfigurator.UNIT_FILE_NAME),
+                    Path.of(CONFIG_FILE_NAME))) {
+                PrivateFiles.writeText(target.resolve(name), Files.readString(source.resolve(name)));
+            }
+        } catch (IOException e) {
+            throw ClusterException.fromIoFailure("copy " + source + " to " + target, e);
+        }
+        return configFile;
+    }
+
+    /** Updates the fleet file, and its copy for the host of {@code address}. */
+    public void recordAddress(String clusterName, NodeAddress address) {
+        try {
+            FileLocks.runLocked(fleetFile.resolveSibling(fleetFile.getFileName() + ".lock"), () -> {
+                FleetMap map = FleetMap.of(FleetMap.readFile(fleetFile).clusters().stream()
+                        .map(cluster -> cluster.name().equals(clusterName) ? replaceNode(cluster, address) : cluster)
+                        .toList());
+                JsonFiles.replaceFile(getHostDirectory(address.host()).resolve(FleetConfigurator.FLEET_FILE), map);
+                JsonFiles.replaceFile(fleetFile, map);
+            });
+        } catch (IOException e) {
+            throw ClusterException.fromIoFailure("update " + fleetFile, e);
+        }
+    }
+
+    private static FleetCluster replaceNode(FleetCluster cluster, NodeAddress address) {
+        List<FleetNode> nodes = new ArrayList<>(cluster.nodes());
+        nodes.set(address.id() - 1, FleetNode.fromAddress(address));
+        return new FleetCluster(cluster.name(), cluster.slots(), nodes);
+    }
+}

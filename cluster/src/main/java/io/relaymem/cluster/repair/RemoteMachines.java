@@ -1,0 +1,109 @@
+package io.relaymem.cluster.repair;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import io.relaymem.cluster.MachineReplacement;
+import io.relaymem.cluster.admin.AdminClient;
+import io.relaymem.cluster.admin.NodeStatus;
+import io.relaymem.cluster.fleet.ClusterAdmin;
+import io.relaymem.cluster.fleet.ClusterHealth;
+import io.relaymem.cluster.fleet.DeploymentDirectory;
+import io.relaymem.cluster.support.NodeShellCommand;
+import io.relaymem.server.config.FleetNode;
+import io.relaymem.server.config.NodeAddress;
+import io.relaymem.server.config.NodeConfigFile;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** The machines of a fleet that {@code fleet configure} has described. A spare host replaces one only where that loses no data. */
+public final class RemoteMachines implements Machines {
+    private final DeploymentDirectory directory;
+    private final List<String> spareHosts;
+    private final Queue<String> unusedHosts;
+    private final @Nullable NodeShellCommand installCommand;
+
+    /** {@code healths} shows which of {@code spareHosts} an earlier run has used. */
+    public RemoteMachines(
+            Path fleetFile,
+            List<ClusterHealth> healths,
+            List<String> spareHosts,
+            @Nullable NodeShellCommand installCommand) {
+        this.spareHosts = spareHosts;
+        this.installCommand = installCommand;
+        directory = new DeploymentDirectory(fleetFile);
+        unusedHosts = new ArrayDeque<>(spareHosts);
+        for (ClusterHealth health : healths) {
+            for (FleetNode node : health.cluster().nodes()) {
+                unusedHosts.remove(node.host());
+                unusedHosts.remove(
+                        findLatestAddress(health, node.id()).path("host").asText());
+            }
+        }
+    }
+
+    @Override
+    public RepairStep planReturn(ClusterAdmin cluster, ClusterHealth health, int nodeId) {
+        String host = cluster.cluster().getNode(nodeId).host();
+        String startText = "start node " + nodeId + " at " + host;
+        if (!health.needsOnlyPresence()) {
+            return RepairStep.ofOperator(startText + " with its disk, which may hold the only copy of a write");
+        }
+        JsonNode latestAddress = findLatestAddress(health, nodeId);
+        String latestHost = latestAddress.path("host").asText();
+        String newHost = spareHosts.contains(latestHost) ? latestHost : unusedHosts.poll();
+        if (newHost == null) {
+            return RepairStep.ofOperator(startText
+                    + ", even with an empty disk; or, if that machine is gone, list a new one in --spare-hosts");
+        }
+        Runnable action = () -> {
+            announceMachine(
+                    cluster,
+                    health,
+                    nodeId,
+                    newHost,
+                    latestAddress.path("generation").asInt());
+            if (installCommand != null) {
+                installCommand.runForNode(
+                        cluster.getName(),
+                        nodeId,
+                        newHost,
+                        Map.of(
+                                "RELAYMEM_FILES",
+                                directory.getHostDirectory(newHost).toString()));
+            }
+        };
+        return new RepairStep(
+                "replace the machine of node %d by %s, whose files are %s"
+                        .formatted(nodeId, newHost, directory.getHostDirectory(newHost)),
+                action,
+                installCommand != null);
+    }
+
+    /** A second announcement would supersede the files of an earlier run, which may be installed already. */
+    private void announceMachine(
+            ClusterAdmin cluster, ClusterHealth health, int nodeId, String newHost, int latestGeneration) {
+        Path configFile = directory.createHost(cluster.cluster().getNode(nodeId).host(), newHost);
+        NodeAddress address = NodeConfigFile.readConfig(configFile).getNode(nodeId);
+        if (!address.host().equals(newHost) || address.generation() != latestGeneration) {
+            FleetNode peer = cluster.cluster()
+                    .getNode(health.findBestStatus().orElseThrow().node());
+            address = new MachineReplacement(newHost, false)
+                    .replaceMachine(new AdminClient(peer.host(), peer.httpPort(), cluster.credentials()), configFile);
+        }
+        directory.recordAddress(cluster.getName(), address);
+    }
+
+    /** Returns a missing node if no node of the cluster answers. */
+    private static JsonNode findLatestAddress(ClusterHealth health, int nodeId) {
+        return health.statuses().stream()
+                .map(NodeStatus::json)
+                .map(status -> status.path("nodes").path(nodeId - 1))
+                .max(Comparator.comparingInt(node -> node.path("generation").asInt()))
+                .orElse(MissingNode.getInstance());
+    }
+}
