@@ -18,10 +18,6 @@ import java.util.function.IntConsumer;
 
 /** HTTP servers that answer like the nodes of healthy clusters of five. */
 final class MockFleet implements AutoCloseable {
-    private static final String STATUS = """
-            {"cluster":"%s","cluster_id":"id","node":%d,"view_version":2,"phase":"raft","owner":"raft","leader":1,
-            "accepts_writes":%b,"serves_recalls":true,"nodes":[1,2,3,4,5],"recovery":{"disk":{"raft":"current"}}}""";
-
     private final List<HttpServer> servers = new ArrayList<>();
     private final List<FleetCluster> clusters = new ArrayList<>();
 
@@ -32,8 +28,10 @@ final class MockFleet implements AutoCloseable {
             List<FleetNode> nodes = new ArrayList<>();
             for (int nodeId = 1; nodeId <= 5; nodeId++) {
                 int nodeIndex = servers.size();
-                byte[] status = STATUS.formatted(share.clusterName(), nodeId, nodeId == 1)
-                        .getBytes(UTF_8);
+                byte[] status =
+                        """
+            {"cluster":"%s","cluster_id":"id","node":%d,"view_version":2,"phase":"raft","owner":"raft","leader":1,
+            "accepts_writes":%b,"serves_recalls":true,"nodes":[1,2,3,4,5],"recovery":{"disk":{"raft":"current"}}}""".formatted(share.clusterName(), nodeId, nodeId == 1).getBytes(UTF_8);
                 HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
                 server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
                 server.createContext("/", exchange -> {
