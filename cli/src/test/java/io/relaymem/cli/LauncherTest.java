@@ -44,6 +44,7 @@ class LauncherTest {
         writeFile(jdkDirectory.resolve("bin/mvn"), """
                 #!/bin/sh
                 echo build | tee -a builds.txt
+                echo "$*" | grep -o 'relaymem.revision=[^ ]*' | cut -d= -f2 >revision.txt
                 grep -qv invalid cli/src/main/Source && mkdir -p cli/target && cp cli/src/main/Source cli/target/relaymem.jar
                 """);
         launcherLink =
@@ -82,6 +83,29 @@ class LauncherTest {
     }
 
     @Test
+    void buildNamesItsCommitAlsoInASourceArchive() throws IOException {
+        Path revisionFile = projectDirectory.resolve("revision.txt");
+        findLaunchedJar();
+        assertThat(revisionFile).content().matches("sources-\\p{XDigit}{8}\n");
+
+        writeSource("committed");
+        Files.copy(Path.of("../.gitattributes"), projectDirectory.resolve(".gitattributes"));
+        String commit = runInProject("""
+                git init -q && git add .gitattributes relaymem scripts pom.xml cli/pom.xml cli/src &&
+                git -c user.name=test -c user.email=test@example.com commit -qm test && git rev-parse --short=8 HEAD""");
+        findLaunchedJar();
+        assertThat(revisionFile).hasContent(commit);
+
+        writeSource("changed");
+        findLaunchedJar();
+        assertThat(revisionFile).content().startsWith(commit + ".sources-");
+
+        runInProject("git archive -o sources.tar HEAD && rm -rf .git target revision.txt && tar -xf sources.tar");
+        findLaunchedJar();
+        assertThat(revisionFile).hasContent(commit);
+    }
+
+    @Test
     void missingLocaleIsReplacedByUtf8() throws IOException {
         writeFile(jdkDirectory.resolve("bin/java"), "#!/bin/sh\nlocale charmap\n");
 
@@ -101,6 +125,12 @@ class LauncherTest {
 
         assertThat(result.output()).isEmpty();
         assertThat(result.errorOutput()).contains("[warning]");
+    }
+
+    private String runInProject(String script) {
+        return ProgramResult.runProgram(new ProcessBuilder("sh", "-c", script).directory(projectDirectory.toFile()))
+                .requireOutput()
+                .strip();
     }
 
     private Path findLaunchedJar() {
