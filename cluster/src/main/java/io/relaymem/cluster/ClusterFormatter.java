@@ -2,6 +2,7 @@ package io.relaymem.cluster;
 
 import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.cluster.support.JsonFiles;
+import io.relaymem.consensus.port.HardState;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.DialOverride;
 import io.relaymem.server.config.FleetMembership;
@@ -57,12 +58,16 @@ final class ClusterFormatter {
     }
 
     void formatCluster() {
+        formatEmptyCluster(HardState.FORMATTED);
+    }
+
+    void formatEmptyCluster(HardState hardState) {
         if (PathChecks.isPresent(directory.getRestoreMarker())) {
             throw new ClusterException(
                     "%s holds an interrupted restore; repeat it with --restore, or delete %s to create an empty cluster"
                             .formatted(directory.root(), directory.getRestoreMarker()));
         }
-        formatCluster(config -> NodeStorage.format(new LocalDisk(), config), null);
+        formatCluster(config -> NodeStorage.formatDirectory(new LocalDisk(), config, hardState, _ -> {}), null);
     }
 
     /** {@code backupMaxMemoryBytes} is null unless {@code diskFormatter} restores a backup. */

@@ -12,6 +12,7 @@ import io.relaymem.cluster.fault.PeerNetwork;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.cluster.support.Polling;
+import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.view.Phase;
 import io.relaymem.server.config.FleetCluster;
@@ -69,7 +70,9 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
             FleetDirectory.requireListedShare(
                     directory, directory.hasCluster() ? directory.readOptions() : creationOptions);
             if (!directory.hasCluster()) {
-                new ClusterFormatter(directory, creationOptions).formatCluster();
+                // Another build may know only the first cluster version.
+                new ClusterFormatter(directory, creationOptions)
+                        .formatEmptyCluster(launch.launcher() == null ? HardState.FORMATTED : HardState.INITIAL);
             }
         });
         LocalCluster cluster = new LocalCluster(directory, true, Credentials.NONE, launch);
@@ -162,6 +165,11 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
     /** Starts the node unless it is running. Returns when it answers status requests, before it has caught up. */
     public void startNode(int nodeId) {
         startNodes(nodeId);
+    }
+
+    /** Makes this object start the node with another build's {@code relaymem} script from now on, or with this build if that is null. */
+    public void setLauncher(int nodeId, @Nullable Path launcher) {
+        supervisor.setLauncher(nodeId, launcher);
     }
 
     /** Like {@link #startNode}, for several nodes in parallel. */

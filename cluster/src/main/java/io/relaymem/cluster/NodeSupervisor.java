@@ -14,6 +14,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Starts, finds and stops the processes of one cluster directory. It never restarts a node by itself. */
 final class NodeSupervisor {
@@ -25,12 +27,17 @@ final class NodeSupervisor {
     private final ClusterOptions options;
     private final Credentials credentials;
     private final LaunchOptions launch;
+    private final Map<Integer, LaunchOptions> launchByNodeId = new ConcurrentHashMap<>();
 
     NodeSupervisor(ClusterDirectory directory, ClusterOptions options, Credentials credentials, LaunchOptions launch) {
         this.directory = directory;
         this.options = options;
         this.credentials = credentials;
         this.launch = launch;
+    }
+
+    void setLauncher(int nodeId, @Nullable Path launcher) {
+        launchByNodeId.put(nodeId, new LaunchOptions(launcher, launch.nodeCpus()));
     }
 
     /** Also finds a process whose id was not recorded, such as one that {@code relaymem node} started. */
@@ -111,7 +118,10 @@ final class NodeSupervisor {
     private Process spawnProcess(ClusterNode node) {
         try {
             Process process = NodeCommandLine.buildProcess(
-                            options, launch, node.id(), directory.getConfigFile(node.id()))
+                            options,
+                            launchByNodeId.getOrDefault(node.id(), launch),
+                            node.id(),
+                            directory.getConfigFile(node.id()))
                     .directory(directory.getNodeDirectory(node.id()).toFile())
                     .redirectInput(new File("/dev/null"))
                     .redirectOutput(directory.getConsoleFile(node.id()).toFile())

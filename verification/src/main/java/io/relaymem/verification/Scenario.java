@@ -1,10 +1,16 @@
 package io.relaymem.verification;
 
+import io.relaymem.cluster.LaunchOptions;
 import io.relaymem.cluster.LocalCluster;
 import java.io.IOException;
 
 /** What a run does to its cluster. */
 public interface Scenario {
+    /** Returns how the nodes are started. */
+    default LaunchOptions getLaunchOptions() {
+        return LaunchOptions.DEFAULTS;
+    }
+
     /** Injects faults while the recorded load runs, and repairs them. */
     void runUnderLoad(LocalCluster cluster, CheckedRun run);
 

@@ -57,7 +57,8 @@ public final class ScenarioRunner {
         String failure;
         try {
             progress.accept("Starting five nodes in " + directory);
-            try (LocalCluster cluster = LocalCluster.start(clusterDirectory, clusterOptions)) {
+            try (LocalCluster cluster =
+                    LocalCluster.start(clusterDirectory, clusterOptions, scenario.getLaunchOptions())) {
                 failure = recordScenario(cluster, load, scenario);
                 saveLogs(cluster);
             }

@@ -1,5 +1,6 @@
 package io.relaymem.verification.chaos;
 
+import io.relaymem.bench.relaymem.ExternalBuild;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.CpuSet;
 import io.relaymem.cluster.FreePorts;
@@ -18,10 +19,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -75,6 +78,13 @@ public final class ChaosCommand implements Callable<Integer> {
     private @Nullable Integer ioThreadCount;
 
     @Option(
+            names = "--upgrade-from",
+            paramLabel = "D",
+            description =
+                    "Starts the nodes with the previous release in this checkout or archive, and upgrades them among the faults.")
+    private @Nullable Path releaseDirectory;
+
+    @Option(
             names = "--dir",
             paramLabel = "D",
             description =
@@ -121,6 +131,7 @@ public final class ChaosCommand implements Callable<Integer> {
                 report,
                 "chaos --seed " + seed + " --duration " + durationSeconds + " --rate " + rate + " --background-rate "
                         + backgroundRate + (noProbes ? " --no-probes" : "")
+                        + (releaseDirectory == null ? "" : " --upgrade-from " + releaseDirectory)
                         + (ioThreadCount == null ? "" : " --io-threads " + ioThreadCount)
                         + (roundTrip.isEnabled() ? " --round-trip-ms " + roundTrip.getRoundTripMs() : ""),
                 result,
@@ -176,11 +187,21 @@ public final class ChaosCommand implements Callable<Integer> {
     }
 
     private Scenario createScenario(ChaosPlan plan, Backups backups, ProgressPrinter progress) {
+        Path releaseLauncher = releaseDirectory == null ? null : ExternalBuild.findLauncher(releaseDirectory);
         return new Scenario() {
+            @Override
+            public LaunchOptions getLaunchOptions() {
+                return new LaunchOptions(releaseLauncher, List.of());
+            }
+
             @Override
             public void runUnderLoad(LocalCluster cluster, CheckedRun run) {
                 run.setEventListener(event -> progress.printStep(event.describe()));
-                Runnable faults = () -> new ChaosScenario(cluster, run, backups).runPlan(plan);
+                IntFunction<List<Runnable>> upgradeSteps = releaseLauncher == null
+                        ? _ -> List.of()
+                        : new UpgradeSteps(
+                                cluster, run, releaseLauncher, plan.episodes().size(), seed)::runStepsBefore;
+                Runnable faults = () -> new ChaosScenario(cluster, run, backups).runPlan(plan, upgradeSteps);
                 if (backgroundRate == 0) {
                     faults.run();
                 } else {

@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -35,7 +36,8 @@ final class ChaosScenario {
         maintenance = new MaintenanceActions(cluster, run, disks, backups);
     }
 
-    void runPlan(ChaosPlan plan) {
+    /** {@code runStepsBefore} gets each episode's index before it, and returns further actions that overlap it. */
+    void runPlan(ChaosPlan plan, IntFunction<List<Runnable>> runStepsBefore) {
         run.waitForAcknowledgedWrites(200, CheckedRun.RECOVERY_TIMEOUT);
         for (int nodeId : cluster.getNodeIds()) {
             Runnable resume = faults.pauseNodes(List.of(nodeId));
@@ -43,7 +45,8 @@ final class ChaosScenario {
             resume.run();
         }
         for (int index = 0; index < plan.episodes().size(); index++) {
-            List<Runnable> overlappingActions = runMaintenanceBefore(index, plan.maintenanceSteps());
+            List<Runnable> overlappingActions = new ArrayList<>(runStepsBefore.apply(index));
+            overlappingActions.addAll(runMaintenanceBefore(index, plan.maintenanceSteps()));
             try (BackgroundTask task = new BackgroundTask(
                     "the maintenance during episode " + index, () -> overlappingActions.forEach(Runnable::run))) {
                 runEpisode(plan.episodes().get(index), task);
