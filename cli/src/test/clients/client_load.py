@@ -1,4 +1,4 @@
-"""The load of ClientProcess, for the Python client on the path. It prints a line for each round, and exits at any error."""
+"""The load of ClientProcess, for the Python client on the path. It prints each round, and exits at any error."""
 
 import itertools
 import sys
