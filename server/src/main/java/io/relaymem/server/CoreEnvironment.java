@@ -58,6 +58,7 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
         applyThreads = IntStream.range(0, applyThreadCount)
                 .mapToObj(_ -> new WorkerPool("apply", 1, fatalErrorHandler))
                 .toList();
+        applyThreads.forEach(thread -> thread.execute(TimeSlice.EVENT_LOOP::applyToCurrentThread));
         walThread = new WorkerPool("wal", 1, fatalErrorHandler);
         walThread.execute(TimeSlice.WAL::applyToCurrentThread);
         housekeepingThread = new WorkerPool("housekeeping", 1, fatalErrorHandler);

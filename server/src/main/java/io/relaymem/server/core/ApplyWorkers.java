@@ -1,5 +1,6 @@
 package io.relaymem.server.core;
 
+import io.relaymem.consensus.port.Clock;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.engine.store.EngineState;
 import java.util.List;
@@ -10,14 +11,21 @@ import java.util.stream.IntStream;
 
 /** Runs the engine's apply steps on the {@link ApplyThreads}, and frees garbage there while no entry can be applied. */
 final class ApplyWorkers {
+    /** Under load, something expires in every millisecond, and a wake-up costs more than freeing it. The writes free most. */
+    private static final long GARBAGE_INTERVAL_NANOS = 20_000_000;
+
     private final MemoryEngine engine;
+    private final Clock clock;
     private final int stepBytes;
     private final Executor replicaExecutor;
     private final List<Worker> workers;
     private final AtomicBoolean isPollRequested = new AtomicBoolean();
+    private long nextGarbageNanos;
 
-    ApplyWorkers(MemoryEngine engine, ApplyThreads threads, Executor replicaExecutor) {
+    ApplyWorkers(MemoryEngine engine, Clock clock, ApplyThreads threads, Executor replicaExecutor) {
         this.engine = engine;
+        this.clock = clock;
+        this.nextGarbageNanos = clock.getMonotonicNanos();
         this.stepBytes = threads.stepBytes();
         this.replicaExecutor = replicaExecutor;
         this.workers = IntStream.range(0, threads.executors().size())
@@ -29,7 +37,8 @@ final class ApplyWorkers {
     void startWork() {
         if (engine.getPendingBytes() > 0 && engine.countRunnablePartitions() > 0) {
             startIdleWorker();
-        } else if (engine.getPendingBytes() == 0 && engine.hasGarbage()) {
+        } else if (engine.getPendingBytes() == 0 && engine.hasGarbage() && clock.getMonotonicNanos() - nextGarbageNanos >= 0) {
+            nextGarbageNanos = clock.getMonotonicNanos() + GARBAGE_INTERVAL_NANOS;
             var _ = workers.getFirst().tryStart();
         }
     }

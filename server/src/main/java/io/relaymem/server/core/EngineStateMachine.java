@@ -35,7 +35,7 @@ public final class EngineStateMachine implements StateMachine {
         this.workers = ports.applyThreads().executors().isEmpty()
                 ? null
                 : new ApplyWorkers(
-                        engine, ports.applyThreads(), ports.executors().replica());
+                        engine, clock, ports.applyThreads(), ports.executors().replica());
     }
 
     public static WriteOutcome.Applied toOutcome(ApplyResult result) {
