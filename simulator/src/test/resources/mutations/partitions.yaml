@@ -56,6 +56,9 @@
     - in: engine.UsageBound
       from: "Command.computeMaxGrowthBytes(task.getCommandLength()) +"
       to: ""
+    - in: engine.UsageBound
+      from: "Overhead.computeMaxGrowthBytes(Command.computeMaxMutationCount(task.getCommandLength())) +"
+      to: ""
 
 - name: serial_write_overtakes
   rule: A write near a limit waits for all earlier tasks

@@ -37,7 +37,9 @@ final class ApplyWorkers {
     void startWork() {
         if (engine.getPendingBytes() > 0 && engine.countRunnablePartitions() > 0) {
             startIdleWorker();
-        } else if (engine.getPendingBytes() == 0 && engine.hasGarbage() && clock.getMonotonicNanos() - nextGarbageNanos >= 0) {
+        } else if (engine.getPendingBytes() == 0
+                && engine.hasGarbage()
+                && clock.getMonotonicNanos() - nextGarbageNanos >= 0) {
             nextGarbageNanos = clock.getMonotonicNanos() + GARBAGE_INTERVAL_NANOS;
             var _ = workers.getFirst().tryStart();
         }
