@@ -195,7 +195,7 @@ final class RecallExecutor {
                             ErrorCode.INVALID_ARGUMENT,
                             "vector has " + search.vector().length + " dimensions, expected " + state.getDimension());
                 }
-                yield searchScan.begin(search, memories.getVectorIndex());
+                yield searchScan.begin(search, memories);
             }
         };
     }

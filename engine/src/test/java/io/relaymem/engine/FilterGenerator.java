@@ -44,6 +44,27 @@ record FilterGenerator(RandomGenerator random) {
         return JsonRequestParser.parseFilter(Requests.toBytes(nextFilterJson(2)));
     }
 
+    /** Returns a filter whose matches all have one of a few tags, ids or metadata values. */
+    Filter nextIndexedFilter() {
+        String json = switch (random.nextInt(4)) {
+            case 0 -> "{\"or\":%s}".formatted(nextList(1, this::nextIndexedCondition));
+            case 1 -> "{\"and\":[%s,%s]}".formatted(nextIndexedCondition(), nextFilterJson(1));
+            default -> nextIndexedCondition();
+        };
+        return JsonRequestParser.parseFilter(Requests.toBytes(json));
+    }
+
+    private String nextIndexedCondition() {
+        String key = drawElement(random.nextInt(4) == 0 ? POINTERS : KEYS);
+        return switch (random.nextInt(6)) {
+            case 0 -> "{\"tags\":{\"any\":%s}}".formatted(nextList(1, () -> "\"t" + random.nextInt(100) + "\""));
+            case 1 -> "{\"id\":{\"in\":%s}}".formatted(nextList(1, this::nextId));
+            case 2 -> "{\"metadata\":{\"%s\":{\"in\":%s}}}".formatted(key, nextList(1, () -> nextValue(0)));
+            case 3 -> "{\"metadata\":{\"%s\":{\"contains\":%s}}}".formatted(key, nextValue(0));
+            default -> "{\"metadata\":{\"%s\":%s}}".formatted(key, nextValue(0));
+        };
+    }
+
     private String nextFilterJson(int maxDepth) {
         return switch (random.nextInt(maxDepth == 0 ? 4 : 0, 10)) {
             case 0 -> "{\"or\":%s}".formatted(nextList(1, () -> nextFilterJson(maxDepth - 1)));

@@ -62,7 +62,7 @@ final class PinnedScanTest {
             }
             RecallRequest request = createRequest(operation);
             Scan scan = switch (request) {
-                case RecallRequest.Search search -> new SearchScan().begin(search, memories.getVectorIndex());
+                case RecallRequest.Search search -> new SearchScan().begin(search, memories);
                 case RecallRequest.Count count -> new CountScan(count, memories);
                 default -> new ListScan().begin((RecallRequest.ListByTags) request, memories);
             };

@@ -30,7 +30,9 @@ public final class CountScan implements Scan {
     private final List<byte[]> tags;
     private final int signature;
     private final @Nullable RecordFilter filter;
+    private final RecallRequest.Count request;
     private final int readsPerStep;
+    private @Nullable NarrowedRecords narrowed;
     private long resumeRecord = NULL;
     private int classifiedRemovalCount;
     private long matchCount;
@@ -38,6 +40,7 @@ public final class CountScan implements Scan {
 
     public CountScan(RecallRequest.Count request, MemoryStore memories) {
         this.memories = memories;
+        this.request = request;
         tags = request.tags();
         signature = Tags.computeSignature(tags);
         filter = RecordFilter.compile(request.filter());
@@ -65,6 +68,15 @@ public final class CountScan implements Scan {
             matchCount = memories.countMemories(namespace);
             return true;
         }
+        if (resumeRecord == NULL && narrowed == null) {
+            // Posting lists are not in the order of the records' addresses, so a candidate costs more than a scanned
+            // record.
+            narrowed = NarrowedRecords.findOrRequest(
+                    memories, namespace, tags, request.filter(), Namespace.getMemoryCount(namespace) / 2);
+        }
+        if (narrowed != null) {
+            return narrowed.moveBatch(readsPerStep, candidates);
+        }
         long position = resumeRecord == NULL
                 ? VersionIndex.getLastPosition(namespace)
                 : VersionIndex.findPositionAtOrBefore(namespace, resumeRecord);
@@ -74,6 +86,7 @@ public final class CountScan implements Scan {
                 pageCount++) {
             position = VersionIndex.collectBackwards(
                     namespace, position, signature, readsPerStep - candidates.size(), candidates);
+            position = VersionIndex.skipExpiredPages(namespace, position, expiryTimeMs);
         }
         if (filter == null) {
             testDeferredRecords();
@@ -97,7 +110,7 @@ public final class CountScan implements Scan {
     @Override
     public boolean runPinnedStep(Pin pin) {
         LongArrayList removedRecords = pin.getRemovedRecords();
-        for (; classifiedRemovalCount < removedRecords.size(); classifiedRemovalCount++) {
+        for (; narrowed == null && classifiedRemovalCount < removedRecords.size(); classifiedRemovalCount++) {
             long record = removedRecords.getLong(classifiedRemovalCount);
             if (MemoryRecord.compareVersionOrder(record, resumeRecord) <= 0) {
                 missedRecords.add(record);

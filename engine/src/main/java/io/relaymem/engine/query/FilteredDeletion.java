@@ -8,6 +8,8 @@ import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.Tags;
 import io.relaymem.engine.store.VersionIndex;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Forgets the memories of a namespace that satisfy a filter, in bounded steps of its partition's writer. It first collects
@@ -31,7 +33,9 @@ public final class FilteredDeletion {
     private final Prefetcher prefetcher = new Prefetcher();
     private final LongArrayList candidates = new LongArrayList();
     private final LongArrayList matches = new LongArrayList();
+    private final @Nullable NarrowedRecords narrowed;
     private long position;
+    private boolean isCollected;
     private int deletedCount;
 
     public FilteredDeletion(MemoryStore memories, long namespace, Filter filter) {
@@ -41,6 +45,7 @@ public final class FilteredDeletion {
         this.signature = Tags.computeSignature(filter.allTags());
         this.memoryCount = memories.countMemories(namespace);
         this.position = VersionIndex.getLastPosition(namespace);
+        this.narrowed = NarrowedRecords.findOrRequest(memories, namespace, List.of(), filter, memoryCount / 2);
         // The same entry may have expired some memories, which are still present at the previous index.
         if (memories.getNamespaces().isShardLocked(namespace)) {
             memories.getNamespaces().setIncomplete(namespace, true);
@@ -62,7 +67,7 @@ public final class FilteredDeletion {
 
     private boolean collectAndDelete(int budgetBytes) {
         long remainingBytes = budgetBytes;
-        while (position != VersionIndex.NO_POSITION) {
+        while (!isCollected) {
             if (remainingBytes <= 0) {
                 return false;
             }
@@ -78,7 +83,13 @@ public final class FilteredDeletion {
     /** Tests the next few records, and returns the cost. */
     private long collectMatches() {
         candidates.clear();
-        position = VersionIndex.collectBackwards(namespace, position, signature, PREFETCHED_RECORD_COUNT, candidates);
+        if (narrowed == null) {
+            position =
+                    VersionIndex.collectBackwards(namespace, position, signature, PREFETCHED_RECORD_COUNT, candidates);
+            isCollected = position == VersionIndex.NO_POSITION;
+        } else {
+            isCollected = narrowed.moveBatch(PREFETCHED_RECORD_COUNT, candidates);
+        }
         MemoryRecord.prefetchReplyFields(candidates, prefetcher);
         long expiryTimeMs = memories.getExpiryTimeMs(namespace);
         long costBytes = TEST_COST_BYTES;

@@ -1,5 +1,6 @@
 package io.relaymem.engine.query;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
 import io.relaymem.engine.offheap.NativeMemory;
 import io.relaymem.engine.store.MemoryRecord;
 import java.util.HexFormat;
@@ -13,6 +14,7 @@ final class JsonCursor {
     private static final String ESCAPE_LETTERS = "\"\\/bfnrt";
     private static final String ESCAPED_CHARACTERS = "\"\\/\b\f\n\r\t";
     private static final int UNICODE_ESCAPE_LENGTH = 6;
+    private static final int MAX_RETAINED_BYTES = 512;
 
     private byte[] json = {};
     private int position;
@@ -79,7 +81,7 @@ final class JsonCursor {
             int length = 1;
             if (actual == '\\') {
                 actual = decodeEscape(index);
-                length = json[index + 1] == 'u' ? UNICODE_ESCAPE_LENGTH : 2;
+                length = getEscapeLength(index);
             }
             if (actual != Byte.toUnsignedInt(expected)) {
                 return actual - Byte.toUnsignedInt(expected);
@@ -87,6 +89,29 @@ final class JsonCursor {
             index += length;
         }
         return json[index] == '"' ? 0 : 1;
+    }
+
+    /** Adds the content of the string at the current position to {@code hash}. */
+    void hashString(HashStream64 hash) {
+        int start = position + 1;
+        int index = start;
+        while (json[index] != '"') {
+            if (json[index] == '\\') {
+                hash.putBytes(json, start, index - start).putByte((byte) decodeEscape(index));
+                start = index + getEscapeLength(index);
+                index = start;
+            } else {
+                index++;
+            }
+        }
+        hash.putBytes(json, start, index - start);
+    }
+
+    /** Keeps an instance that lives long from retaining the copy of one large record. */
+    void releaseLargeBuffer() {
+        if (json.length > MAX_RETAINED_BYTES) {
+            json = new byte[0];
+        }
     }
 
     boolean isAtNumber() {
@@ -110,6 +135,10 @@ final class JsonCursor {
             }
         }
         return index;
+    }
+
+    private int getEscapeLength(int backslashIndex) {
+        return json[backslashIndex + 1] == 'u' ? UNICODE_ESCAPE_LENGTH : 2;
     }
 
     private int decodeEscape(int backslashIndex) {

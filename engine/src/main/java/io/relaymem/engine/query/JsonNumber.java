@@ -1,5 +1,7 @@
 package io.relaymem.engine.query;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+
 /**
  * The text of a JSON number, read as {@code sign × 0.digits × 10^exponent}. Comparison is exact and takes linear time.
  * {@code BigDecimal} would take quadratic time to parse the 16,000 digits that metadata may hold, and refuses large
@@ -36,6 +38,22 @@ record JsonNumber(byte[] text, int sign, int firstDigit, int digitsEnd, long exp
             return Integer.compare(sign, other.sign);
         }
         return sign * (exponent == other.exponent ? compareDigits(other) : Long.compare(exponent, other.exponent));
+    }
+
+    /** Adds the same bytes to {@code hash} for all numbers that are equal. */
+    void hashValue(HashStream64 hash) {
+        hash.putByte((byte) sign);
+        if (sign == 0) {
+            return;
+        }
+        hash.putLong(exponent);
+        int end = digitsEnd;
+        while (text[end - 1] == '0' || text[end - 1] == '.') {
+            end--;
+        }
+        for (int index = firstDigit; index < end; index = findNextDigit(index)) {
+            hash.putByte(text[index]);
+        }
     }
 
     private int compareDigits(JsonNumber other) {

@@ -3,6 +3,7 @@ package io.relaymem.engine.query;
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
 import io.relaymem.api.RecallRequest;
+import io.relaymem.api.filter.Filter;
 import io.relaymem.engine.offheap.Prefetcher;
 import io.relaymem.engine.store.Expiry;
 import io.relaymem.engine.store.MemoryRecord;
@@ -14,8 +15,6 @@ import io.relaymem.engine.store.VersionIndex;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +32,10 @@ public final class ListScan implements Scan {
     private final LongArrayList results = new LongArrayList();
     private final Prefetcher prefetcher = new Prefetcher();
     private List<byte[]> tags = List.of();
+    private @Nullable Filter requestedFilter;
     private @Nullable RecordFilter filter;
+    private @Nullable NarrowedRecords narrowed;
+    private boolean isFirstStep;
     private int readsPerStep;
     private int signature;
     private int limit;
@@ -72,6 +74,9 @@ public final class ListScan implements Scan {
         signature = Tags.computeSignature(tags);
         filter = RecordFilter.compile(request.filter());
         readsPerStep = RecordFilter.limitStepSize(filter, MAX_READS_PER_STEP);
+        requestedFilter = request.filter();
+        narrowed = null;
+        isFirstStep = true;
         limit = request.limit();
         resumeRecord = NULL;
         rewrittenRecords = null;
@@ -92,7 +97,7 @@ public final class ListScan implements Scan {
     public boolean runStep(long namespace, long index) {
         pageIndex = index;
         if (rewrittenRecords == null) {
-            if (!scanUnchangedRecords(namespace)) {
+            if (!collectUnchangedRecords(namespace)) {
                 return false;
             }
             if (cursor == null || hasDeferredRecords()) {
@@ -117,17 +122,36 @@ public final class ListScan implements Scan {
 
     @Override
     public void testDeferredRecords() {
-        if (rewrittenRecords == null) {
-            addMatches(candidates, limit + 1);
-        } else {
+        if (rewrittenRecords != null) {
             MemoryRecord.prefetchHistories(candidates, prefetcher);
             rewrittenRecords.addMatches(candidates);
+        } else if (narrowed == null) {
+            addMatches(candidates, limit + 1);
+        } else {
+            mergeMatches(candidates);
         }
         candidates.clear();
     }
 
     private boolean hasSlowFilter() {
         return filter != null && filter.isSlow();
+    }
+
+    /** Returns whether it has found the last candidates at or below the cursor. */
+    private boolean collectUnchangedRecords(long namespace) {
+        if (!isFirstStep) {
+            return narrowed == null ? scanUnchangedRecords(namespace) : narrowed.moveBatch(readsPerStep, candidates);
+        }
+        isFirstStep = false;
+        // Most lists end within one step, and need neither postings nor a plan.
+        if (scanUnchangedRecords(namespace)) {
+            return true;
+        }
+        // With more matches than this, the version index yields a page after fewer records.
+        long maxCount = (long) Math.sqrt((limit + 1.0) * Namespace.getMemoryCount(namespace));
+        narrowed = NarrowedRecords.findOrRequest(
+                Objects.requireNonNull(memories), namespace, tags, requestedFilter, maxCount);
+        return false;
     }
 
     private boolean scanUnchangedRecords(long namespace) {
@@ -151,11 +175,7 @@ public final class ListScan implements Scan {
 
     @Override
     public void mergeRemovedRecords(LongArrayList records) {
-        addMatches(records, Integer.MAX_VALUE);
-        Set<Long> distinct = new TreeSet<>((left, right) -> MemoryRecord.compareVersionOrder(right, left));
-        distinct.addAll(results);
-        results.clear();
-        results.addAll(distinct);
+        mergeMatches(records);
         if (rewrittenRecords != null) {
             rewrittenRecords.addMatches(records);
         }
@@ -217,9 +237,25 @@ public final class ListScan implements Scan {
             }
             position = VersionIndex.collectBackwards(
                     namespace, position, signature, maxCount - candidates.size(), candidates);
+            if (expiryTimeMs != Expiry.NOTHING_EXPIRED) {
+                position = VersionIndex.skipExpiredPages(namespace, position, expiryTimeMs);
+            }
             readCount++;
         }
         return position;
+    }
+
+    /** Considers {@code records}, which may be in any order and among the results already. */
+    private void mergeMatches(LongArrayList records) {
+        addMatches(records, Integer.MAX_VALUE);
+        results.sort((long left, long right) -> MemoryRecord.compareVersionOrder(right, left));
+        int count = 0;
+        for (int i = 0; i < results.size() && count <= limit; i++) {
+            if (count == 0 || results.getLong(i) != results.getLong(count - 1)) {
+                results.set(count++, results.getLong(i));
+            }
+        }
+        results.size(count);
     }
 
     private void addMatches(LongArrayList records, int maxResultCount) {

@@ -3,9 +3,11 @@ package io.relaymem.engine.query;
 import static io.relaymem.engine.vector.VectorBlock.LANE_COUNT;
 
 import io.relaymem.api.RecallRequest;
+import io.relaymem.api.filter.Filter;
 import io.relaymem.engine.offheap.Prefetcher;
 import io.relaymem.engine.store.Expiry;
 import io.relaymem.engine.store.MemoryRecord;
+import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.Namespace;
 import io.relaymem.engine.store.Tags;
 import io.relaymem.engine.store.VectorIndex;
@@ -31,19 +33,28 @@ public final class SearchScan implements Scan {
 
     private static final int RESCORE_BATCH_SIZE = 24;
 
+    /** Scoring a candidate of the postings exactly takes about as long as the first pass over this many slots. */
+    private static final int SLOTS_PER_CANDIDATE = 32;
+
+    private static final int CANDIDATES_PER_STEP = 256;
+
     private final TopRecords topRecords = new TopRecords();
     private final Prefetcher prefetcher = new Prefetcher();
     private final LongArrayList records = new LongArrayList();
     private final LongArrayList candidates = new LongArrayList();
+    private final LongArrayList matches = new LongArrayList();
     private final LongArrayList deferredRecords = new LongArrayList();
     private final CandidateSelector selector = new CandidateSelector();
     private QueryVector query = new QueryVector(0);
     private @Nullable QueryWeights weights;
-    private @Nullable VectorIndex vectors;
+    private @Nullable MemoryStore memories;
+    private @Nullable Filter requestedFilter;
+    private @Nullable NarrowedRecords narrowed;
     private List<byte[]> tags = List.of();
     private @Nullable RecordFilter filter;
     private int signature;
     private double minScore;
+    private int maxSlotsPerStep;
     private int slotsPerStep;
     private int endSlot;
     private long maxVersion;
@@ -61,8 +72,10 @@ public final class SearchScan implements Scan {
                 + RecordFilter.estimateNanos(namespace, request.filter());
     }
 
-    public Scan begin(RecallRequest.Search request, VectorIndex vectorIndex) {
-        vectors = vectorIndex;
+    public Scan begin(RecallRequest.Search request, MemoryStore store) {
+        memories = store;
+        requestedFilter = request.filter();
+        narrowed = null;
         if (query.getDimension() != request.vector().length) {
             query = new QueryVector(request.vector().length);
         }
@@ -73,8 +86,9 @@ public final class SearchScan implements Scan {
         signature = Tags.computeSignature(tags);
         filter = RecordFilter.compile(request.filter());
         minScore = request.minScore();
-        int maxSlotCount = RecordFilter.limitStepSize(filter, MAX_SLOTS_PER_STEP);
-        slotsPerStep = roundUpToBlock(Math.min(maxSlotCount, MAX_COMPONENTS_PER_STEP / request.vector().length));
+        maxSlotsPerStep =
+                roundUpToBlock(Math.min(MAX_SLOTS_PER_STEP, MAX_COMPONENTS_PER_STEP / request.vector().length));
+        slotsPerStep = roundUpToBlock(RecordFilter.limitStepSize(filter, maxSlotsPerStep));
         endSlot = Integer.MAX_VALUE;
         mayRepeat = false;
         isSorted = false;
@@ -91,10 +105,18 @@ public final class SearchScan implements Scan {
     public boolean runStep(long namespace, long index) {
         maxVersion = index;
         if (!VectorIndex.isEnabled(namespace)) {
-            records.clear();
-            VersionIndex.collectAll(namespace, records);
-            scoreRecords(records);
+            candidates.clear();
+            VersionIndex.collectAll(namespace, candidates);
+            considerRecords(candidates);
             return true;
+        }
+        if (endSlot == Integer.MAX_VALUE && narrowed == null) {
+            long maxCount = VectorIndex.getSlotCount(namespace) / SLOTS_PER_CANDIDATE;
+            narrowed = NarrowedRecords.findOrRequest(
+                    Objects.requireNonNull(memories), namespace, tags, requestedFilter, maxCount);
+        }
+        if (narrowed != null) {
+            return narrowed.moveBatch(RecordFilter.limitStepSize(filter, CANDIDATES_PER_STEP), deferredRecords);
         }
         endSlot = Math.min(endSlot, VectorIndex.getSlotCount(namespace));
         int startSlot = Math.max(0, roundUpToBlock(endSlot) - slotsPerStep);
@@ -103,13 +125,14 @@ public final class SearchScan implements Scan {
         }
         endSlot = startSlot;
         mayRepeat = true;
+        adjustStepSize();
         return startSlot == 0;
     }
 
     @Override
     public void mergeRemovedRecords(LongArrayList removedRecords) {
         mayRepeat = true;
-        scoreRecords(removedRecords);
+        considerRecords(removedRecords);
         testDeferredRecords();
     }
 
@@ -120,14 +143,7 @@ public final class SearchScan implements Scan {
 
     @Override
     public void testDeferredRecords() {
-        for (int i = 0; i < deferredRecords.size(); i++) {
-            long record = deferredRecords.getLong(i);
-            int score = query.computeScore(MemoryRecord.getVectorAddress(record));
-            if (score >= topRecords.getMinScore()
-                    && Objects.requireNonNull(filter).matchesRecord(record)) {
-                offerRecord(record, score);
-            }
-        }
+        scoreRecords(deferredRecords);
         deferredRecords.clear();
     }
 
@@ -146,7 +162,7 @@ public final class SearchScan implements Scan {
     }
 
     private void scanSlots(long namespace, int startSlot, int slotCount) {
-        VectorIndex vectorIndex = Objects.requireNonNull(vectors);
+        VectorIndex vectorIndex = Objects.requireNonNull(memories).getVectorIndex();
         vectorIndex.prefetchDirectories(namespace, /* includesAxis= */ weights == null, prefetcher);
         prefetcher.loadLines();
         // The axis changes only after the writer has removed all vectors, and the scan ignores those that follow.
@@ -156,15 +172,11 @@ public final class SearchScan implements Scan {
         SlotRange range = new SlotRange(vectorIndex, namespace, startSlot, slotCount, weights);
         selector.computeBounds(range, signature);
         // Each round raises the cutoff. The first round is normally the last; the growth bounds the number of rounds.
-        for (int targetCount = topRecords.getCapacity(); ; targetCount *= 4) {
+        // A slow filter is tested after the step, so the cutoff cannot rise within it.
+        for (int targetCount = hasSlowFilter() ? slotCount : topRecords.getCapacity(); ; targetCount *= 4) {
             candidates.clear();
             float threshold = selector.selectRecords(range, getCutoff(), targetCount, candidates);
-            for (int first = 0; first < candidates.size(); first += RESCORE_BATCH_SIZE) {
-                records.clear();
-                records.addElements(
-                        0, candidates.elements(), first, Math.min(candidates.size() - first, RESCORE_BATCH_SIZE));
-                scoreRecords(records);
-            }
+            considerRecords(candidates);
             if (threshold <= getCutoff()) {
                 return;
             }
@@ -177,20 +189,58 @@ public final class SearchScan implements Scan {
         return Math.nextDown(cutoff > UpperBounds.MIN_THRESHOLD ? (float) cutoff : UpperBounds.MIN_THRESHOLD);
     }
 
-    private void scoreRecords(LongArrayList batch) {
-        MemoryRecord.prefetchRecords(batch, prefetcher);
-        MemoryRecord.prefetchLongVectors(batch, query.getDimension(), prefetcher);
-        for (int i = 0; i < batch.size(); i++) {
-            long record = batch.getLong(i);
+    private boolean hasSlowFilter() {
+        return filter != null && filter.isSlow();
+    }
+
+    /** With a slow filter, the steps grow while the cutoff excludes most slots, so each leaves about as many records to test. */
+    private void adjustStepSize() {
+        if (hasSlowFilter()) {
+            int targetCount = RecordFilter.limitStepSize(filter, maxSlotsPerStep);
+            int slotCount = slotsPerStep * targetCount / Math.max(deferredRecords.size(), Math.ceilDiv(targetCount, 2));
+            slotsPerStep = roundUpToBlock(Math.clamp(slotCount, targetCount, maxSlotsPerStep));
+        }
+    }
+
+    /** Runs under the lock, or for records that the pin retains. */
+    private void considerRecords(LongArrayList found) {
+        if (!hasSlowFilter()) {
+            scoreRecords(found);
+            return;
+        }
+        prefetcher.loadRanges(found.elements(), found.size(), Prefetcher.LINE_BYTES / 2);
+        for (int i = 0; i < found.size(); i++) {
+            // The pin retains no newer record.
+            if (MemoryRecord.getVersion(found.getLong(i)) <= maxVersion) {
+                deferredRecords.add(found.getLong(i));
+            }
+        }
+    }
+
+    private void scoreRecords(LongArrayList found) {
+        for (int first = 0; first < found.size(); first += RESCORE_BATCH_SIZE) {
+            records.clear();
+            records.addElements(0, found.elements(), first, Math.min(found.size() - first, RESCORE_BATCH_SIZE));
+            selectMatches();
+            MemoryRecord.prefetchLongVectors(matches, query.getDimension(), prefetcher);
+            for (int i = 0; i < matches.size(); i++) {
+                long record = matches.getLong(i);
+                offerRecord(record, query.computeScore(MemoryRecord.getVectorAddress(record)));
+            }
+        }
+    }
+
+    private void selectMatches() {
+        MemoryRecord.prefetchRecords(records, prefetcher);
+        matches.clear();
+        for (int i = 0; i < records.size(); i++) {
+            long record = records.getLong(i);
             if (MemoryRecord.getVersion(record) <= maxVersion
                     && !Expiry.isRecordExpired(record, expiryTimeMs)
                     && MemoryRecord.hasVector(record)
-                    && Tags.containsAll(record, tags)) {
-                if (filter != null && filter.isSlow()) {
-                    deferredRecords.add(record);
-                } else if (filter == null || filter.matchesRecord(record)) {
-                    offerRecord(record, query.computeScore(MemoryRecord.getVectorAddress(record)));
-                }
+                    && Tags.containsAll(record, tags)
+                    && (filter == null || filter.matchesRecord(record))) {
+                matches.add(record);
             }
         }
     }

@@ -114,6 +114,17 @@ public final class MemoryStore {
         return expirer;
     }
 
+    public Postings getPostings() {
+        return indexes.postings();
+    }
+
+    /** Has the postings of a field built along with the freeing of garbage. The caller is the writer or has the lock. */
+    public void requestPostings(long namespace, String fieldName, Postings.TermReader reader) {
+        if (indexes.postings().addField(namespace, fieldName, reader)) {
+            state.getSignals().setGarbage(partition, true);
+        }
+    }
+
     public VectorIndex getVectorIndex() {
         return indexes.vectors();
     }
@@ -314,7 +325,7 @@ public final class MemoryStore {
                 deletions.hasGarbage() || state.getRequestIds().hasGarbage(partition);
         state.getSignals().setGarbage(partition, hasDiscardedPages || expiredRecordCount > 0 || reclaimer.hasGarbage());
         // A reader may have released a pin after that check.
-        if (reclaimer.hasGarbage()) {
+        if (reclaimer.hasGarbage() || indexes.postings().hasIncompleteField()) {
             state.getSignals().setGarbage(partition, true);
         }
     }
@@ -322,12 +333,14 @@ public final class MemoryStore {
     /** Frees a few expired memories, then calls {@link #reclaimBytes}. No entry has an unpublished change. */
     public void freeGarbage(long reclaimedBytes) {
         var _ = expiredRecords.freeBatch();
+        indexes.postings().buildStep(Postings.RECORDS_PER_IDLE_STEP);
         reclaimBytes(reclaimedBytes);
     }
 
     /** Like {@link #freeGarbage}, for about {@code expiredBytes} of expired memories. It precedes an entry's changes. */
     public void freeGarbageForWrite(long expiredBytes, long reclaimedBytes) {
         expiredRecords.freeForWrite(expiredBytes);
+        indexes.postings().buildStep(Postings.RECORDS_PER_WRITE);
         reclaimBytes(reclaimedBytes);
     }
 

@@ -67,6 +67,7 @@ final class Reclaimer {
             expiries.freeHeaderStep(namespace);
             return Namespace.NAME;
         }
+        indexes.postings().removeNamespace(namespace);
         indexes.ids().freeTable(Namespace.getIdTable(namespace));
         indexAllocator.free(namespace);
         namespaces.remove();

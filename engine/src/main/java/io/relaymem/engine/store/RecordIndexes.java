@@ -6,13 +6,15 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.ByteKeyIndex;
 
-/** Keeps a namespace's totals and its indexes (id, version and vector) consistent with each other. */
-record RecordIndexes(ByteKeyIndex ids, VersionIndex versions, VectorIndex vectors) {
+/** Keeps a namespace's totals and its indexes (id, version, vector and postings) consistent with each other. */
+record RecordIndexes(ByteKeyIndex ids, VersionIndex versions, VectorIndex vectors, Postings postings) {
     static RecordIndexes create(Allocator allocator, Hasher64 tableHasher, int dimension) {
+        ByteKeyIndex ids = new ByteKeyIndex(allocator, tableHasher, MemoryRecord.ID, MemoryRecord.ID_LENGTH);
         return new RecordIndexes(
-                new ByteKeyIndex(allocator, tableHasher, MemoryRecord.ID, MemoryRecord.ID_LENGTH),
+                ids,
                 new VersionIndex(allocator),
-                new VectorIndex(allocator, dimension));
+                new VectorIndex(allocator, dimension),
+                new Postings(allocator, tableHasher, ids));
     }
 
     void addRecord(long namespace, long record, long idHash) {
@@ -22,12 +24,14 @@ record RecordIndexes(ByteKeyIndex ids, VersionIndex versions, VectorIndex vector
         ids.addItem(Namespace.getIdTable(namespace), record, idHash);
         versions.appendRecord(namespace, record, signature);
         vectors.addRecord(namespace, record, signature);
+        postings.addRecord(namespace, record, idHash);
     }
 
     void relocateRecord(long namespace, long previousAddress, long record) {
         ids.relocateItem(Namespace.getIdTable(namespace), previousAddress, record);
         VersionIndex.relocateRecord(namespace, previousAddress, record);
         vectors.relocateRecord(namespace, record);
+        postings.relocateRecord(namespace, previousAddress, record);
     }
 
     void removeRecord(long namespace, long record, long idHash) {
@@ -36,5 +40,6 @@ record RecordIndexes(ByteKeyIndex ids, VersionIndex versions, VectorIndex vector
         ids.removeItem(Namespace.getIdTable(namespace), record, idHash);
         versions.removeRecord(namespace, record);
         vectors.removeRecord(namespace, record);
+        postings.removeRecord(namespace, record, idHash);
     }
 }

@@ -4,7 +4,9 @@ import static io.relaymem.engine.offheap.NativeMemory.equalsBytes;
 import static io.relaymem.engine.offheap.NativeMemory.getUnsignedShort;
 import static io.relaymem.engine.offheap.NativeMemory.hashBytes;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
 import io.relaymem.engine.format.StableHash;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 
 /**
@@ -43,6 +45,14 @@ public final class Tags {
             signature |= selectBits(hashBytes(StableHash.HASHER, getAddress(tag), getLength(tag)));
         }
         return signature;
+    }
+
+    /** Adds the hash of each of the record's tags to {@code hashes}. */
+    public static void collectHashes(long record, Hasher64 hasher, LongArrayList hashes) {
+        long end = MemoryRecord.getTextAddress(record);
+        for (long tag = MemoryRecord.getFirstTag(record); tag < end; tag = getNext(tag)) {
+            hashes.add(hashBytes(hasher, getAddress(tag), getLength(tag)));
+        }
     }
 
     /** Returns an upper estimate of the probability that a signature of {@code tagCount} tags matches another tag. */

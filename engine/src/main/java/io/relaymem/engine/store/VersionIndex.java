@@ -4,8 +4,11 @@ import static io.relaymem.engine.offheap.NativeMemory.clearBytes;
 import static io.relaymem.engine.offheap.NativeMemory.copyBytes;
 import static io.relaymem.engine.offheap.NativeMemory.getInt;
 import static io.relaymem.engine.offheap.NativeMemory.getLong;
+import static io.relaymem.engine.offheap.NativeMemory.getUnsignedByte;
+import static io.relaymem.engine.offheap.NativeMemory.putByte;
 import static io.relaymem.engine.offheap.NativeMemory.putInt;
 import static io.relaymem.engine.offheap.NativeMemory.putLong;
+import static io.relaymem.engine.offheap.NativeMemory.putUnsigned48;
 
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.Prefetcher;
@@ -34,8 +37,14 @@ public final class VersionIndex {
     private static final int MIN_VERSION = 0;
     private static final int ENTRIES = 8;
     private static final int ENTRY_COUNT = 16;
-    private static final int CAPACITY = 20;
+    private static final int CAPACITY = 17;
+
+    /** No record of the page expires after this 48-bit time. A removal does not lower it. */
+    private static final int MAX_EXPIRY = 18;
+
     private static final int DESCRIPTOR_BYTES = 24;
+
+    private static final long NO_EXPIRY = (1L << 48) - 1;
 
     private static final int SIGNATURE = 8;
     private static final int ENTRY_BYTES = 12;
@@ -138,6 +147,15 @@ public final class VersionIndex {
         return getLastPositionOfPage(namespace, pageIndex - 1);
     }
 
+    /** Returns the last position at or before {@code position} whose page may have a record that expires after {@code timeMs}. */
+    public static long skipExpiredPages(long namespace, long position, long timeMs) {
+        int pageIndex = getPageIndex(position);
+        while (pageIndex >= 0 && getMaxExpiryMs(getPage(namespace, pageIndex)) <= Math.min(timeMs, NO_EXPIRY - 1)) {
+            pageIndex--;
+        }
+        return pageIndex == getPageIndex(position) ? position : getLastPositionOfPage(namespace, pageIndex);
+    }
+
     /** Queues the page of {@code position} and the pages before it, {@link #PREFETCHED_PAGE_COUNT} in all. */
     public static void prefetchBackwards(long namespace, long position, Prefetcher prefetcher) {
         int endPageIndex = getPageIndex(position) + 1;
@@ -185,7 +203,9 @@ public final class VersionIndex {
             putLong(added + MIN_VERSION, MemoryRecord.getVersion(record));
             resizePage(added, pageCount == 1 ? MIN_PAGE_ENTRIES : MAX_PAGE_ENTRIES);
         }
-        long entry = extendPage(getPage(namespace, pageCount - 1), 1);
+        long page = getPage(namespace, pageCount - 1);
+        long entry = extendPage(page, 1);
+        raiseMaxExpiry(page, Math.min(NO_EXPIRY, MemoryRecord.getExpiresAtMs(record)));
         putLong(entry, record);
         putInt(entry + SIGNATURE, signature);
     }
@@ -196,7 +216,7 @@ public final class VersionIndex {
         long entry = getEntry(page, (int) position);
         int entryCount = getEntryCount(page) - 1;
         copyBytes(entry + ENTRY_BYTES, entry, getEntry(page, entryCount) - entry);
-        putInt(page + ENTRY_COUNT, entryCount);
+        putByte(page + ENTRY_COUNT, entryCount);
         compactPage(namespace, getPageIndex(position));
     }
 
@@ -240,6 +260,7 @@ public final class VersionIndex {
             return false;
         }
         copyBytes(getEntry(next, 0), extendPage(page, movedCount), (long) movedCount * ENTRY_BYTES);
+        raiseMaxExpiry(page, getMaxExpiryMs(next));
         removePage(namespace, pageIndex + 1);
         return true;
     }
@@ -247,16 +268,16 @@ public final class VersionIndex {
     /** Appends uninitialized entries and returns the address of the first. */
     private long extendPage(long page, int addedCount) {
         int entryCount = getEntryCount(page);
-        if (entryCount + addedCount > getInt(page + CAPACITY)) {
+        if (entryCount + addedCount > getUnsignedByte(page + CAPACITY)) {
             resizePage(page, Math.min(MAX_PAGE_ENTRIES, entryCount + addedCount + MIN_PAGE_ENTRIES - 1));
         }
-        putInt(page + ENTRY_COUNT, entryCount + addedCount);
+        putByte(page + ENTRY_COUNT, entryCount + addedCount);
         return getEntry(page, entryCount);
     }
 
     private void resizePage(long page, int capacity) {
         putLong(page + ENTRIES, allocator.reallocate(getLong(page + ENTRIES), capacity * ENTRY_BYTES));
-        putInt(page + CAPACITY, capacity);
+        putByte(page + CAPACITY, capacity);
     }
 
     private void removePage(long namespace, int pageIndex) {
@@ -294,6 +315,14 @@ public final class VersionIndex {
         return pageIndex < 0 ? NO_POSITION : toPosition(pageIndex, getEntryCount(getPage(namespace, pageIndex)) - 1);
     }
 
+    private static long getMaxExpiryMs(long page) {
+        return getLong(page + ENTRY_COUNT) >>> ((MAX_EXPIRY - ENTRY_COUNT) * Byte.SIZE);
+    }
+
+    private static void raiseMaxExpiry(long page, long timeMs) {
+        putUnsigned48(page + MAX_EXPIRY, Math.max(timeMs, getMaxExpiryMs(page)));
+    }
+
     private static void prefetchPage(long page, Prefetcher prefetcher) {
         prefetcher.addRange(getEntry(page, 0), getEntryCount(page) * ENTRY_BYTES);
     }
@@ -315,7 +344,7 @@ public final class VersionIndex {
     }
 
     private static int getEntryCount(long page) {
-        return getInt(page + ENTRY_COUNT);
+        return getUnsignedByte(page + ENTRY_COUNT);
     }
 
     private static long getEntry(long page, int entryIndex) {
