@@ -67,3 +67,24 @@ apply waited for a comparison with the peers, the same fault after the last comp
 | Compare digests before each linearizable recall | It would pass the test, whose recall has no `min_index`. But a digest exists only on an idle engine and must be compared at one index, so each recall becomes a log entry that stops all applying. `min_index` recalls stay as they are. |
 | Let a majority compute each reply | Every recall costs three executions at one index, and the node that relays the reply can still change it. Only the client could vote, which Redis clients do not. |
 | A checksum in each record, verified by each recall ([built](damaged-record-in-ram.md)) | It finds a bit that flips in a stored record, which digests miss. It does not find a wrong apply, or damage to an index that hides a record. ECC memory covers such flips in all structures. |
+
+## Samples under load
+
+Samples needed two engines that were idle at one index, and the leader started the check only while it was idle itself. Under load, neither happens.
+
+| Option | Verdict |
+|---|---|
+| A check every second | It drains all partitions on all nodes, and a long forget by filter then blocks every slot. Not built. |
+| Drain at agreed indexes, and give up after a few milliseconds | No entry, but the heaviest load would again give no sample, and a longer wait blocks like a check. Not built. |
+| Each partition records its digest at the sweep | Invalid whenever the sweep overtakes a long task. Not built. |
+| Each task records how it changed its partition's digest | **Built.** The digest of the memories is a sum, so adding the changes in log order gives it at every index, in whatever order the tasks ran. |
+
+The engine keeps the value where the timestamps pass a multiple of 250 ms, and reports carry it with a negated index, which release 1da26b19 matches with none of its own. After a
+mismatch, the leader starts the check without waiting to be idle.
+
+**Tests.** `ApplyThreadsTest.differingNodeIsQuarantinedAlthoughNoTwoEnginesAreIdleAtOneIndex` requires the quarantine within 1 s of simulated time, for the leader and a follower. The invariant
+`EqualDigestSamples` requires equal samples in every run without an injected difference, which checks the sums against all interleavings that the seeds reach.
+
+**Cost.** Two additions for each task, and 16 reads when an idle engine gets work. Not measured apart.
+
+**Remaining.** These samples omit request ids and settings, which the check of each minute still covers, and nodes of release 1da26b19 send none. Recalls before the verdict are served.

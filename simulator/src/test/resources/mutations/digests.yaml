@@ -45,3 +45,11 @@
     - in: consensus.handoff.DigestTable
       from: "mismatchIndex = Math.max(mismatchIndex, index);"
       to: ""
+
+- name: samples_need_an_idle_engine
+  rule: Nodes under load compare samples of their memories
+  test: scenario.ApplyThreadsTest#differingNodeIsQuarantinedAlthoughNoTwoEnginesAreIdleAtOneIndex(int)
+  edits:
+    - in: consensus.state.DigestSamples
+      from: "hasUnreportedMemorySample = true;"
+      to: ""

@@ -184,7 +184,8 @@ public final class Replica {
             case Message.PeerReport report -> {
                 peers.onReport(sender, envelope.incarnation(), report);
                 if (peers.getDigestSamples().contradictsSample(report.digestSample())) {
-                    digests.onSampleMismatch(sender, report.digestSample().index());
+                    digests.onSampleMismatch(
+                            sender, Math.abs(report.digestSample().index()));
                 }
             }
             case Message.TimeRequest request -> timeConfirmation.onRequest(sender, envelope.incarnation(), request);
@@ -370,9 +371,15 @@ public final class Replica {
      * @return the nanoseconds after which it must be called again even without input
      */
     public long poll() {
+        if (state.hasApplyBacklog() && !state.isQuarantined()) {
+            // The disk and the peers work on the next entries while this thread applies.
+            updateClock();
+            var _ = replicateWrites(views.publishView(context.getNowNanos()), context.getNowNanos());
+            context.ports().transport().flush();
+        }
         boolean hasApplyBacklog = !snapshots.isLoading() && applier.applyBatch();
         if (!snapshots.isLoading()) {
-            peers.getDigestSamples().recordSampleIfIdle();
+            peers.getDigestSamples().recordSamples();
         }
         if (state.isQuarantined()) {
             enforceQuarantine();
@@ -381,9 +388,7 @@ public final class Replica {
         long nowNanos = context.getNowNanos();
         peers.sendReportIfDue(nowNanos);
         peers.checkReplication(nowNanos);
-        peers.getClock()
-                .updateEstimates(
-                        getLeader(state.getApplied().getPosition().layer()).isEstablished());
+        updateClock();
         if (nowNanos - nextTimersNanos >= 0) {
             runTimers(nowNanos);
         }
@@ -394,12 +399,7 @@ public final class Replica {
         migrationRequests.startRequests(view);
         migrationRequests.completeRequests(view, nowNanos);
         transfers.completeCommands(view, nowNanos);
-        wallOffsets.proposeOffset(view);
-        writes.proposeExpiry(view);
-        delayNanos = Math.min(delayNanos, writes.routeWrites(view, nowNanos));
-        legacyLeader.flush(nowNanos);
-        raftLeader.flush(nowNanos);
-        state.requestSync();
+        delayNanos = Math.min(delayNanos, replicateWrites(view, nowNanos));
         state.getReports().setRoundTripNanos(peers.getRoundTrips().getMajorityNanos());
         state.getReports().publishView();
         delayNanos = Math.min(delayNanos, reads.poll(nowNanos));
@@ -431,6 +431,23 @@ public final class Replica {
     /** Returns the internal state, for inspection by the simulator. */
     public ReplicaState getState() {
         return state;
+    }
+
+    private void updateClock() {
+        peers.getClock()
+                .updateEstimates(
+                        getLeader(state.getApplied().getPosition().layer()).isEstablished());
+    }
+
+    /** Appends what is due, and passes the new entries to the followers and the WAL. Returns the nanoseconds until the next batch. */
+    private long replicateWrites(ClusterView view, long nowNanos) {
+        wallOffsets.proposeOffset(view);
+        writes.proposeExpiry(view);
+        long delayNanos = writes.routeWrites(view, nowNanos);
+        legacyLeader.flush(nowNanos);
+        raftLeader.flush(nowNanos);
+        state.requestSync();
+        return delayNanos;
     }
 
     private Envelope createEnvelope(Message message) {

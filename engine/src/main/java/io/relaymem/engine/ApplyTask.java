@@ -32,6 +32,9 @@ abstract class ApplyTask extends TaskQueue.Node {
 
     long addedOverheadExcess;
     long addedResultCount;
+    /** The change of the partition's {@link MemoryStore#getDigest}. */
+    long digestChange;
+
     boolean isCollected;
 
     ApplyTask(int partition, long index, long timestampMs) {

@@ -26,6 +26,7 @@ final class EntryDispatcher {
     private final EngineState state;
     private final ApplyProgress progress;
     private final UsageBound usage;
+    private final MemoryDigestSampler sampler = new MemoryDigestSampler();
 
     /** In log order. The first is not collected. */
     private final Queue<ApplyTask> pendingTasks = new ArrayDeque<>();
@@ -155,7 +156,7 @@ final class EntryDispatcher {
             finishedTasks.forEach(this::collectTask);
         }
         while (!pendingTasks.isEmpty() && pendingTasks.element().isCollected) {
-            pendingTasks.remove();
+            sampler.addTask(pendingTasks.remove());
             pendingBytes -= ApplyTask.OVERHEAD_BYTES;
         }
         long appliedIndex = pendingTasks.isEmpty() ? submittedIndex : pendingTasks.element().previousIndex;
@@ -167,6 +168,10 @@ final class EntryDispatcher {
     /** A collected task counts with its overhead until all earlier ones are collected too. */
     long getPendingBytes() {
         return pendingBytes;
+    }
+
+    MemoryDigestSampler.Sample getMemorySample() {
+        return sampler.getLatest();
     }
 
     boolean isCongested() {
@@ -236,6 +241,9 @@ final class EntryDispatcher {
     }
 
     private void addTask(ApplyTask task) {
+        if (pendingTasks.isEmpty()) {
+            sampler.restartFrom(state);
+        }
         task.previousIndex = previousIndex;
         task.requiredFinishedCount = task.isSerial ? taskCount : serialTaskCount;
         taskCount++;

@@ -242,6 +242,11 @@ public final class MemoryEngine implements AutoCloseable {
         return getState().computeDigest();
     }
 
+    /** Returns the digest of the memories at a recent index. The engine need not be idle. */
+    public MemoryDigestSampler.Sample getMemorySample() {
+        return dispatcher.getMemorySample();
+    }
+
     /** Returns an index that all partitions have applied; during a restore, the previous one. Any thread may call this. */
     public long getAppliedIndex() {
         return getState().getAppliedIndex();

@@ -236,6 +236,7 @@ final class PartitionApplier {
 
     /** Adds the usage of the partitions that {@code task} can change to it, with {@code sign} -1 before a step and 1 after it. */
     private void recordUsage(ApplyTask task, int sign) {
+        task.digestChange += sign * memories.getDigest();
         task.addedBytes += sign * memories.getLogicalBytes();
         task.addedOverheadExcess += sign * memories.getOverheadExcess();
         if (task.isSerial) {

@@ -1,6 +1,6 @@
 package io.relaymem.cluster.upgrade;
 
-import static io.relaymem.consensus.config.NodeVersions.NEWEST_VERSION;
+import static io.relaymem.consensus.view.NodeVersions.NEWEST_VERSION;
 
 import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.admin.NodeStatus;

@@ -1,5 +1,7 @@
 package io.relaymem.consensus.config;
 
+import io.relaymem.consensus.view.NodeVersions;
+
 /**
  * The configuration of one replica. Node ids run from 1 to {@code nodeCount}.
  *

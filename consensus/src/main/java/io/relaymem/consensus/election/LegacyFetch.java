@@ -53,7 +53,7 @@ public final class LegacyFetch {
                     nodeId,
                     new Message.FetchSnapshot(request.kind(), request.roundId(), Objects.requireNonNull(snapshot)));
         } else {
-            EntryBatch batch = log.getBatch(
+            EntryBatch batch = log.getVerifiedBatch(
                     previousIndex, request.target().index(), context.getLimits().batchBytes());
             context.send(
                     nodeId,

@@ -225,7 +225,7 @@ public final class DigestTable {
     }
 
     /**
-     * A check waits for all pending entries and blocks the later ones, so it starts only while none is pending. Before the
+     * A check waits for all pending entries and blocks the later ones, so without a mismatch it starts only while none is pending. Before the
      * handoff, each check that repeats a difference would add an entry to a log that is not compacted.
      */
     private boolean isPeriodicCheckDue() {
@@ -234,7 +234,8 @@ public final class DigestTable {
         return context.getNowNanos() - lastCheckNanos > intervalNanos
                 && state.isLeader(controlRequests.getHistoryLayer())
                 && state.getApplied().getClientIndex() > lastCheckIndex
-                && context.ports().stateMachine().getPendingBytes() == 0
+                && (mismatchIndex > lastCheckIndex
+                        || context.ports().stateMachine().getPendingBytes() == 0)
                 && (state.getApplied().hasFence() || findKnownDifference() == 0);
     }
 

@@ -26,6 +26,6 @@ public record Entry(ByteBuffer buffer, int offset) {
     }
 
     public int getPayloadLength() {
-        return EntryFormat.getSize(buffer, offset) - EntryFormat.HEADER_BYTES;
+        return EntryFormat.getPayloadLength(buffer, offset);
     }
 }

@@ -23,6 +23,10 @@ public final class EntryLog {
     private final RecentWrites recentWrites;
 
     private Position base;
+
+    /** The position in {@link #chunks} of the last search's result. Most readers visit consecutive entries. */
+    private int lastFoundChunk;
+
     private long lastIndex;
 
     public EntryLog(Layer layer, ChunkPool pool) {
@@ -90,6 +94,13 @@ public final class EntryLog {
                 (int) (index - previousIndex), chunk.buffer.slice(offset, chunk.getOffset(index + 1) - offset));
     }
 
+    /** Like {@link #getBatch}, but throws {@link DamagedEntryException} if an entry fails its checksum. */
+    public EntryBatch getVerifiedBatch(long previousIndex, long maxIndex, int maxBytes) {
+        EntryBatch batch = getBatch(previousIndex, maxIndex, maxBytes);
+        EntryFormat.requireIntact(batch, getPosition(previousIndex));
+        return batch;
+    }
+
     /** Returns a copy of all retained entries as one batch. */
     public EntryBatch copyEntries() {
         ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(getByteCount(base.index(), lastIndex)));
@@ -121,10 +132,33 @@ public final class EntryLog {
         return Math.max(index, base.index());
     }
 
+    /** Returns the namespace hash of the retained entry at {@code index} if it is a recent write. Otherwise it returns 0. */
+    public long findWriteKey(long index) {
+        return recentWrites.findWriteKey(index);
+    }
+
     public void append(EntryType type, long epoch, long timestampMs, long key, byte[] payload) {
         int size = EntryFormat.HEADER_BYTES + payload.length;
         LogChunk chunk = getWritableChunk(size);
         EntryFormat.encode(chunk.buffer, chunk.reserveEntry(size), type, epoch, timestampMs, key, payload);
+        indexLastEntry(type, key);
+    }
+
+    /**
+     * Like {@link #append}, with a checksum.
+     *
+     * @throws DamagedEntryException if the log's copy of {@code payload} does not have {@code payloadChecksum}
+     */
+    public void appendWithChecksum(
+            EntryType type, long epoch, long timestampMs, long key, byte[] payload, int payloadChecksum) {
+        int size = EntryFormat.HEADER_BYTES + payload.length + EntryFormat.CHECKSUM_BYTES;
+        LogChunk chunk = getWritableChunk(size);
+        int offset = chunk.reserveEntry(size);
+        EntryFormat.encode(chunk.buffer, offset, type, epoch, timestampMs, key, payload);
+        EntryFormat.addChecksum(chunk.buffer, offset, payloadChecksum);
+        if (!EntryFormat.isIntact(chunk.buffer, offset)) {
+            throw new DamagedEntryException("a command");
+        }
         indexLastEntry(type, key);
     }
 
@@ -221,7 +255,14 @@ public final class EntryLog {
                     .formatted(layer, index, base.index(), lastIndex));
         }
         int high = chunks.size() - 1;
-        int low = chunks.get(high).firstIndex <= index ? high : 0;
+        if (chunks.get(high).firstIndex <= index) {
+            return chunks.get(high);
+        }
+        LogChunk guess = chunks.get(Math.min(lastFoundChunk, high));
+        if (guess.firstIndex <= index && index <= guess.getLastIndex()) {
+            return guess;
+        }
+        int low = 0;
         while (low < high) {
             int middle = (low + high + 1) >>> 1;
             if (chunks.get(middle).firstIndex <= index) {
@@ -230,6 +271,7 @@ public final class EntryLog {
                 high = middle - 1;
             }
         }
+        lastFoundChunk = low;
         return chunks.get(low);
     }
 }

@@ -8,6 +8,7 @@ import io.relaymem.consensus.request.NamespaceHashes;
  */
 final class RecentWrites {
     private static final int RING_SIZE = 2_048;
+    private static final int KEYS_PER_BUCKET = 4;
     private static final int NO_NAMESPACE = 0;
     private static final int EXPIRY = -1;
 
@@ -25,9 +26,13 @@ final class RecentWrites {
 
     private long highestIndex;
 
+    /** By index, the namespace hash of each recent write, and 0 for any other entry. A dense copy saves a cache miss for each entry. */
+    private final long[] writeKeys;
+
     /** {@code bucketCount} must be a power of two. */
     RecentWrites(int bucketCount) {
         lastWriteBounds = new long[bucketCount];
+        writeKeys = new long[KEYS_PER_BUCKET * bucketCount];
         lastExpiryBounds = new long[Math.min(bucketCount, NamespaceHashes.SLOT_COUNT)];
     }
 
@@ -40,7 +45,8 @@ final class RecentWrites {
         if (type == EntryType.WRITE) {
             lastWriteBounds[getFingerprint(key) & (lastWriteBounds.length - 1)] = index;
         }
-        addFingerprint(index, type == EntryType.WRITE ? getFingerprint(key) : NO_NAMESPACE);
+        addFingerprint(
+                index, type == EntryType.WRITE ? getFingerprint(key) : NO_NAMESPACE, type == EntryType.WRITE ? key : 0);
     }
 
     /** Records the log's new last entry, which counts as a write to every namespace in {@code slots}. */
@@ -51,7 +57,7 @@ final class RecentWrites {
         for (int slot : slots) {
             lastExpiryBounds[slot & (lastExpiryBounds.length - 1)] = index;
         }
-        addFingerprint(index, EXPIRY);
+        addFingerprint(index, EXPIRY, 0);
     }
 
     /** Returns an index at or after the last write through {@code maxIndex}. The search stops at {@code minIndex}. */
@@ -73,7 +79,13 @@ final class RecentWrites {
         return index;
     }
 
-    private void addFingerprint(long index, int fingerprint) {
+    /** Returns the namespace hash of the entry at {@code index} if it is a recent write, and otherwise 0. */
+    long findWriteKey(long index) {
+        return index > highestIndex - writeKeys.length ? writeKeys[(int) index & (writeKeys.length - 1)] : 0;
+    }
+
+    private void addFingerprint(long index, int fingerprint, long writeKey) {
+        writeKeys[(int) index & (writeKeys.length - 1)] = writeKey;
         highestIndex = Math.max(highestIndex, index);
         fingerprints[(int) index & (RING_SIZE - 1)] = fingerprint;
     }

@@ -2,9 +2,9 @@ package io.relaymem.consensus.message;
 
 import io.relaymem.consensus.config.DiskGenerations;
 import io.relaymem.consensus.config.Generations;
-import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.consensus.log.HistoryEnd;
 import io.relaymem.consensus.numbering.HistoryOrigin;
+import io.relaymem.consensus.view.NodeVersions;
 
 /**
  * A message with the node id and the incarnation of the process that sent it, and what that process knew.

@@ -2,13 +2,13 @@ package io.relaymem.consensus.message;
 
 import io.relaymem.consensus.config.DiskGenerations;
 import io.relaymem.consensus.config.Generations;
-import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.HistoryEnd;
 import io.relaymem.consensus.numbering.HistoryOrigin;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.WriteOutcome;
+import io.relaymem.consensus.view.NodeVersions;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 

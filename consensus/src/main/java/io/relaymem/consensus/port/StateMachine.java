@@ -1,5 +1,6 @@
 package io.relaymem.consensus.port;
 
+import io.relaymem.consensus.message.DigestSample;
 import io.relaymem.consensus.request.WriteOutcome;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
@@ -114,4 +115,10 @@ public interface StateMachine {
 
     /** Returns a digest of the whole applied state. Takes constant time. */
     long getDigest();
+
+    /**
+     * Returns the digest of the memories alone, at a recent index that the entries' timestamps select. It requires no idle state
+     * machine, and takes constant time.
+     */
+    DigestSample getMemorySample();
 }

@@ -6,4 +6,7 @@ import io.relaymem.consensus.message.Envelope;
 public interface Transport {
     /** Encodes {@code envelope} during the call, because its entries are borrowed, and does not block. */
     void send(int nodeId, Envelope envelope);
+
+    /** Sends the queued messages now. Otherwise the host does so after the poll. */
+    default void flush() {}
 }

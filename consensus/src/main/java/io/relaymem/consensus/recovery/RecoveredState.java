@@ -40,6 +40,7 @@ public final class RecoveredState implements WalRecordSink {
     @Override
     public void appendEntries(Position previous, long commitIndex, EntryBatch entries) {
         EntryFormat.validate(entries);
+        EntryFormat.requireIntact(entries, previous);
         LayerState layer = getLayer(previous.layer());
         EntryLog log = layer.getLog();
         // The log lacks the previous position if its records were deleted, or if a snapshot was installed here.

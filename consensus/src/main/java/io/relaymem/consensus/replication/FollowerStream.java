@@ -89,6 +89,11 @@ final class FollowerStream {
                 if (sentIndex < log.getBase().index() && mayOfferSnapshot) {
                     offerSnapshot();
                 }
+                if (sentIndex >= log.getBase().index()) {
+                    // A follower also refuses an entry that fails its checksum.
+                    var _ = log.getVerifiedBatch(
+                            sentIndex, log.getLastIndex(), context.getLimits().batchBytes());
+                }
             }
             case NEEDS_COPY -> sendCopy(reply.index(), mayOfferSnapshot);
             case OLD_EPOCH -> {}
@@ -136,7 +141,7 @@ final class FollowerStream {
             return;
         }
         lastRequestNanos = context.getNowNanos();
-        EntryBatch batch = legacyLog.getBatch(
+        EntryBatch batch = legacyLog.getVerifiedBatch(
                 previousIndex, fence.lastLegacy().index(), context.getLimits().batchBytes());
         context.send(
                 followerId,

@@ -1,6 +1,7 @@
 package io.relaymem.consensus.replication;
 
 import io.relaymem.consensus.config.Timeouts;
+import io.relaymem.consensus.log.Checksums;
 import io.relaymem.consensus.log.EntryLog;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Layer;
@@ -26,6 +27,7 @@ import java.util.function.IntPredicate;
 /** The leader's side of replication. Each layer has one instance, which is inactive while the node does not lead. */
 public final class Leader {
     private static final byte[] NO_PAYLOAD = {};
+    private static final int CHECKSUM_VERSION = 2;
 
     private final ReplicaState state;
     private final ReplicaContext context;
@@ -78,7 +80,7 @@ public final class Leader {
     }
 
     public void appendControlEntry(EntryType type, long token, byte[] payload) {
-        log.append(type, state.getEpoch(layer), peers.getClock().getTimestampMs(), token, payload);
+        appendEntry(type, peers.getClock().getTimestampMs(), token, payload, Checksums.computeChecksum(payload));
         recordAppend(log.getLastIndex() - 1);
     }
 
@@ -92,7 +94,12 @@ public final class Leader {
         long timestampMs = peers.getClock().getTimestampMs();
         for (WriteSubmission write : writes) {
             byte[] command = context.ports().stateMachine().stripRepeatedCommand(write.getCommand());
-            log.append(EntryType.WRITE, state.getEpoch(layer), timestampMs, write.getNamespaceHash(), command);
+            int checksum = write.getCommandChecksum();
+            if (command.length != write.getCommand().length) {
+                Checksums.requireIntact(write.getCommand(), checksum);
+                checksum = Checksums.computeChecksum(command);
+            }
+            appendEntry(EntryType.WRITE, timestampMs, write.getNamespaceHash(), command, checksum);
         }
         recordAppend(previousIndex);
     }
@@ -209,6 +216,15 @@ public final class Leader {
                     applied.getTimestampMs() + context.ports().stateMachine().getWallOffsetMs(),
                     peers.getClock().estimateWallClockMs(),
                     context.ports().random()));
+        }
+    }
+
+    /** The entries of a marked leader reach only marked nodes, whose builds can read a checksum. */
+    private void appendEntry(EntryType type, long timestampMs, long key, byte[] payload, int payloadChecksum) {
+        if (state.getHardState().diskVersion() >= CHECKSUM_VERSION) {
+            log.appendWithChecksum(type, state.getEpoch(layer), timestampMs, key, payload, payloadChecksum);
+        } else {
+            log.append(type, state.getEpoch(layer), timestampMs, key, payload);
         }
     }
 

@@ -46,7 +46,12 @@ public final class LogMerger {
         }
         long unchangedIndex = index;
         Fence refusedFence = null;
+        boolean isDamaged = false;
         for (; offset < bytes.limit(); offset += EntryFormat.getSize(bytes, offset), index++) {
+            if (!EntryFormat.isIntact(bytes, offset)) {
+                isDamaged = true;
+                break;
+            }
             if (EntryFormat.getType(bytes, offset) == EntryType.FENCE) {
                 Fence fence = EntryFormat.decodeFence(bytes, offset, index + 1);
                 if (!canAcceptFence(state, fence)) {
@@ -59,6 +64,10 @@ public final class LogMerger {
         }
         if (index > unchangedIndex) {
             state.recordLogChange(layer, unchangedIndex);
+        }
+        if (isDamaged) {
+            // The sender verifies its own copy before it sends the entry again.
+            return new Result(Message.AppendResult.MISMATCHED, index);
         }
         return refusedFence == null
                 ? new Result(Message.AppendResult.MATCHED, index)

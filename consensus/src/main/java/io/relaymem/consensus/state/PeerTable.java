@@ -75,10 +75,11 @@ public final class PeerTable {
                 || last.raftStatus() != state.getStatus(Layer.RAFT)
                 || last.logFull() != state.getLogPressure().isFull()
                 || last.mayLead() != state.mayLead()) {
-            onReport(context.getNodeId(), context.incarnation(), createReport(context.getNodeId()));
+            DigestSample sample = digestSamples.takeReportedSample();
+            onReport(context.getNodeId(), context.incarnation(), createReport(context.getNodeId(), sample));
             for (int nodeId = 1; nodeId < peers.length; nodeId++) {
                 if (nodeId != context.getNodeId()) {
-                    context.send(nodeId, createReport(nodeId));
+                    context.send(nodeId, createReport(nodeId, sample));
                 }
             }
             nextReportNanos = nowNanos + context.getTimeouts().getContactNanos() / 4;
@@ -204,7 +205,7 @@ public final class PeerTable {
         return digestSamples;
     }
 
-    private Message.PeerReport createReport(int receiverId) {
+    private Message.PeerReport createReport(int receiverId, DigestSample sample) {
         AppliedState applied = state.getApplied();
         return new Message.PeerReport(
                 state.getStatus(Layer.LEGACY),
@@ -216,7 +217,7 @@ public final class PeerTable {
                 peers[receiverId].comparedIndex,
                 clock.createReading(receiverId),
                 roundTrips.createEcho(receiverId, context.getNowNanos()),
-                digestSamples.getLatest(),
+                sample,
                 state.getLogPressure().isFull(),
                 state.mayLead(),
                 state.getLayer(applied.hasFence() ? Layer.RAFT : Layer.LEGACY).getLeaderId() != ClusterView.NO_NODE,

@@ -119,7 +119,12 @@ public final class ReportPublisher {
         }
         long lastIndex = Math.min(maxIndex, log.getLastIndex());
         for (long index = Math.max(previousIndex, baseIndex); index < lastIndex; index++) {
-            coverEntry(table, log.getEntry(index + 1), toHistoryIndex(layer, index + 1));
+            long writeKey = log.findWriteKey(index + 1);
+            if (writeKey == 0) {
+                coverEntry(table, log.getEntry(index + 1), toHistoryIndex(layer, index + 1));
+            } else {
+                table.raiseNamespaceBound(writeKey, toHistoryIndex(layer, index + 1));
+            }
         }
     }
 

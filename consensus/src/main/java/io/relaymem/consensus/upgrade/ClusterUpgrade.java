@@ -1,6 +1,5 @@
 package io.relaymem.consensus.upgrade;
 
-import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Envelope;
@@ -10,6 +9,7 @@ import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.view.NodeVersions;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;

@@ -6,7 +6,8 @@ import io.relaymem.consensus.request.WriteSubmission;
 import io.relaymem.consensus.state.ReplicaContext;
 
 /** A write that a peer forwarded to this node. Its outcome goes back to that process. */
-record ForwardedWrite(ReplicaContext context, int senderId, Message.Forward forward, long deadlineNanos)
+record ForwardedWrite(
+        ReplicaContext context, int senderId, Message.Forward forward, long deadlineNanos, int commandChecksum)
         implements WriteSubmission {
     @Override
     public long getNamespaceHash() {
@@ -16,6 +17,11 @@ record ForwardedWrite(ReplicaContext context, int senderId, Message.Forward forw
     @Override
     public byte[] getCommand() {
         return forward.command();
+    }
+
+    @Override
+    public int getCommandChecksum() {
+        return commandChecksum;
     }
 
     @Override

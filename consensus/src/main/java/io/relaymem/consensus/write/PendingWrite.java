@@ -13,6 +13,7 @@ final class PendingWrite {
     static final long ANY_EPOCH = 0;
 
     final WriteSubmission submission;
+    final long namespaceHash;
     final long holdEndNanos;
 
     /** The history epoch to which a peer forwarded the write. */
@@ -37,10 +38,13 @@ final class PendingWrite {
     boolean isAnswered;
 
     private final WriteBarrier barrier;
+    private final long deadlineNanos;
 
     PendingWrite(WriteSubmission submission, long holdEndNanos, long requiredEpoch, WriteBarrier barrier) {
         this.barrier = barrier;
         this.submission = submission;
+        this.namespaceHash = submission.getNamespaceHash();
+        this.deadlineNanos = submission.getDeadlineNanos();
         this.holdEndNanos = holdEndNanos;
         this.requiredEpoch = requiredEpoch;
     }
@@ -62,7 +66,7 @@ final class PendingWrite {
 
     /** Refuses a write that is in no log, and returns true, if it has waited too long. */
     boolean refuseIfHeldTooLong(long nowNanos, Refusal refusal) {
-        boolean expired = nowNanos - holdEndNanos >= 0 || nowNanos - submission.getDeadlineNanos() >= 0;
+        boolean expired = nowNanos - holdEndNanos >= 0 || nowNanos - deadlineNanos >= 0;
         if (expired) {
             refuse(refusal);
         }
@@ -71,7 +75,7 @@ final class PendingWrite {
 
     /** Gives up on a write that may be in a log, and returns true, if its deadline has passed. */
     boolean abandonIfPastDeadline(long nowNanos) {
-        boolean expired = nowNanos - submission.getDeadlineNanos() >= 0;
+        boolean expired = nowNanos - deadlineNanos >= 0;
         if (expired) {
             refuse(Refusal.OUTCOME_UNKNOWN);
         }

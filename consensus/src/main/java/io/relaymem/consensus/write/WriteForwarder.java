@@ -1,5 +1,6 @@
 package io.relaymem.consensus.write;
 
+import io.relaymem.consensus.log.Checksums;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.WriteOutcome;
@@ -55,6 +56,7 @@ final class WriteForwarder {
             write.refuse(Refusal.OVERLOADED);
             return;
         }
+        Checksums.requireIntact(write.submission.getCommand(), write.submission.getCommandChecksum());
         pendingBytes += write.submission.getCommand().length;
         forwardedById.put(++lastForwardId, new Forwarded(write, historyEpoch, leaderIncarnation));
         context.send(
@@ -79,7 +81,7 @@ final class WriteForwarder {
             case WriteOutcome.Applied outcome -> {
                 forwardedById.remove(reply.forwardId());
                 releaseBytes(forwarded);
-                forwarded.write.submission.complete(outcome);
+                forwarded.write.answer(outcome);
             }
             case WriteOutcome.Refused(Refusal refusal)
             when refusal != Refusal.NO_LEADER -> {

@@ -1,5 +1,6 @@
 package io.relaymem.consensus.write;
 
+import io.relaymem.consensus.log.Checksums;
 import io.relaymem.consensus.log.EntryLog;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.ExpirySlots;
@@ -36,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteRouter {
     private static final int MAX_WAITING_COUNT = 1 << 18;
+    /** A batch of this many writes gains little from growing, so it does not wait for the previous one's commit. */
+    private static final int FULL_BATCH_COUNT = 128;
+
     private static final int MAX_FORWARDING_INCARNATIONS = 64;
 
     /** Bounds the time for which applying one expiry entry holds the engine's locks. */
@@ -46,6 +50,8 @@ public final class WriteRouter {
 
     /** A {@link WriteBarrier} that this node took as the leader, when its log ended at {@code logEnd}. */
     private record AcceptedBarrier(PendingWrite write, Position logEnd) {}
+
+    private record ArrivalTime(long monotonicNanos, long wallTimeMs) {}
 
     private final ReplicaState state;
     private final ReplicaContext context;
@@ -62,6 +68,7 @@ public final class WriteRouter {
     /** The committed writes that await their results, in log order, and later ones that are answered. */
     private final Deque<PendingWrite> committed = new ArrayDeque<>();
 
+    private final TimeWaits timeWaits = new TimeWaits();
     private final WriteBarrier barrier = new WriteBarrier();
     private final Deque<AcceptedBarrier> acceptedBarriers = new ArrayDeque<>();
     private final LinkedHashMap<Long, Long> lastForwardIdByIncarnation = new LinkedHashMap<>();
@@ -71,8 +78,8 @@ public final class WriteRouter {
     private UpdateBacklog updates = new UpdateBacklog();
     private long reconciledEpoch;
 
-    /** Until this write is answered, the applied state may lack its expiry time. */
-    private @Nullable PendingWrite lastTtlWrite;
+    /** The clocks at the first submission since the last {@link #routeWrites}, or null. Earlier times only make a write more cautious. */
+    private @Nullable ArrivalTime arrivalTime;
 
     public WriteRouter(
             ReplicaState state, PeerTable peers, TimeConfirmation timeConfirmation, Function<Layer, Leader> leaders) {
@@ -100,7 +107,14 @@ public final class WriteRouter {
             lastForwardIdByIncarnation.pollFirstEntry();
         }
         long deadlineNanos = context.getNowNanos() + 2 * context.getTimeouts().holdNanos();
-        hold(new ForwardedWrite(context, envelope.sender(), forward, deadlineNanos), forward.epoch());
+        hold(
+                new ForwardedWrite(
+                        context,
+                        envelope.sender(),
+                        forward,
+                        deadlineNanos,
+                        Checksums.computeChecksum(forward.command())),
+                forward.epoch());
     }
 
     public void onForwardReply(Envelope envelope, Message.ForwardReply reply) {
@@ -145,6 +159,7 @@ public final class WriteRouter {
 
     /** Routes the held writes according to {@code view}. Returns the nanoseconds until the next batch is due. */
     public long routeWrites(ClusterView view, long nowNanos) {
+        arrivalTime = null;
         reclaimSupersededWrites();
         answerBarriers();
         while (!committed.isEmpty() && committed.getFirst().isAnswered) {
@@ -154,11 +169,12 @@ public final class WriteRouter {
                 state.getLayer(batchEnd.layer()).getCommitIndex(),
                 peers.getRoundTrips().getMinMajorityNanos(),
                 nowNanos);
-        if (held.isEmpty() || view.leader() == ClusterView.NO_NODE) {
+        if ((held.isEmpty() && timeWaits.getWaitingCount() == 0) || view.leader() == ClusterView.NO_NODE) {
             return Long.MAX_VALUE;
         }
         Layer layer = Layer.ofOwner(view.owner());
         if (!view.acceptsWrites()) {
+            timeWaits.releaseWrites(Long.MAX_VALUE, held);
             passToLeader(view, layer);
             return Long.MAX_VALUE;
         }
@@ -167,7 +183,8 @@ public final class WriteRouter {
         }
         long confirmedRound = timeConfirmation.getConfirmedRound();
         long roundDelayNanos = timeConfirmation.startRoundIfDue(nowNanos);
-        long remainingNanos = pacer.getDelayNanos(nowNanos);
+        timeWaits.releaseWrites(confirmedRound, held);
+        long remainingNanos = held.size() >= FULL_BATCH_COUNT ? 0 : pacer.getDelayNanos(nowNanos);
         if (remainingNanos > 0) {
             return Math.min(remainingNanos, roundDelayNanos);
         }
@@ -202,6 +219,7 @@ public final class WriteRouter {
         // A node that accepts writes holds them only until its next batch.
         Refusal refusal = view.acceptsWrites() ? Refusal.OVERLOADED : unavailability;
         held.removeIf(write -> write.refuseIfHeldTooLong(nowNanos, refusal));
+        timeWaits.expireWrites(nowNanos, refusal);
         appended.removeIf(write -> {
             boolean isAbandoned = abandonIfPastDeadline(write, nowNanos);
             if (isAbandoned) {
@@ -227,32 +245,45 @@ public final class WriteRouter {
 
     private void hold(WriteSubmission submission, long requiredEpoch) {
         PendingWrite write = new PendingWrite(
-                submission, context.getNowNanos() + context.getTimeouts().holdNanos(), requiredEpoch, barrier);
-        if (held.size() + forwarder.getPendingCount() < MAX_WAITING_COUNT) {
+                submission,
+                getArrivalTime().monotonicNanos + context.getTimeouts().holdNanos(),
+                requiredEpoch,
+                barrier);
+        if (held.size() + timeWaits.getWaitingCount() + forwarder.getPendingCount() < MAX_WAITING_COUNT) {
             if (context.ports().stateMachine().hasTtl(submission.getCommand())) {
-                lastTtlWrite = write;
+                timeWaits.addTtlWrite(write);
             }
             if (dependsOnTime(submission)) {
                 write.timeRound = timeConfirmation.requireRound();
             }
             write.rewrittenBytes = context.ports().stateMachine().estimateRewrittenBytes(submission.getCommand());
-            held.add(write);
+            if (!timeWaits.tryAddWrite(write)) {
+                held.add(write);
+            }
         } else {
             write.refuse(Refusal.OVERLOADED);
         }
     }
 
+    private ArrivalTime getArrivalTime() {
+        if (arrivalTime == null) {
+            arrivalTime = new ArrivalTime(
+                    context.getNowNanos(),
+                    peers.getClock().getTimestampMs()
+                            + context.ports().stateMachine().getWallOffsetMs());
+        }
+        return arrivalTime;
+    }
+
     /** Returns whether {@code submission} may start a TTL, meet an expired memory, or be refused for its request id's time. */
     private boolean dependsOnTime(WriteSubmission submission) {
-        if (lastTtlWrite != null && lastTtlWrite.isAnswered) {
-            lastTtlWrite = null;
-        }
+
         if (WriteBarrier.isBarrier(submission)) {
             return false;
         }
         StateMachine stateMachine = context.ports().stateMachine();
-        long wallTimeMs = peers.getClock().getTimestampMs() + stateMachine.getWallOffsetMs();
-        return lastTtlWrite != null
+        long wallTimeMs = getArrivalTime().wallTimeMs;
+        return timeWaits.hasUnansweredTtlWrite(submission.getNamespaceHash())
                 || stateMachine.getNextExpiryMs(NamespaceHashes.getSlot(submission.getNamespaceHash()))
                         != Long.MAX_VALUE
                 || stateMachine.readRequestTimeMs(submission.getCommand()) > wallTimeMs + MAX_UNCONFIRMED_ID_LEAD_MS;

@@ -371,7 +371,7 @@ public final class MemoryStore {
         return indexes.ids().hashItem(record);
     }
 
-    long getDigest() {
+    public long getDigest() {
         return digest;
     }
 

@@ -1,10 +1,12 @@
 package io.relaymem.server.core;
 
 import com.google.common.hash.Hashing;
+import io.relaymem.consensus.message.DigestSample;
 import io.relaymem.consensus.port.Clock;
 import io.relaymem.consensus.port.StateMachine;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.engine.ApplyResult;
+import io.relaymem.engine.MemoryDigestSampler;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.engine.WriteStatus;
 import io.relaymem.engine.format.Buffers;
@@ -199,6 +201,12 @@ public final class EngineStateMachine implements StateMachine {
     @Override
     public void freeGarbage() {
         engine.freeGarbage();
+    }
+
+    @Override
+    public DigestSample getMemorySample() {
+        MemoryDigestSampler.Sample sample = engine.getMemorySample();
+        return new DigestSample(sample.index(), sample.digest());
     }
 
     @Override

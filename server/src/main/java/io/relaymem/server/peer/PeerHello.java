@@ -1,7 +1,7 @@
 package io.relaymem.server.peer;
 
-import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.consensus.message.MessageCodec;
+import io.relaymem.consensus.view.NodeVersions;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.UUID;

@@ -3,9 +3,9 @@ package io.relaymem.server.peer;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.ClientAuth;
-import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.port.Transport;
+import io.relaymem.consensus.view.NodeVersions;
 import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.config.DialOverride;
 import io.relaymem.server.config.NodeAddress;
@@ -71,6 +71,7 @@ public final class PeerTransport implements Transport {
     }
 
     /** Writes the messages of this iteration, with one system call per connection. */
+    @Override
     public void flush() {
         for (PeerLink link : links) {
             link.flush();

@@ -24,11 +24,13 @@ final class PendingWrite extends PendingRequest implements WriteSubmission {
     WriteDecision decision;
 
     private final byte[] command;
+    private final int commandChecksum;
 
     PendingWrite(RequestContext context, WriteRequest request, byte[] command) {
         super(context, 2 * Math.max(context.wireBytes(), command.length) + TAG_OVERHEAD_BYTES * countTags(request));
         this.request = request;
         this.command = command;
+        this.commandChecksum = WriteSubmission.computeChecksum(command);
     }
 
     @Override
@@ -39,6 +41,11 @@ final class PendingWrite extends PendingRequest implements WriteSubmission {
     @Override
     public byte[] getCommand() {
         return command;
+    }
+
+    @Override
+    public int getCommandChecksum() {
+        return commandChecksum;
     }
 
     @Override

@@ -4,7 +4,7 @@ import io.relaymem.api.HashSlots;
 import io.relaymem.api.Limits;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.parse.RequestErrors;
-import io.relaymem.consensus.config.NodeVersions;
+import io.relaymem.consensus.view.NodeVersions;
 import io.relaymem.server.fleet.FleetRouter;
 import io.relaymem.server.reply.ReplyFormat;
 import io.relaymem.server.status.StatusSource;

@@ -3,7 +3,6 @@ package io.relaymem.server.status;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.relaymem.consensus.message.MessageCodec;
 import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.Phase;
@@ -38,10 +37,7 @@ public final class StatusJson {
         putFenceAndLayers(status, report.view());
         status.put("cluster_id", report.config().clusterId().toString())
                 .put("slots", SlotRange.formatSlots(report.config().listSlots()))
-                .put(
-                        "message_format_version",
-                        MessageCodec.getFormatVersion(
-                                report.progress().versions().diskVersion()))
+                .put("message_format_version", report.progress().versions().getMessageFormatVersion())
                 .put("build", BuildInfo.getBuild())
                 .put("started_at_ms", BuildInfo.getStartTimeMs())
                 .put("cluster_version", report.view().clusterVersion())

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.consensus.config.DiskGenerations;
 import io.relaymem.consensus.config.Generations;
-import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.consensus.log.HistoryEnd;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.numbering.HistoryOrigin;
+import io.relaymem.consensus.view.NodeVersions;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
 import io.relaymem.server.config.PrivateFiles;

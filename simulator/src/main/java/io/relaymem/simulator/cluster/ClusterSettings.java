@@ -1,10 +1,10 @@
 package io.relaymem.simulator.cluster;
 
 import io.relaymem.consensus.config.LogLimits;
-import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.config.SnapshotLimits;
 import io.relaymem.consensus.config.Timeouts;
+import io.relaymem.consensus.view.NodeVersions;
 import io.relaymem.engine.EngineOptions;
 import io.relaymem.simulator.event.EventQueue;
 

@@ -1,5 +1,6 @@
 package io.relaymem.simulator.cluster;
 
+import io.relaymem.consensus.log.DamagedEntryException;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.consensus.port.StateMachine;
@@ -193,10 +194,15 @@ final class NodeProcess implements StateMachineHook {
         if (!canRun()) {
             return;
         }
+        long delayNanos;
         try {
             while (!inputs.isEmpty()) {
                 inputs.removeFirst().run();
             }
+            delayNanos = getCore().getReplica().poll();
+        } catch (DamagedEntryException error) {
+            node.onDamagedEntry(error);
+            return;
         } catch (SupersededException error) {
             node.onSuperseded(error);
             return;
@@ -204,7 +210,6 @@ final class NodeProcess implements StateMachineHook {
             node.onDiverged(error);
             return;
         }
-        long delayNanos = getCore().getReplica().poll();
         scheduleWakeUp(node.getClock()
                 .toSimulatedNanos(
                         Math.max(delayNanos, POLL_NANOS + cluster.getSettings().inputDelayNanos())));

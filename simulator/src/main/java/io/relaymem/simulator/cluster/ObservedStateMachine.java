@@ -4,6 +4,7 @@ import io.relaymem.consensus.log.Entry;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.ExpirySlots;
 import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.message.DigestSample;
 import io.relaymem.consensus.port.StateMachine;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.consensus.state.AppliedState;
@@ -200,6 +201,12 @@ record ObservedStateMachine(
     @Override
     public void freeGarbage() {
         engine.freeGarbage();
+    }
+
+    @Override
+    public DigestSample getMemorySample() {
+        DigestSample sample = engine.getMemorySample();
+        return new DigestSample(sample.index(), sample.digest() ^ (node.isDigestDiverged() ? node.getNodeId() : 0));
     }
 
     @Override

@@ -2,7 +2,7 @@ package io.relaymem.simulator.cluster;
 
 import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.config.Generation;
-import io.relaymem.consensus.config.NodeVersions;
+import io.relaymem.consensus.log.DamagedEntryException;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.recovery.DivergedException;
@@ -10,6 +10,7 @@ import io.relaymem.consensus.recovery.SupersededException;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.consensus.view.NodeVersions;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.server.core.NodeCore;
 import io.relaymem.server.peer.TrafficClass;
@@ -40,6 +41,7 @@ public final class SimulatedNode {
     private CrashKind scheduledCrashKind = CrashKind.PROCESS;
     private long highestSentDiskGeneration;
     private int maxClusterVersion = NodeVersions.NEWEST_VERSION;
+    private boolean memoryDamaged;
     private boolean paused;
     private boolean digestDiverged;
     private boolean diskStalled;
@@ -134,6 +136,11 @@ public final class SimulatedNode {
 
     boolean areSnapshotsUnloadable() {
         return snapshotsUnloadable;
+    }
+
+    /** Declares that a test changes a command or an entry in this machine's memory, which may stop its process. */
+    public void markMemoryDamaged() {
+        memoryDamaged = true;
     }
 
     public boolean isPaused() {
@@ -365,6 +372,14 @@ public final class SimulatedNode {
 
     void onSuperseded(SupersededException error) {
         if (!isReplaced()) {
+            throw error;
+        }
+        reportAction(error.toString());
+        crashProcess(CrashKind.PROCESS);
+    }
+
+    void onDamagedEntry(DamagedEntryException error) {
+        if (!memoryDamaged) {
             throw error;
         }
         reportAction(error.toString());

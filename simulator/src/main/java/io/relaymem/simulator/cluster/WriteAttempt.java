@@ -2,6 +2,7 @@ package io.relaymem.simulator.cluster;
 
 import io.relaymem.api.WriteRequest;
 import io.relaymem.consensus.Replica;
+import io.relaymem.consensus.log.Checksums;
 import io.relaymem.consensus.request.WriteDecision;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.consensus.request.WriteSubmission;
@@ -25,6 +26,7 @@ public final class WriteAttempt extends Attempt<WriteOutcome> implements WriteSu
     private final WriteRequest request;
     private final boolean forwardable;
     private final byte[] command;
+    private final int commandChecksum;
     private final List<AppliedEntry> committedEntries = new ArrayList<>(1);
     private Consumer<Supplier<WriteDecision>> unknownOutcomeListener = _ -> {};
 
@@ -35,6 +37,7 @@ public final class WriteAttempt extends Attempt<WriteOutcome> implements WriteSu
         byte[] encoded = WriteCodec.encode(request);
         this.command = new byte[encoded.length + TRAILER_BYTES];
         ByteBuffer.wrap(command).order(ByteOrder.LITTLE_ENDIAN).put(encoded).putInt(id);
+        this.commandChecksum = Checksums.computeChecksum(command);
     }
 
     public WriteRequest getRequest() {
@@ -63,6 +66,11 @@ public final class WriteAttempt extends Attempt<WriteOutcome> implements WriteSu
     @Override
     public byte[] getCommand() {
         return command;
+    }
+
+    @Override
+    public int getCommandChecksum() {
+        return commandChecksum;
     }
 
     @Override

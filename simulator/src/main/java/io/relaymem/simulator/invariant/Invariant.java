@@ -17,7 +17,7 @@ public abstract class Invariant implements ClusterObserver {
                         new OneLeaderPerEpoch(),
                         new FenceEndsLegacy(cluster),
                         new TruthfulWriteOutcomes(),
-                        new SubmissionOrder(),
+                        new SubmissionOrder(cluster),
                         new ExactlyOnce(cluster),
                         new JustifiedRequestIdRefusals(cluster),
                         new WritesMatchModel(model),
@@ -34,6 +34,7 @@ public abstract class Invariant implements ClusterObserver {
                         new OneWrongClockIsHarmless(cluster),
                         new TimestampsCountElapsedTime(cluster),
                         new MarkPrecedesVersion(),
+                        new EqualDigestSamples(cluster),
                         new CorrectDiskDiagnosis())
                 .forEach(cluster::addObserver);
         SimulatedRestore restore = cluster.getRestore();

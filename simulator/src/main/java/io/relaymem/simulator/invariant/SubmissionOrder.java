@@ -1,19 +1,25 @@
 package io.relaymem.simulator.invariant;
 
 import io.relaymem.api.Operation;
+import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.simulator.cluster.AppliedEntry;
+import io.relaymem.simulator.cluster.Attempt;
+import io.relaymem.simulator.cluster.SimulatedCluster;
 import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.simulator.cluster.WriteAttempt;
 import io.relaymem.simulator.model.Memory;
+import io.relaymem.simulator.network.Packet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes that are not forwardable commit at most once, in the order of their submission to one node. Other namespaces may
- * overtake one that has had a large batch of updates.
+ * overtake one that has had a large batch of updates, and a write whose node has asked for the time while it, or an earlier one of its namespace, was pending.
  */
 final class SubmissionOrder extends Invariant {
     private static final int LARGE_UPDATE_COUNT = 100;
@@ -23,10 +29,41 @@ final class SubmissionOrder extends Invariant {
 
     private final Map<Sequence, Integer> lastCommittedIds = new HashMap<>();
     private final Set<String> overtakenNamespaces = new HashSet<>();
+    private final Set<Integer> timeWaitingIds = new HashSet<>();
+    private final SimulatedCluster cluster;
+
+    SubmissionOrder(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    @Override
+    public void onDelivered(Packet packet) {
+        if (packet.message() instanceof Message.TimeRequest) {
+            cluster.getNode(packet.sender())
+                    .getPendingAttempts()
+                    .forEach(attempt -> timeWaitingIds.add(attempt.getId()));
+        }
+    }
+
+    @Override
+    public void onSubmitted(Attempt<?> attempt) {
+        if (attempt instanceof WriteAttempt write
+                && listPendingWrites(write).stream().anyMatch(earlier -> timeWaitingIds.contains(earlier.getId()))) {
+            timeWaitingIds.add(write.getId());
+        }
+    }
+
+    /** A refused write may have waited for a time that its node never asked for, and the later ones of its namespace behind it. */
+    @Override
+    public void onAnswered(Attempt<?> attempt) {
+        if (attempt instanceof WriteAttempt write && write.getOutcome() instanceof WriteOutcome.Refused) {
+            listPendingWrites(write).forEach(later -> timeWaitingIds.add(later.getId()));
+        }
+    }
 
     @Override
     public void onCommitted(AppliedEntry entry) {
-        if (entry.write() == null || entry.write().attempt().isForwardable()) {
+        if (entry.write() == null || entry.write().attempt().isForwardable() || cluster.isFromBackup(entry)) {
             return;
         }
         WriteAttempt attempt = entry.write().attempt();
@@ -38,7 +75,7 @@ final class SubmissionOrder extends Invariant {
             overtakenNamespaces.add(namespace);
         }
         checkOrder(new Sequence(attempt.getNode(), namespace), attempt, entry.index());
-        if (!overtakenNamespaces.contains(namespace)) {
+        if (!overtakenNamespaces.contains(namespace) && !timeWaitingIds.contains(attempt.getId())) {
             checkOrder(new Sequence(attempt.getNode(), null), attempt, entry.index());
         }
     }
@@ -48,5 +85,13 @@ final class SubmissionOrder extends Invariant {
         if (previousId != null && attempt.getId() <= previousId) {
             throw createViolation(attempt + " committed at index " + index + ", after attempt " + previousId);
         }
+    }
+
+    /** Returns the pending writes with the node and the namespace of {@code write}. */
+    private static List<Attempt<?>> listPendingWrites(WriteAttempt write) {
+        long namespaceHash = write.getNamespaceHash();
+        return write.getNode().getPendingAttempts().stream()
+                .filter(attempt -> attempt instanceof WriteAttempt other && other.getNamespaceHash() == namespaceHash)
+                .toList();
     }
 }

@@ -1,6 +1,6 @@
 package io.relaymem.simulator.random;
 
-import io.relaymem.consensus.config.NodeVersions;
+import io.relaymem.consensus.view.NodeVersions;
 import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.cluster.SimulatedCluster;
 import io.relaymem.simulator.coverage.Coverage;

@@ -1,7 +1,7 @@
 package io.relaymem.simulator.random;
 
-import static io.relaymem.consensus.config.NodeVersions.FIRST_VERSION;
-import static io.relaymem.consensus.config.NodeVersions.NEWEST_VERSION;
+import static io.relaymem.consensus.view.NodeVersions.FIRST_VERSION;
+import static io.relaymem.consensus.view.NodeVersions.NEWEST_VERSION;
 
 import io.relaymem.simulator.cluster.SimulatedCluster;
 import io.relaymem.simulator.cluster.SimulatedNode;

@@ -25,6 +25,7 @@ import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.model.Requests;
 import io.relaymem.storage.StorageContext;
 import io.relaymem.storage.StorageException;
+import io.relaymem.storage.file.CorruptionException;
 import io.relaymem.storage.snapshot.BackupFile;
 import io.relaymem.storage.snapshot.BackupHeader;
 import io.relaymem.storage.snapshot.BackupOwner;
@@ -93,6 +94,10 @@ class ParserFuzzTest {
                 EntryFormat.validate(mutated);
             } catch (StorageException refusal) {
                 assertThat(refusal).hasMessageContaining("is intact but cannot be replayed");
+                refusedCount++;
+            } catch (CorruptionException refusal) {
+                // The mutation has given an entry the flags of a checksum.
+                assertThat(refusal).hasMessageContaining("damaged in memory");
                 refusedCount++;
             }
         }

@@ -21,10 +21,14 @@ import io.relaymem.simulator.cluster.RecallAttempt;
 import io.relaymem.simulator.cluster.WriteAttempt;
 import io.relaymem.simulator.event.SeededRandom;
 import io.relaymem.simulator.model.Requests;
+import io.relaymem.simulator.script.LivenessCheck;
 import io.relaymem.simulator.script.Script;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The partitions apply entries later than the replica submits them, and in any order. No client can tell. */
 class ApplyThreadsTest extends Scenario {
@@ -222,6 +226,36 @@ class ApplyThreadsTest extends Scenario {
 
     private WriteAttempt submitWrite(String requestId, Operation... operations) {
         return script.getCluster().submitWrite(A, Requests.createWrite(Script.NAMESPACE, requestId, operations), false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {A, E})
+    void differingNodeIsQuarantinedAlthoughNoTwoEnginesAreIdleAtOneIndex(int nodeId) {
+        startWithApplyThreads(ClusterSettings.DEFAULT);
+        applyInTurnsUnderLoad(SECOND, () -> false);
+        getNode(nodeId).setDigestDiverged(true);
+
+        applyInTurnsUnderLoad(SECOND, () -> getState(nodeId).isQuarantined());
+
+        boolean isQuarantined = getState(nodeId).isQuarantined();
+        getNode(nodeId).setDigestDiverged(false);
+        script.getCluster().getNodes().forEach(node -> node.setApplyingStalled(false));
+        new LivenessCheck(script)
+                .endFaults()
+                .requireEqualDigests(script.getCluster().getNodes());
+        assertThat(isQuarantined).isTrue();
+    }
+
+    /** Lets one node at a time apply, with a write between the turns. */
+    private void applyInTurnsUnderLoad(long durationNanos, BooleanSupplier endCondition) {
+        long turnNanos = SECOND / 200;
+        for (int turn = 0; turn < durationNanos / turnNanos && !endCondition.getAsBoolean(); turn++) {
+            script.getCluster().getNodes().forEach(node -> node.setApplyingStalled(true));
+            script.submitWrite(A);
+            script.runFor(turnNanos / 2);
+            getNode(1 + turn % 5).setApplyingStalled(false);
+            script.runFor(turnNanos / 2);
+        }
     }
 
     private void startWithApplyThreads(ClusterSettings settings) {

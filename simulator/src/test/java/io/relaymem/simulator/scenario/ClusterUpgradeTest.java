@@ -5,6 +5,8 @@ import static io.relaymem.consensus.log.Layer.RAFT;
 import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.consensus.log.Entry;
+import io.relaymem.consensus.log.EntryFormat;
 import io.relaymem.consensus.request.MaintenanceOutcome;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.simulator.cluster.ClusterSettings;
@@ -168,6 +170,24 @@ class ClusterUpgradeTest extends Scenario {
         assertThat(getNode(B).getEngine().getSettings().maxMemoryBytes()).isEqualTo(100_000);
         assertThat(getNode(B).getEngine().getSettings().fingerprintRetentionMs())
                 .isEqualTo(700_000);
+    }
+
+    @Test
+    void entriesHaveAChecksumOnlyAfterTheMark() {
+        script.enterLegacyPhase(A);
+        script.commitWrite(A);
+        assertThat(countBytesAfterLastPayload()).isZero();
+
+        finalizeUpgrade(A);
+        script.commitWrite(A);
+        assertThat(countBytesAfterLastPayload()).isEqualTo(Integer.BYTES);
+    }
+
+    private int countBytesAfterLastPayload() {
+        Entry entry = getState(A).getLog(LEGACY).getEntry(getState(A).getEnd().index());
+        return EntryFormat.getSize(entry.buffer(), entry.offset())
+                - EntryFormat.HEADER_BYTES
+                - entry.getPayloadLength();
     }
 
     private List<MaintenanceOutcome> startFinalization(int nodeId) {

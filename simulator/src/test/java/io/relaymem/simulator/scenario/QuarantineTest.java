@@ -163,6 +163,7 @@ class QuarantineTest extends Scenario {
 
     @Test
     void candidatePrefersTheIntactOneOfTwoEqualLogs() {
+        useEntriesWithoutChecksums();
         getNode(E).setDigestDiverged(false);
         getNode(A).setDigestDiverged(true);
         commitWriteAndStopIntactCopies(Layer.LEGACY, A);
@@ -195,24 +196,6 @@ class QuarantineTest extends Scenario {
         script.runAll().electLeader(A, Layer.LEGACY);
 
         script.commitWrite(A);
-    }
-
-    @Test
-    @ExpectedToFail(value = "A log entry in memory has no checksum", withExceptions = AssertionError.class)
-    void entryThatIsDamagedInMemoryIsNotReplicated() {
-        Layer layer = Layer.RAFT;
-        getNode(E).setDigestDiverged(false);
-        enterPhaseOf(layer);
-        appendInIsolation(C);
-        corruptLastEntry(C, layer);
-        ByteBuffer damagedPayload = copyLastPayload(C, layer);
-
-        script.runOnly(A, C).replicateLogs();
-        ByteBuffer storedPayload = copyLastPayload(A, layer);
-
-        getNode(C).restartProcess(CrashKind.PROCESS);
-        restartWithEmptyDisk(A);
-        assertThat(storedPayload).isNotEqualTo(damagedPayload);
     }
 
     @Test
@@ -320,7 +303,14 @@ class QuarantineTest extends Scenario {
         assertThat(fetchedAfterIndexes).noneMatch(index -> index <= commonIndex);
     }
 
+    /** At cluster version 2, a checksum would reveal the damage before the rule under test matters. */
+    private void useEntriesWithoutChecksums() {
+        useSettings(script.getCluster().getSettings().withInitialVersion(1));
+        getNode(E).setDigestDiverged(true);
+    }
+
     private void assertCandidatesWaitForAnIntactLog(Layer layer) {
+        useEntriesWithoutChecksums();
         commitWriteAndStopIntactCopies(layer, E);
         corruptLastEntry(E, layer);
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.MemoryTimes;
 import io.relaymem.api.Operation;
+import io.relaymem.api.RequestIds;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.simulator.cluster.CrashKind;
@@ -155,6 +156,40 @@ class SuspendedLeaderTest extends ClockScenario {
 
         assertThat(script.waitForAnswer(write).getCommittedEntries().getFirst().timestampMs())
                 .isGreaterThanOrEqualTo(requestTimeMs - 50);
+    }
+
+    @Test
+    void otherNamespacePassesAWriteThatAwaitsTheTime() {
+        script.enterRaftPhase(A);
+        Interceptor replies = holdMessages(MessageFilter.ofType(Message.TimeReply.class));
+        WriteAttempt waiting = submitRemember(A, "m", LONG_TTL_MS);
+
+        WriteAttempt other = script.getCluster().submitWrite(A, script.createWrite("other"), false);
+        exchangeMessages();
+
+        assertThat(waiting.isFinished()).isFalse();
+        assertThat(other.isAcknowledged()).isTrue();
+        replies.stopIntercepting();
+    }
+
+    @Test
+    void writeStaysBehindOneOfItsNamespaceWhoseIdIsAhead() {
+        script.enterRaftPhase(A);
+        Interceptor replies = holdMessages(MessageFilter.ofType(Message.TimeReply.class));
+        String earlyId = RequestIds.generateId(
+                getTrueTimeMs() + 100_000, script.getCluster().getRandom());
+        script.getCluster()
+                .submitWrite(
+                        A,
+                        Requests.createWrite(
+                                Script.NAMESPACE, earlyId, Requests.createRemember("m", "text", Operation.NO_TTL)),
+                        false);
+
+        WriteAttempt second = script.submitWrite(A);
+        exchangeMessages();
+
+        assertThat(second.isFinished()).isFalse();
+        replies.stopIntercepting();
     }
 
     /** Returns the interceptor of the reports from which the leader would learn the time. */

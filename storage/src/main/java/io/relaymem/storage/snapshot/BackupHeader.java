@@ -1,8 +1,8 @@
 package io.relaymem.storage.snapshot;
 
-import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.port.SnapshotMetadata;
+import io.relaymem.consensus.view.NodeVersions;
 import io.relaymem.storage.Buffers;
 import io.relaymem.storage.StorageException;
 import io.relaymem.storage.file.CorruptionException;

@@ -2,7 +2,7 @@ package io.relaymem.storage.wal;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.relaymem.consensus.config.NodeVersions;
+import io.relaymem.consensus.view.NodeVersions;
 import io.relaymem.storage.StorageConfig;
 import java.nio.ByteBuffer;
 

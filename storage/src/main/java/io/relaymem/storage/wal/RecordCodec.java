@@ -2,7 +2,6 @@ package io.relaymem.storage.wal;
 
 import io.relaymem.consensus.config.DiskGenerations;
 import io.relaymem.consensus.config.Generations;
-import io.relaymem.consensus.config.NodeVersions;
 import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
@@ -10,6 +9,7 @@ import io.relaymem.consensus.port.DigestVerdict;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.port.WalRecordSink;
 import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.consensus.view.NodeVersions;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 

@@ -1,6 +1,7 @@
 package io.relaymem.storage.wal;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
+import io.relaymem.consensus.log.DamagedEntryException;
 import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.HardState;
@@ -119,6 +120,9 @@ public final class WalReader {
         containsWitness |= witnessed != null && lastBatch.equals(witnessed.batch());
         try {
             RecordCodec.decodeRecords(records, sink);
+        } catch (DamagedEntryException damage) {
+            throw new CorruptionException(
+                    "WAL batch " + lastBatch.sequence() + " holds an entry that was damaged in memory");
         } catch (IllegalArgumentException | IndexOutOfBoundsException | BufferUnderflowException error) {
             throw new StorageException(
                     "WAL batch " + lastBatch.sequence() + " is intact but cannot be replayed", error);

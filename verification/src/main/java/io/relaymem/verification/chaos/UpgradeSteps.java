@@ -2,7 +2,7 @@ package io.relaymem.verification.chaos;
 
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.admin.NodeStatus;
-import io.relaymem.consensus.config.NodeVersions;
+import io.relaymem.consensus.view.NodeVersions;
 import io.relaymem.verification.CheckedRun;
 import io.relaymem.verification.FaultInjector;
 import io.relaymem.verification.history.EventKind;

@@ -1,4 +1,6 @@
-package io.relaymem.consensus.config;
+package io.relaymem.consensus.view;
+
+import io.relaymem.consensus.message.MessageCodec;
 
 /**
  * What a node tells its peers about cluster versions.
@@ -16,4 +18,8 @@ public record NodeVersions(int maxVersion, int diskVersion, int durableDiskVersi
 
     /** The versions of a node of release 1da26b19, which sends none. */
     public static final NodeVersions FIRST = new NodeVersions(FIRST_VERSION, FIRST_VERSION, FIRST_VERSION);
+
+    public int getMessageFormatVersion() {
+        return MessageCodec.getFormatVersion(diskVersion);
+    }
 }
