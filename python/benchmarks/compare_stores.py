@@ -71,6 +71,11 @@ def list_operations():
 
 
 def compare_stores(stores):
+    # The JIT compiler of the nodes needs some thousand requests.
+    for number in range(3000):
+        for store in stores:
+            store.search(("team", "u0000"), query=None if number % 2 else "q")
+            store.put(("warm-up", "u0"), "k", create_value(number), ttl=60)
     print(f"{'Median, ms':34} {'relaymem':>9} {'Postgres':>9}")
     for name, (call_count, run_operation) in list_operations().items():
         durations_ms = [[] for _ in stores]
@@ -100,7 +105,12 @@ if __name__ == "__main__":
         peer.conn.execute("DROP TABLE IF EXISTS store, store_vectors, store_migrations, vector_migrations")
         peer.setup()
         compared_stores = [RelaymemStore(client, index=index), peer]
+        # Building the default HNSW index at the end is much faster than maintaining it.
+        query = "SELECT indexname, indexdef FROM pg_indexes WHERE indexdef LIKE '%hnsw%'"
+        vector_index = peer.conn.execute(query).fetchone()
+        peer.conn.execute(f"DROP INDEX {vector_index['indexname']}")
         for compared_store in compared_stores:
             load_items(compared_store)
+        peer.conn.execute(vector_index["indexdef"])
         peer.conn.execute("ANALYZE")
         compare_stores(compared_stores)

@@ -47,6 +47,7 @@ class ScriptedCluster:
         self.cluster_id = f"cluster-{id(self)}"
         self.restored_from = ""
         self.slots = "0-16383"
+        self.zone_fields = {}
         self.host = b"127.0.0.1"
         self.replies = []
         self.node_indexes = []
@@ -64,7 +65,7 @@ class ScriptedCluster:
             addresses = ",".join(f"{self.host.decode()}:{node.server_address[1]}" for node in self.nodes)
             fields = {"cluster_id": self.cluster_id, "slots": self.slots, "addresses": addresses}
             fields["restored_from"] = self.restored_from
-            lines = "".join(f"relaymem_{name}:{value}\r\n" for name, value in fields.items())
+            lines = "".join(f"relaymem_{name}:{value}\r\n" for name, value in (fields | self.zone_fields).items())
             return encode_bulk(f"cluster_state:{'fail' if receiver.lacks_quorum else 'ok'}\r\n{lines}".encode())
         if command[0] == b"CLUSTER":
             rows = [b"*2\r\n%b:%d\r\n" % (encode_bulk(self.host), node.server_address[1]) for node in self.nodes]
@@ -85,7 +86,7 @@ class ScriptedCluster:
 class ScriptedNode(socketserver.ThreadingTCPServer):
     daemon_threads = True
     is_stopped = is_paused = lacks_quorum = False
-    connection_count = 0
+    connection_count = reset_count = 0
 
     def __init__(self, cluster, address=("127.0.0.1", 0)):
         super().__init__(address, CommandHandler)
@@ -100,8 +101,12 @@ class ScriptedNode(socketserver.ThreadingTCPServer):
         with suppress(OSError):
             if self.cluster.tls_context:
                 request = self.cluster.tls_context.wrap_socket(request, server_side=True)
-            with request:
+            try:
                 super().finish_request(request, client_address)
+            except ConnectionResetError:
+                self.reset_count += 1
+            finally:
+                request.close()
         self.open_connections.remove(client_address)
 
     def stop(self):

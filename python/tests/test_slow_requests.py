@@ -74,3 +74,4 @@ def test_write_leaves_an_unhealthy_leader_before_the_attempt_limit(cluster, call
 
     assert call_method("forget", "u1", "m1").count == 1
     assert cluster.node_indexes == [1]
+    wait_until(lambda: cluster.nodes[0].reset_count > 0)

@@ -21,6 +21,8 @@ _REFUSED_TYPES: dict[str, tuple[type, ...]] = {
 }
 """Iterating over these yields bytes, characters, keys or an arbitrary order instead of the field's elements."""
 
+_SCALAR_TYPES = (str, int, float)
+
 
 class _Content:
     """Copies the collections of a change, so that the caller can reuse them for the next change of a batch."""
@@ -30,6 +32,8 @@ class _Content:
         # Encoding reports an invalid value, such as a zero-dimensional array or circular metadata.
         for name, refused_types in _REFUSED_TYPES.items():
             value = fields[name]
+            if value is None or type(value) is str:
+                continue
             if type(value) is list:
                 fields[name] = value.copy()
             elif name == "vector" and is_numeric_array(value):
@@ -104,8 +108,8 @@ def list_tags(tags: Tags) -> list[str]:
 
 
 def _copy_json(value: object) -> object:
-    if isinstance(value, str | int | float):
+    if isinstance(value, _SCALAR_TYPES):
         return value
-    if isinstance(value, Mapping):
+    if type(value) is dict or isinstance(value, Mapping):
         return {key: _copy_json(member) for key, member in value.items()}
     return [_copy_json(element) for element in value] if isinstance(value, list | tuple) else value

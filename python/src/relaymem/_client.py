@@ -3,7 +3,7 @@
 import asyncio
 import inspect
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
-from functools import update_wrapper
+from functools import partial, update_wrapper
 from typing import Any, Concatenate, ParamSpec, Self, cast, get_args
 
 from . import _bulk, _operations
@@ -12,6 +12,7 @@ from ._executor import Executor
 from ._namespaces import MAX_PAGE_SIZE, NamespaceListing
 from ._node import Address
 from ._plans import Plan, T
+from ._routing import Topology
 
 _MAX_TIMEOUT_S = 300
 """Nodes keep the result of a request id for 10 minutes, so retries must end before then."""
@@ -30,19 +31,22 @@ class BaseClient:
         token_file: FilePath | None = None,
         ca_file: FilePath | None = None,
         probes: bool = True,
+        zone: str | None = None,
     ) -> None:
         """Discover all nodes through the first of `addresses`, each the `HOST:PORT` of a RESP port, that answers.
 
         `timeout_s` bounds a request with all its retries. `ca_file` turns on TLS. The credentials default to the
         environment variables `RELAYMEM_TOKEN`, `RELAYMEM_TOKEN_FILE` and `RELAYMEM_CA_FILE`. With `probes`, a blocking
-        call confirms a linearizable recall itself, which takes one network round trip instead of two.
+        call confirms a linearizable recall itself, which takes one network round trip instead of two. Recalls
+        prefer the nodes of `zone`.
         """
         if not addresses:
             raise ValueError("addresses must contain at least one HOST:PORT")
         if not 0 < timeout_s <= _MAX_TIMEOUT_S:
             raise ValueError(f"timeout_s must be positive and at most {_MAX_TIMEOUT_S}, got {timeout_s}")
         seeds = [Address.parse(address) for address in addresses]
-        self._executor = Executor(seeds, read_credentials(token, token_file, ca_file), timeout_s, uses_probes=probes)
+        create_topology = partial(Topology, seeds, read_credentials(token, token_file, ca_file), zone)
+        self._executor = Executor(create_topology, timeout_s, uses_probes=probes)
         self._finish_initialization()
 
     def _finish_initialization(self) -> None:

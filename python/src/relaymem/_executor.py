@@ -3,14 +3,13 @@
 import asyncio
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable
 from typing import Any
 
 from ._background_loop import BackgroundLoop
-from ._credentials import Credentials
 from ._fork import register_fork_reset
 from ._multiplexer import Multiplexer
-from ._node import Address, AttemptError
+from ._node import AttemptError
 from ._plans import Plan, Request, T
 from ._probed_recall import execute_probed_recall
 from ._retries import Call, RetryLoop
@@ -21,9 +20,8 @@ from ._transport import request_deadline
 class Executor:
     """Owns a client's connections. A blocking call has its own; pipelines and coroutines share one for each node."""
 
-    def __init__(self, seeds: Sequence[Address], credentials: Credentials, timeout_s: float, *, uses_probes: bool):
-        self._seeds = seeds
-        self._credentials = credentials
+    def __init__(self, create_topology: Callable[[], Topology], timeout_s: float, *, uses_probes: bool) -> None:
+        self._create_topology = create_topology
         self._timeout_s = timeout_s
         self._uses_probes = uses_probes
         self._topology: Topology | None = None
@@ -39,7 +37,7 @@ class Executor:
     def discover_topology(self) -> Topology:
         if self._topology is None:
             with self._discovery_lock:
-                self._topology = self._topology or Topology(self._seeds, self._credentials)
+                self._topology = self._topology or self._create_topology()
         return self._topology
 
     async def discover_topology_async(self) -> Topology:

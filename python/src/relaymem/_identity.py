@@ -12,6 +12,8 @@ _FIELDS = re.compile(
     r"relaymem_cluster_id:(\S+)\r\nrelaymem_slots:(\S+)\r\nrelaymem_addresses:(\S+)"
     r"(?:\r\nrelaymem_restored_from:(\S+))?"
 )
+_ZONES = re.compile(r"relaymem_zones:(\S+)")
+_DRAINED_ZONES = re.compile(r"relaymem_drained_zones:(\S+)")
 
 
 class ClusterIdentity(NamedTuple):
@@ -22,6 +24,7 @@ class ClusterIdentity(NamedTuple):
     addresses: list[Address]
     # `cluster_id`, and the id of the cluster whose backup the node restored, if any.
     lineage: set[str]
+    zones: dict[Address, str]
 
     @classmethod
     def parse(cls, cluster_info: str) -> Self | None:
@@ -32,7 +35,8 @@ class ClusterIdentity(NamedTuple):
         ranges = (text.split("-") for text in fields[2].split(","))
         slots = tuple((int(bounds[0]), int(bounds[-1])) for bounds in ranges)
         addresses = [Address.parse(text) for text in fields[3].split(",")]
-        return cls(fields[1], slots, addresses, {fields[1], fields[4] or fields[1]})
+        zones = dict(zip(addresses, _parse_list(_ZONES, cluster_info), strict=False))
+        return cls(fields[1], slots, addresses, {fields[1], fields[4] or fields[1]}, zones)
 
 
 class KnownClusters:
@@ -40,6 +44,7 @@ class KnownClusters:
 
     def __init__(self) -> None:
         self.layout: Mapping[SlotRanges, Sequence[Address]] = {}
+        self.drained_zones: list[str] = []
         self._identities: dict[SlotRanges, ClusterIdentity] = {}
         # The ids of the admitted clusters and of the sources of their backups. Only a restore adds any.
         self._lineages: dict[SlotRanges, set[str]] = {}
@@ -48,6 +53,10 @@ class KnownClusters:
         """Return the addresses that the cluster itself last stated. They include nodes that are down."""
         identity = self._identities.get(slots)
         return identity.addresses if identity else []
+
+    def get_zone(self, slots: SlotRanges, address: Address) -> str | None:
+        identity = self._identities.get(slots)
+        return identity.zones.get(address) if identity else None
 
     def admit_node(self, expected_slots: SlotRanges | None, cluster_info: str) -> bool:
         """Admit any cluster before the first layout, and then the known id of the same slots.
@@ -69,4 +78,10 @@ class KnownClusters:
         if is_admitted:
             self._identities[identity.slots] = identity
             lineage.update(identity.lineage)
+            self.drained_zones = _parse_list(_DRAINED_ZONES, cluster_info)
         return is_admitted
+
+
+def _parse_list(field: re.Pattern[str], cluster_info: str) -> list[str]:
+    match = field.search(cluster_info)
+    return match[1].split(",") if match else []

@@ -15,7 +15,7 @@ from ._encoding import Arguments
 from ._errors import ErrorCode
 from ._fork import register_fork_reset
 from ._probe_pool import ProbePool
-from ._transport import STALL_TIMEOUT_S, BlockingConnection, request_deadline
+from ._transport import STALL_TIMEOUT_S, BlockingConnection, request_deadline, reset_connection
 
 MAX_ATTEMPT_TIMEOUT_S = 2.4
 """A working node answers within 2 s."""
@@ -227,7 +227,7 @@ class Node:
             raise
         except BaseException:
             # Also on KeyboardInterrupt: the next command on this connection would receive the late reply.
-            connection.disconnect()
+            reset_connection(connection)
             raise
 
     def translate_error(self, error: redis.RedisError | UnicodeEncodeError, *, may_commit: bool) -> AttemptError:

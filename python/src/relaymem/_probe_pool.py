@@ -12,6 +12,7 @@ import redis
 
 from ._encoding import Arguments
 from ._probes import Report, Reporter
+from ._transport import get_socket, reset_connection
 
 _RECONNECT_DELAY_S = 0.25
 _UNSUPPORTED_DELAY_S = 60.0
@@ -30,9 +31,7 @@ class ProbeConnection:
         self._unanswered_count = 0
 
     def get_socket(self) -> socket.socket:
-        # redis-py has no public way to wait for several connections.
-        connected_socket: socket.socket = vars(self._connection)["_sock"]
-        return connected_socket
+        return get_socket(self._connection)
 
     def send_command(self, arguments: Arguments) -> None:
         if self._unanswered_count >= _MAX_UNANSWERED_COUNT:
@@ -52,7 +51,10 @@ class ProbeConnection:
                 return None
 
     def close(self) -> None:
-        self._connection.disconnect()
+        if self._unanswered_count:
+            reset_connection(self._connection)
+        else:
+            self._connection.disconnect()
 
 
 class ProbePool:

@@ -4,8 +4,6 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any, Protocol
 
-from ._encoding import Arguments
-
 
 class ErrorReply(Exception):  # noqa: N818
     """The text of an error reply. A reader returns it as a value."""
@@ -66,15 +64,17 @@ class PythonReader:
         return False
 
 
+def _pack_arguments(arguments: tuple[Any, ...]) -> bytes:
+    parts = [argument if isinstance(argument, bytes) else str(argument).encode() for argument in arguments]
+    return b"*%d\r\n%b" % (len(parts), b"".join([b"$%d\r\n%b\r\n" % (len(part), part) for part in parts]))
+
+
 create_reader: Callable[[], Reader]
+pack_command: Callable[[tuple[Any, ...]], bytes]
 try:
     import hiredis
 
     create_reader = partial(hiredis.Reader, protocolError=ValueError, replyError=ErrorReply)
+    pack_command = hiredis.pack_command
 except ImportError:
-    create_reader = PythonReader
-
-
-def pack_command(arguments: Arguments) -> bytes:
-    parts = [argument if isinstance(argument, bytes) else str(argument).encode() for argument in arguments]
-    return b"*%d\r\n%b" % (len(parts), b"".join([b"$%d\r\n%b\r\n" % (len(part), part) for part in parts]))
+    create_reader, pack_command = PythonReader, _pack_arguments

@@ -68,6 +68,9 @@ class Call:
         previous = self.node if self._retry_count else None
         self.node = leader or self.cluster.select_node(self._slot, previous, is_write=self._is_write)
         self.node.active_calls.add(self)
+        # The barrier of a node in the client's zone takes about as long as probes, and fewer packets.
+        if self.uses_probes and self.node in self.cluster.local_nodes:
+            self.uses_probes = False
 
     def record_success(self) -> None:
         self.node.record_success()

@@ -27,25 +27,24 @@ class Cluster:
         self.slots = slots
         self.leader = leader
         self.nodes = nodes
+        self.local_nodes: list[Node] = []
+        self.undrained_nodes: list[Node] = []
         # Not shared, so that a failed cluster cannot use up the retries of the others.
         self.budget = RetryBudget()
 
     def select_node(self, slot: int, previous: Node | None, *, is_write: bool) -> Node:
-        """Return the leader for a write. Recalls of one slot prefer one node, whose CPU caches then hold its data."""
+        """Return the leader for a write, and for a recall a node of the client's zone, or else of an undrained one.
+
+        Within a zone, all clients prefer one node, so that their recalls share its barrier rounds. Otherwise the
+        recalls of one slot prefer one node, whose CPU caches then hold its data.
+        """
         if is_write and not self.leader.is_excluded(is_write=True):
             return self.leader
+        for nodes, first_index in (self.local_nodes, 0), (self.undrained_nodes, slot), (self.nodes, slot):
+            if nodes and (node := _select_usable_node(nodes, first_index, previous)):
+                return node
         nodes = self.nodes
-        start_index = (nodes.index(previous) + 1 if previous in nodes else slot) % len(nodes)
-        preferred = nodes[start_index]
-        active_count = len(preferred.active_calls)
-        if active_count >= _MAX_PREFERRED_EXCESS and not is_write:
-            for node in nodes:
-                if len(node.active_calls) <= active_count - _MAX_PREFERRED_EXCESS and not node.has_failed():
-                    return node
-        if not preferred.has_failed():
-            return preferred
-        candidates = nodes[start_index:] + nodes[:start_index]
-        return next((node for node in candidates if not node.is_excluded(is_write=False)), preferred)
+        return nodes[(nodes.index(previous) + 1 if previous in nodes else slot) % len(nodes)]
 
     def find_reporting_leader(self) -> Node | None:
         for node in self.nodes:
@@ -57,7 +56,9 @@ class Cluster:
 class Topology:
     """All clusters of a fleet, learnt from the first of `seeds` that answers. Connections open on first use."""
 
-    def __init__(self, seeds: Sequence[Address], credentials: Credentials) -> None:
+    def __init__(self, seeds: Sequence[Address], credentials: Credentials, zone: str | None) -> None:
+        self.clusters: list[Cluster] = []
+        self._zone = zone
         self._credentials = credentials
         self._seeds = seeds
         self._known_clusters = KnownClusters()
@@ -97,7 +98,23 @@ class Topology:
                 node.close()
 
     def _create_node(self, address: Address, slots: SlotRanges | None) -> Node:
-        return Node(address, self._credentials, partial(self._known_clusters.admit_node, slots))
+        return Node(address, self._credentials, partial(self._admit_node, slots))
+
+    def _admit_node(self, slots: SlotRanges | None, cluster_info: str) -> bool:
+        is_admitted = self._known_clusters.admit_node(slots, cluster_info)
+        self._classify_nodes()
+        return is_admitted
+
+    def _classify_nodes(self) -> None:
+        drained_zones = self._known_clusters.drained_zones
+        for cluster in self.clusters:
+            zones = {node: self._known_clusters.get_zone(cluster.slots, node.address) for node in cluster.nodes}
+            cluster.undrained_nodes = [
+                node for node, zone in zones.items() if drained_zones and zone not in drained_zones
+            ]
+            cluster.local_nodes = [
+                node for node, zone in zones.items() if zone and zone == self._zone and zone not in drained_zones
+            ]
 
     def _create_cluster(self, slots: SlotRanges, addresses: Sequence[Address]) -> Cluster:
         """`addresses` starts with the leader."""
@@ -107,6 +124,7 @@ class Topology:
 
     def _index_members(self) -> None:
         self._members = {node.address: (cluster, node) for cluster in self.clusters for node in cluster.nodes}
+        self._classify_nodes()
 
     def _refresh_nodes(self) -> None:
         """Adopt the current addresses of each cluster. A removed node's connections close when it is collected."""
@@ -154,6 +172,21 @@ class Topology:
                 node.close()
         hint = "ca_file must be given if and only if the nodes use TLS"
         raise RequestError(ErrorCode.NO_QUORUM, f"no relaymem RESP port answered: {'; '.join(failures)} ({hint})")
+
+
+def _select_usable_node(nodes: list[Node], first_index: int, previous: Node | None) -> Node | None:
+    """Return the preferred node unless it is excluded or much busier than another."""
+    start_index = (nodes.index(previous) + 1 if previous in nodes else first_index) % len(nodes)
+    preferred = nodes[start_index]
+    active_count = len(preferred.active_calls)
+    if active_count >= _MAX_PREFERRED_EXCESS:
+        for node in nodes:
+            if len(node.active_calls) <= active_count - _MAX_PREFERRED_EXCESS and not node.has_failed():
+                return node
+    if not preferred.has_failed():
+        return preferred
+    candidates = nodes[start_index:] + nodes[:start_index]
+    return next((node for node in candidates if not node.is_excluded(is_write=False)), None)
 
 
 def _group_slot_ranges(reply: Any) -> dict[SlotRanges, Sequence[Address]]:

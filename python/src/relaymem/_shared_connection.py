@@ -20,7 +20,7 @@ from ._node import (
 )
 from ._resp import ErrorReply, create_reader, pack_command
 from ._retries import Call
-from ._transport import STALL_TIMEOUT_S, limit_unsent_bytes
+from ._transport import STALL_TIMEOUT_S, enable_reset_on_close, limit_unsent_bytes
 
 _MAX_UNANSWERED_COUNT = 512
 """Further attempts wait in the client, where the node's own timeout does not run yet."""
@@ -91,8 +91,8 @@ class SharedConnection(asyncio.Protocol):
         self._transport = cast(asyncio.Transport, transport)
         limit_unsent_bytes(transport.get_extra_info("socket"))
         token = self._node.credentials.read_token()
-        commands: list[Any] = [["AUTH", token]] if token else []
-        commands += [["CLUSTER", "INFO"], ["CLIENT", "UNORDERED", "ON"]]
+        commands: list[Any] = [("AUTH", token)] if token else []
+        commands += [("CLUSTER", "INFO"), ("CLIENT", "UNORDERED", "ON")]
         self._handshake_length = len(commands)
         self._silent_s = self._stalled_s = 0.0
         self._transport.write(b"".join(map(pack_command, commands)))
@@ -215,11 +215,13 @@ class SharedConnection(asyncio.Protocol):
             # Like a closed connection, this fails many attempts at once, which must not exhaust the retry budget.
             message = f"{self._node.address} did not answer in {self._stalled_s:.2f} s"
             self._fail_attempts(AttemptTimeoutError(message))
+            if self._transport is not None:
+                enable_reset_on_close(self._transport.get_extra_info("socket"))
             self._close(message)
             return
         is_check_due = self._silent_s >= timeout_s / HEALTH_CHECKS_PER_TIMEOUT
         if is_check_due and self._handshake_replies is None and self._health_check_sequence is None:
-            self._health_check_sequence = self._send_command(pack_command(HEALTH_CHECK_COMMAND))
+            self._health_check_sequence = self._send_command(pack_command(tuple(HEALTH_CHECK_COMMAND)))
         self._watchdog = self._loop.call_later(_TICK_S, self._check_timeouts)
 
     def _expire_attempts(self) -> None:
@@ -263,7 +265,7 @@ class SharedConnection(asyncio.Protocol):
 
 def _encode_command(call: Call) -> bytes:
     try:
-        command = pack_command(call.arguments)
+        command = pack_command(tuple(call.arguments))
     except UnicodeEncodeError as error:
         raise RefusalError(ErrorCode.INVALID_ARGUMENT, f"an argument cannot be encoded: {error}") from None
     if len(command) > _MAX_REQUEST_BYTES or len(call.arguments) > _MAX_ARGUMENT_COUNT:

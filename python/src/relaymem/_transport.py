@@ -3,13 +3,14 @@
 import math
 import socket
 import ssl
+import struct
 import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import suppress
 from contextvars import ContextVar
-from typing import Any
+from typing import Any, cast
 
 import redis
 
@@ -32,6 +33,12 @@ def limit_unsent_bytes(connected_socket: socket.socket) -> None:
     """Without this option, which some systems lack, the wait for a reply begins with megabytes still unsent."""
     with suppress(OSError):
         connected_socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _CHUNK_BYTES)
+
+
+def enable_reset_on_close(connected_socket: socket.socket) -> None:
+    """A node cancels the scans of a connection that is reset. It takes an orderly close for a half-close."""
+    with suppress(OSError):
+        connected_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
 
 
 class _DeadlineSocket:
@@ -76,6 +83,20 @@ class BlockingConnection(redis.Connection):
         if self._tls_context is None:
             return plain_socket
         return self._tls_context.wrap_socket(plain_socket, server_hostname=self._server_name)
+
+
+def get_socket(connection: redis.Connection) -> socket.socket:
+    """redis-py has no public way to wait for several connections, or to reset one."""
+    return cast(socket.socket, vars(connection)["_sock"])
+
+
+def reset_connection(connection: redis.Connection) -> None:
+    """Close `connection` so that the node stops working on its requests."""
+    if connected_socket := get_socket(connection):
+        enable_reset_on_close(connected_socket)
+        # Without this, `disconnect` would start an orderly close.
+        connected_socket.close()
+    connection.disconnect()
 
 
 def _connect_before_deadline(connect: Callable[[], socket.socket]) -> _DeadlineSocket:
