@@ -2,7 +2,6 @@ package io.relaymem.mcp;
 
 import io.relaymem.mcp.embedding.Embedder;
 import io.relaymem.mcp.embedding.EndpointClient;
-import java.net.URI;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -17,7 +16,7 @@ final class EmbeddingOptions {
             description =
                     "The base URL of an OpenAI-compatible API, such as http://127.0.0.1:11434/v1. Its key is read from $"
                             + API_KEY_VARIABLE + " (default: a local model, with no network).")
-    private @Nullable URI baseUrl;
+    private @Nullable String baseUrl;
 
     @Option(names = "--embedding-model", paramLabel = "NAME", description = "The model at --embedding-url.")
     private @Nullable String modelName;
@@ -28,9 +27,6 @@ final class EmbeddingOptions {
         }
         if (baseUrl == null || modelName == null) {
             throw new IllegalArgumentException("--embedding-url and --embedding-model must be given together");
-        }
-        if (!baseUrl.toString().matches("https?://.+")) {
-            throw new IllegalArgumentException("--embedding-url must start with http:// or https://");
         }
         return Embedder.connectEndpoint(new EndpointClient(baseUrl, modelName, readApiKey(), retryTimeout), dimension);
     }

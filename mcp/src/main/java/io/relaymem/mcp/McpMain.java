@@ -1,16 +1,13 @@
 package io.relaymem.mcp;
 
 import com.google.common.base.Suppliers;
-import io.modelcontextprotocol.json.McpJsonMapper;
-import io.modelcontextprotocol.json.jackson2.JacksonMcpJsonMapper;
-import io.modelcontextprotocol.server.McpServer;
-import io.modelcontextprotocol.spec.McpSchema.ServerCapabilities;
 import io.relaymem.api.RequestException;
 import io.relaymem.client.ClientOptions;
 import io.relaymem.client.Query;
 import io.relaymem.client.RelaymemClient;
 import io.relaymem.cluster.option.ArgumentRules;
 import io.relaymem.cluster.option.ConnectionOptions;
+import io.relaymem.mcp.embedding.Embedder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -32,7 +29,7 @@ import picocli.CommandLine.Spec;
         abbreviateSynopsis = true,
         description =
                 "Serves the tools remember, recall and forget for one namespace, by the Model Context Protocol on standard input and output.")
-public final class McpMain implements Callable<Void> {
+public final class McpMain implements Callable<Integer> {
     /** How long one text may wait for a rate-limited endpoint. An MCP client has its own timeout for a tool call. */
     private static final Duration TOOL_RETRY_TIMEOUT = Duration.ofSeconds(10);
 
@@ -44,9 +41,8 @@ public final class McpMain implements Callable<Void> {
     @Option(
             names = "--namespace",
             paramLabel = "NAMESPACE",
-            required = true,
-            description = "The only namespace that the tools can use.")
-    private String namespace;
+            description = "The only namespace that the tools can use. Required, except with --embed.")
+    private @Nullable String namespace;
 
     @Mixin
     private ConnectionOptions connection;
@@ -63,6 +59,17 @@ public final class McpMain implements Callable<Void> {
             names = "--replace-vectors",
             description = "Lets --reindex also replace the vectors that an application wrote.")
     private boolean replacesVectors;
+
+    @Option(
+            names = "--verify-vectors",
+            description = "Makes --reindex embed every text again, and replace this model's vectors that differ.")
+    private boolean verifiesVectors;
+
+    @Option(
+            names = "--embed",
+            description =
+                    "Instead of serving the tools, reads a JSON string from each line, and prints the vector and the tags that remember would store for it.")
+    private boolean embed;
 
     @Option(
             names = {"-h", "--help"},
@@ -86,26 +93,42 @@ public final class McpMain implements Callable<Void> {
     }
 
     @Override
-    public @Nullable Void call() throws IOException, InterruptedException {
-        if (replacesVectors && !reindex) {
-            throw new IllegalArgumentException("--replace-vectors requires --reindex");
+    public Integer call() throws IOException, InterruptedException {
+        if ((replacesVectors || verifiesVectors) && !reindex) {
+            throw new IllegalArgumentException("--replace-vectors and --verify-vectors require --reindex");
+        }
+        if (embed && reindex) {
+            throw new IllegalArgumentException("--embed and --reindex exclude each other");
+        }
+        if (namespace == null && !embed) {
+            throw new CommandLine.ParameterException(
+                    command.commandLine(), "Missing required option: '--namespace=NAMESPACE'");
         }
         Duration retryTimeout = reindex ? REINDEX_RETRY_TIMEOUT : TOOL_RETRY_TIMEOUT;
         String[] addresses = connection.listAddresses();
         ClientOptions options = ClientOptions.DEFAULTS.withCredentials(connection.readCredentials());
+        Supplier<RelaymemClient> connector =
+                () -> RelaymemClient.connect(options, connection::acceptsClusterId, addresses);
+        if (embed) {
+            Embedder embedder;
+            try (RelaymemClient client = connector.get()) {
+                embedder = embedding.createEmbedder(client.fetchDimension(), retryTimeout);
+            }
+            boolean isComplete = new EmbeddingFilter(embedder).embedLines(System.in, System.out);
+            return isComplete ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;
+        }
         if (reindex) {
-            try (RelaymemClient client = RelaymemClient.connect(options, connection::acceptsClusterId, addresses)) {
+            try (RelaymemClient client = connector.get()) {
                 Reindexer reindexer = new Reindexer(
                         openMemory(client, retryTimeout),
-                        replacesVectors,
+                        new Reindexer.Options(replacesVectors, verifiesVectors),
                         command.commandLine().getErr()::println);
                 command.commandLine().getOut().println(reindexer.reindexMemories());
             }
-            return null;
+            return CommandLine.ExitCode.OK;
         }
         // The client lasts as long as the process.
-        Supplier<RelaymemClient> client =
-                Suppliers.memoize(() -> RelaymemClient.connect(options, connection::acceptsClusterId, addresses));
+        Supplier<RelaymemClient> client = Suppliers.memoize(connector::get);
         Supplier<MemoryTools> tools = Suppliers.memoize(() -> new MemoryTools(openMemory(client.get(), retryTimeout)));
         try {
             var _ = tools.get();
@@ -115,29 +138,13 @@ public final class McpMain implements Callable<Void> {
             }
             command.commandLine().getErr().println("relaymem: each tool call will try again: " + e.getMessage());
         }
-        serveTools(tools);
-        return null;
+        new StdioServer(new McpProtocol(new ToolCatalog(tools)), System.in, System.out).serveRequests();
+        return CommandLine.ExitCode.OK;
     }
 
     private SemanticMemory openMemory(RelaymemClient client, Duration retryTimeout) {
-        client.count(namespace, Query.list()); // An invalid or forbidden namespace fails the start, not each call.
-        return new SemanticMemory(client, namespace, embedding.createEmbedder(client.fetchDimension(), retryTimeout));
-    }
-
-    private static void serveTools(Supplier<MemoryTools> tools) throws IOException, InterruptedException {
-        McpJsonMapper mapper = new JacksonMcpJsonMapper(MemoryTools.JSON);
-        StdioSession session = new StdioSession(mapper);
-        McpServer.sync(session)
-                .jsonMapper(mapper)
-                .serverInfo(
-                        "relaymem",
-                        Objects.requireNonNullElse(McpMain.class.getPackage().getImplementationVersion(), "unpackaged"))
-                .instructions(
-                        "Long-term memory. Recall before answering what may depend on earlier conversations, and remember lasting facts.")
-                .capabilities(ServerCapabilities.builder().tools(false).build())
-                .validateToolInputs(true)
-                .tools(MemoryTools.loadSpecifications(tools))
-                .build();
-        session.waitUntilClosed();
+        String name = Objects.requireNonNull(namespace);
+        client.count(name, Query.list()); // An invalid or forbidden namespace fails the start, not each call.
+        return new SemanticMemory(client, name, embedding.createEmbedder(client.fetchDimension(), retryTimeout));
     }
 }

@@ -12,8 +12,7 @@ import java.util.function.Supplier;
 
 /** Repeats the requests of a reindex during an outage, and reports each retry to {@code progress}. */
 record RequestRetrier(RelaymemClient client, Consumer<String> progress) {
-    static final Duration RETRY_DELAY = Duration.ofMillis(100);
-
+    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
     private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(5);
 
     WriteResult writeWithRetries(String namespace, Change... changes) {

@@ -19,6 +19,13 @@ record Selection(List<String> tags, ObjectNode filter) {
         return new Selection(Stream.concat(tags.stream(), Stream.of(tag)).toList(), filter);
     }
 
+    /** A selected memory must have been updated at {@code timeMs}, so that this narrows any bound of the filter. */
+    Selection requireUpdateSince(long timeMs) {
+        ObjectNode copy = filter.deepCopy();
+        copy.withObjectProperty("updated_at_ms").put("gte", timeMs);
+        return new Selection(tags, copy);
+    }
+
     /** It has no effect if the filter excludes the maximum number of tags already, or is one that the cluster refuses. */
     Selection excludeTag(String tag) {
         JsonNode condition = filter.path("tags");

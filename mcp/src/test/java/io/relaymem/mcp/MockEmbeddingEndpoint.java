@@ -6,12 +6,22 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.relaymem.mcp.embedding.Embedder;
+import io.relaymem.mcp.embedding.EndpointClient;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An OpenAI-compatible embedding endpoint on loopback. Component {@code c} counts the letter {@code 'a' + c}. */
@@ -30,7 +40,24 @@ final class MockEmbeddingEndpoint implements AutoCloseable {
     private static final int DIMENSION = 1_536;
     private static final ObjectMapper JSON = new ObjectMapper();
 
-    record Refusal(int status, @Nullable String retryAfter) {}
+    record Refusal(int status, @Nullable String retryAfter, String body) {
+        Refusal(int status, @Nullable String retryAfter) {
+            this(status, retryAfter, "{\"error\":{\"message\":\"the mock refuses this request\"}}");
+        }
+    }
+
+    /** The path and query, and the texts, of each request. */
+    final List<String> targets = new CopyOnWriteArrayList<>();
+
+    final List<List<String>> batches = new CopyOnWriteArrayList<>();
+
+    volatile int maxBatchSize = Integer.MAX_VALUE;
+    volatile int maxInputLength = MAX_INPUT_LENGTH;
+
+    /** The norm of the noise that is added to a unit vector, and its seed for a text. */
+    volatile double noiseNorm;
+
+    volatile ToLongFunction<String> noiseSeed = String::hashCode;
 
     private final HttpServer server;
     private volatile Function<String, @Nullable Refusal> interceptor = _ -> null;
@@ -47,10 +74,13 @@ final class MockEmbeddingEndpoint implements AutoCloseable {
     }
 
     String[] listOptions() {
-        return new String[] {
-            "--embedding-url=http://127.0.0.1:" + server.getAddress().getPort() + "/v1",
-            "--embedding-model=" + MODEL_NAME
-        };
+        return new String[] {"--embedding-url=" + formatUrl("/v1"), "--embedding-model=" + MODEL_NAME};
+    }
+
+    /** Returns an embedder in this process, whose base URL has the path and query {@code target}. */
+    Embedder connectEmbedder(String target) {
+        return Embedder.connectEndpoint(
+                new EndpointClient(formatUrl(target), MODEL_NAME, API_KEY, Duration.ofMinutes(1)), 64);
     }
 
     @Override
@@ -61,16 +91,23 @@ final class MockEmbeddingEndpoint implements AutoCloseable {
     private void handleRequest(HttpExchange exchange) throws IOException {
         try (exchange) {
             JsonNode request = JSON.readTree(exchange.getRequestBody());
-            String text = request.at("/input/0").asText();
+            List<String> texts =
+                    request.get("input").valueStream().map(JsonNode::asText).toList();
+            targets.add(exchange.getRequestURI().toString());
+            batches.add(texts);
             boolean isAccepted =
                     ("Bearer " + API_KEY).equals(exchange.getRequestHeaders().getFirst("Authorization"))
                             && request.path("model").asText().equals(MODEL_NAME)
-                            && !text.equals(REFUSED_TEXT);
-            Refusal refusal = isAccepted ? interceptor.apply(text) : new Refusal(400, null);
-            byte[] body = (refusal == null
-                            ? encodeEmbedding(text.substring(0, Math.min(text.length(), MAX_INPUT_LENGTH)))
-                            : "{\"error\":{\"message\":\"the mock refuses this request\"}}")
-                    .getBytes(UTF_8);
+                            && !texts.contains(REFUSED_TEXT)
+                            && texts.size() <= maxBatchSize;
+            Refusal refusal = isAccepted
+                    ? texts.stream()
+                            .map(interceptor)
+                            .filter(Objects::nonNull)
+                            .findFirst()
+                            .orElse(null)
+                    : new Refusal(400, null);
+            byte[] body = (refusal == null ? encodeEmbeddings(texts) : refusal.body()).getBytes(UTF_8);
             if (refusal != null && refusal.retryAfter() != null) {
                 exchange.getResponseHeaders().set("Retry-After", refusal.retryAfter());
             }
@@ -81,9 +118,32 @@ final class MockEmbeddingEndpoint implements AutoCloseable {
         }
     }
 
-    private static String encodeEmbedding(String text) {
+    private String formatUrl(String target) {
+        return "http://127.0.0.1:" + server.getAddress().getPort() + target;
+    }
+
+    /** Only {@code index} tells the order, which is reversed. */
+    private String encodeEmbeddings(List<String> texts) {
+        return IntStream.iterate(texts.size() - 1, index -> index >= 0, index -> index - 1)
+                .mapToObj(index ->
+                        "{\"index\":" + index + ",\"embedding\":" + Arrays.toString(embedText(texts.get(index))) + "}")
+                .collect(Collectors.joining(",", "{\"data\":[", "]}"));
+    }
+
+    private float[] embedText(String text) {
         float[] vector = new float[DIMENSION];
-        text.chars().filter(letter -> letter >= 'a' && letter <= 'z').forEach(letter -> vector[letter - 'a']++);
-        return "{\"data\":[{\"index\":0,\"embedding\":" + Arrays.toString(vector) + "}]}";
+        text.chars()
+                .limit(maxInputLength)
+                .filter(letter -> letter >= 'a' && letter <= 'z')
+                .forEach(letter -> vector[letter - 'a']++);
+        double meanSquare = IntStream.range(0, DIMENSION)
+                        .mapToDouble(index -> vector[index] * vector[index])
+                        .sum()
+                / DIMENSION;
+        Random random = new Random(noiseSeed.applyAsLong(text));
+        for (int index = 0; index < DIMENSION; index++) {
+            vector[index] += (float) (noiseNorm * Math.sqrt(meanSquare) * random.nextGaussian());
+        }
+        return vector;
     }
 }

@@ -3,34 +3,27 @@ package io.relaymem.mcp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.client.Change;
 import io.relaymem.client.Memory;
 import io.relaymem.client.Query;
 import io.relaymem.client.RelaymemClient;
-import io.relaymem.cluster.support.Polling;
 import io.relaymem.mcp.MockEmbeddingEndpoint.Refusal;
 import io.relaymem.mcp.embedding.Embedder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -39,18 +32,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReindexTest extends SharedNamespaceFixture {
     private MockEmbeddingEndpoint endpoint;
     private Path outputFile;
-    private Map<String, String> environment;
 
     @BeforeEach
     void startEndpoint(@TempDir Path directory) throws IOException {
         endpoint = new MockEmbeddingEndpoint();
         outputFile = directory.resolve("output.txt");
-        environment = Map.of();
     }
 
     @AfterEach
@@ -77,7 +67,7 @@ class ReindexTest extends SharedNamespaceFixture {
             applyChanges(Change.remember("own", "ccc").withVector(createApplicationVector()));
             applyChanges(Change.remember("later", "ddd"));
             agent.callTool("remember", "{'id':'newest','text':'eee'}");
-            List<Memory> before = listMemories();
+            List<Memory> before = listNewestMemories(1_000);
             endpoint.setInterceptor(text -> text.equals("crash") ? new Refusal(500, null) : null);
 
             assertThat(runReindex(0))
@@ -159,264 +149,90 @@ class ReindexTest extends SharedNamespaceFixture {
 
     @Test
     void endpointOutageStopsTheRunAndKeepsItsProgressAndTheOrder() throws Exception {
-        applyChanges(Change.remember("a", "aaa"), Change.remember("b", "bbb"), Change.remember("c", "ccc"));
-        List<Memory> before = listMemories();
-        AtomicInteger requestCount = new AtomicInteger();
-        endpoint.setInterceptor(_ -> requestCount.incrementAndGet() > 1 ? new Refusal(429, "86400") : null);
+        rememberInOrder(34);
+        List<Memory> before = listNewestMemories(1_000);
+        endpoint.setInterceptor(_ -> endpoint.batches.size() > 1 ? new Refusal(429, "86400") : null);
 
-        assertThat(runReindex(1)).contains("stopped at id \"b\"", "memories embedded: 1,", "retry after 86");
+        assertThat(runReindex(1)).contains("stopped at id \"m32\"", "memories embedded: 32,", "retry after 86");
 
-        assertThat(requestCount).hasValue(2);
+        assertThat(endpoint.batches).hasSize(2);
         assertOnlyEmbeddingsChanged(before);
         endpoint.setInterceptor(_ -> null);
         assertThat(runReindex(0)).contains("memories embedded: 2, skipped: 0");
     }
 
-    @Test
-    void terminationDuringTheWritesKeepsTheOrder() throws Exception {
-        applyChanges(IntStream.range(0, 300)
-                .mapToObj(i -> Change.remember("m" + i, "aaa"))
-                .toArray(Change[]::new));
-        List<Memory> before = listMemories();
-        Process process = startReindex();
-        try {
-            Polling.waitUntil(
-                    "the first write",
-                    McpAgent.TIMEOUT,
-                    () -> getMemory(before.getLast().id()).vector() != null);
-        } finally {
-            process.destroy();
-            waitForExit(process);
-        }
-
-        assertOnlyEmbeddingsChanged(before);
-    }
-
-    @Test
-    void nextRunRestoresTheOrderAfterAnAbortedRewrite() throws Exception {
-        applyChanges(IntStream.range(0, 501)
-                .mapToObj(i -> Change.remember("m" + i, "aaa"))
-                .toArray(Change[]::new));
-        List<Memory> before = listMemories();
-        assertThatThrownBy(() -> runReindexInProcess(message -> {
-                    if (message.contains("writing 501 ")) {
-                        throw new CancellationException();
-                    }
-                }))
-                .isInstanceOf(CancellationException.class);
-
-        runReindex(0);
-
-        assertOnlyEmbeddingsChanged(before);
-    }
-
-    @Test
-    void memoriesThatAreWrittenDuringTheRewriteStayNewest() {
-        applyChanges(Change.remember("a", "aaa"), Change.remember("b", "bbb"), Change.remember("c", "ccc"));
-        AtomicInteger roundCount = new AtomicInteger();
-
-        runReindexInProcess(message -> {
-            if (message.contains("writing 1 ") && roundCount.incrementAndGet() <= 2) {
-                applyChanges(Change.remember("new" + roundCount, "ddd"));
-                applyChanges(Change.update(roundCount.get() == 1 ? "b" : "c").withText("edited"));
-            }
-        });
-
-        assertThat(listMemories()).map(Memory::id).containsExactly("c", "new2", "b", "new1", "a");
-    }
-
-    @Test
-    void runStopsBesideAFasterWriter() {
-        applyChanges(Change.remember("old", "aaa"));
-        AtomicInteger messageCount = new AtomicInteger();
-
-        assertThatThrownBy(() -> runReindexInProcess(_ -> {
-                    assertThat(messageCount.incrementAndGet())
-                            .as("progress messages")
-                            .isOne();
-                    for (String prefix : List.of("a", "b")) {
-                        applyChanges(IntStream.range(0, 600)
-                                .mapToObj(i -> Change.remember(prefix + i, "bbb"))
-                                .toArray(Change[]::new));
-                    }
-                }))
-                .hasMessageContaining("other clients write faster");
-    }
-
-    @Test
-    void overlappingRunWaitsForTheWritesOfTheFirst() {
-        applyChanges(IntStream.range(0, 501)
-                .mapToObj(i -> Change.remember("m" + i, "aaa"))
-                .toArray(Change[]::new));
-        List<Memory> before = listMemories();
-        Thread second = Thread.ofPlatform().unstarted(() -> runReindexInProcess(_ -> {}));
-
-        runReindexInProcess(message -> {
-            if (message.contains("writing 501 ")) {
-                second.start();
-                Polling.waitUntil(
-                        "the second run's end, or its wait for the lock",
-                        McpAgent.TIMEOUT,
-                        () -> !second.isAlive()
-                                || Arrays.toString(second.getStackTrace()).contains("RewriteLock.acquireLock"));
-                applyChanges(Change.remember("new", "bbb"));
-            }
-        });
-        Uninterruptibles.joinUninterruptibly(second);
-
-        assertThat(listMemories().getFirst().id()).isEqualTo("new");
-        applyChanges(Change.forget("new"));
-        assertOnlyEmbeddingsChanged(before);
-    }
-
-    @Test
-    void runOnAnotherMachineRestoresTheOrder() throws Exception {
-        applyChanges(Change.remember("old", "aaa"));
-        AtomicInteger roundCount = new AtomicInteger();
-        try {
-            runReindexInProcess(message -> {
-                if (roundCount.incrementAndGet() > 1) {
-                    throw new CancellationException();
-                }
-                applyChanges(Change.remember("new", "bbb"));
-            });
-        } catch (CancellationException _) {
-            environment = Map.of("XDG_STATE_HOME", outputFile.getParent().toString());
-        }
-
-        waitForExit(startReindex());
-
-        assertThat(listMemories()).map(Memory::id).containsExactly("new", "old");
-    }
-
-    @Test
-    void runWhoseLockExpiredChangesNoOrderAfterAnotherRun() {
-        applyChanges(IntStream.range(0, 5)
-                .mapToObj(i -> Change.remember("m" + i, "aaa"))
-                .toArray(Change[]::new));
-        List<Memory> before = listMemories();
-        AtomicInteger messageCount = new AtomicInteger();
-        String stateNamespace = RewritePlanStore.deriveStateNamespace(NAMESPACE);
-        try (RelaymemClient client = connectClient()) {
-            runReindexInProcess(_ -> {
-                if (messageCount.incrementAndGet() == 1) {
-                    // Forgetting the memories with a TTL has the effect of their expiry.
-                    client.recall(stateNamespace, Query.list().withAllFields()).memories().stream()
-                            .filter(stored -> stored.expiresAt() != null)
-                            .forEach(stored -> client.write(stateNamespace, Change.forget(stored.id())));
-                    runReindexInProcess(_ -> {});
-                }
-            });
-
-            assertOnlyEmbeddingsChanged(before);
-            assertThat(listMemories()).allMatch(stored -> stored.vector() != null);
-            assertThat(client.count(stateNamespace, Query.list()).count()).isZero();
-        }
-    }
-
-    @Test
-    void planOfManyChunksReplacesThePreviousOneInANamespaceWithTheLongestName() {
-        String namespace = "😀".repeat(64);
-        try (RelaymemClient client = connectClient()) {
-            RewritePlanStore store = new RewritePlanStore(new RequestRetrier(client, _ -> {}), namespace);
-            store.getLock().acquireLock();
-            for (int positionCount : List.of(40_000, 1)) {
-                RewritePlan plan = new RewritePlan(
-                        positionCount,
-                        IntStream.range(0, positionCount)
-                                .mapToObj(i -> new RewritePlan.Position("é" + UUID.randomUUID(), i, i))
-                                .toList());
-                store.savePlan(plan);
-                assertThat(store.readPlan()).isEqualTo(plan);
-            }
-            store.deletePlan();
-            store.getLock().releaseLock();
-
-            assertThat(client.listNamespaces("😀", 1, null).names()).isEmpty();
-        }
-    }
-
-    @Test
-    void planIsIgnoredAfterAnImportHasChangedItsVersions() {
-        RewritePlan plan = new RewritePlan(1, List.of(new RewritePlan.Position("m1", 1, 1)));
-        String stateNamespace = RewritePlanStore.deriveStateNamespace("imported");
-        try (RelaymemClient client = connectClient()) {
-            RewritePlanStore store = new RewritePlanStore(new RequestRetrier(client, _ -> {}), "imported");
-            store.getLock().acquireLock();
-            store.savePlan(plan);
-            assertThat(store.readPlan()).isEqualTo(plan);
-
-            client.recall(stateNamespace, Query.list())
-                    .memories()
-                    .reversed()
-                    .forEach(stored -> client.write(stateNamespace, Change.update(stored.id())));
-
-            assertThat(store.readPlan()).isEqualTo(RewritePlan.NONE);
-        }
-    }
-
     @ParameterizedTest
-    @CsvSource({"1, 504", "501, 504", "501, 10"})
-    void nextRunKeepsTheOrderOfAnImportAfterAnAbortedRewrite(int abortedWriteNumber, int importedCount) {
-        assertImportedOrderIsKept(501, abortedWriteNumber, importedCount);
+    @CsvSource({"32, 4", "10, 22"})
+    void sendsTextsInBatchesThatTheEndpointAcceptsAndKeepsTheListOrder(int maxBatchSize, int expectedRequestCount)
+            throws Exception {
+        applyChanges(IntStream.range(0, 100)
+                .mapToObj(i -> Change.remember("m" + i, "a".repeat(i) + "b".repeat(100 - i)))
+                .toArray(Change[]::new));
+        List<String> expectedIds = listMemories().stream().map(Memory::id).toList();
+        endpoint.maxBatchSize = maxBatchSize;
+
+        assertThat(runReindex(0)).contains("memories embedded: 100, skipped: 0");
+
+        assertThat(endpoint.batches).hasSize(expectedRequestCount);
+        assertThat(listMemories()).map(Memory::id).isEqualTo(expectedIds);
+        for (int i = 0; i < 100; i++) {
+            assertThat(getMemory("m" + i).vector()).startsWith(i, 100 - i);
+        }
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The import's only write to a planned memory counts as the aborted run's last write",
-            withExceptions = AssertionError.class)
-    void nextRunKeepsTheOrderOfAnImportOfOnePlannedMemory() {
-        assertImportedOrderIsKept(2, 1, 4);
-    }
+    void killedRunChangesNoOrderAndTheNextOneContinues() throws Exception {
+        rememberInOrder(300);
+        List<Memory> before = listNewestMemories(1_000);
+        Process process = startReindex();
+        endpoint.setInterceptor(_ -> {
+            if (endpoint.batches.size() == 3) {
+                process.destroyForcibly().onExit().join();
+            }
+            return null;
+        });
+        waitForExit(process);
 
-    private void assertImportedOrderIsKept(int unembeddedCount, int abortedWriteNumber, int importedCount) {
-        List<Memory> original = createPartlyEmbeddedMemories(unembeddedCount);
-        assertThatThrownBy(() -> runReindexInProcess(message -> {
-                    if (message.contains("writing " + abortedWriteNumber + " ")) {
-                        throw new CancellationException();
-                    }
-                }))
-                .isInstanceOf(CancellationException.class);
-        importMemories(original.subList(0, importedCount));
-
-        runReindexInProcess(_ -> {});
-
-        List<String> expectedIds =
-                new ArrayList<>(original.stream().map(Memory::id).toList());
-        Collections.rotate(expectedIds, -importedCount);
-        assertThat(listMemories().reversed()).map(Memory::id).containsExactlyElementsOf(expectedIds);
+        assertOnlyEmbeddingsChanged(before);
+        for (int limit : List.of(1, 10, 100)) {
+            assertThat(listNewestMemories(limit)).map(Memory::id).isEqualTo(listIds(before.subList(0, limit)));
+        }
+        assertThat(runReindex(0)).contains("memories embedded: 236, skipped: 0");
+        assertOnlyEmbeddingsChanged(before);
     }
 
     @Test
-    void runKeepsThePositionOfOneMemoryImportedDuringItsRewrite() {
-        List<Memory> original = createPartlyEmbeddedMemories(3);
-        Memory imported = original.get(original.size() - 2);
-        AtomicInteger messageCount = new AtomicInteger();
+    void overlappingRunAndImportChangeNoOrderAndConcurrentWritesAreNewest() {
+        rememberInOrder(600);
+        List<Memory> before = listNewestMemories(1_000);
+        List<String> expectedIds = new ArrayList<>(List.of("m590", "new"));
+        listIds(before).stream().filter(id -> !id.equals("m590")).forEach(expectedIds::add);
 
         runReindexInProcess(_ -> {
-            if (messageCount.incrementAndGet() == 1) {
-                importMemories(List.of(imported));
-            }
+            importMemories(before.subList(0, 100));
+            applyChanges(Change.remember("new", "bbb"));
+            runReindexInProcess(_ -> {});
+            applyChanges(Change.update("m590").withTags("edited"));
         });
 
-        List<String> expectedIds =
-                new ArrayList<>(original.stream().map(Memory::id).toList());
-        Collections.swap(expectedIds, original.size() - 2, original.size() - 1);
-        assertThat(listMemories().reversed()).map(Memory::id).containsExactlyElementsOf(expectedIds);
+        assertThat(listNewestMemories(1_000)).map(Memory::id).isEqualTo(expectedIds);
+        assertThat(listMemories()).allMatch(stored -> stored.vector() != null);
+        try (RelaymemClient client = connectClient()) {
+            assertThat(client.listNamespaces("", 10, null).names()).containsExactly(NAMESPACE);
+        }
     }
 
     @Test
-    void runKeepsTheOrderOfAnImportDuringItsRewrite() {
-        List<Memory> original = createPartlyEmbeddedMemories(3);
-        AtomicInteger messageCount = new AtomicInteger();
+    void verificationReplacesOnlyTheVectorsThatTheModelNoLongerReturns() throws Exception {
+        applyChanges(Change.remember("short", "aa"), Change.remember("long", "aabbbb"));
+        endpoint.maxInputLength = 2;
+        runReindex(0);
+        endpoint.maxInputLength = MockEmbeddingEndpoint.MAX_INPUT_LENGTH;
 
-        runReindexInProcess(_ -> {
-            if (messageCount.incrementAndGet() == 1) {
-                importMemories(original);
-            }
-        });
+        assertThat(runReindex(0)).contains("memories embedded: 0, skipped: 0");
+        assertThat(runReindex(0, "--verify-vectors")).contains("memories embedded: 1, skipped: 0");
 
-        assertOnlyEmbeddingsChanged(original.reversed());
+        assertThat(getMemory("long").vector()).startsWith(2, 4);
     }
 
     @Test
@@ -444,14 +260,26 @@ class ReindexTest extends SharedNamespaceFixture {
         assertThat(visitedIds).containsExactlyInAnyOrderElementsOf(ids);
     }
 
-    /** Returns three embedded memories and {@code unembeddedCount} newer ones, oldest first. */
-    private List<Memory> createPartlyEmbeddedMemories(int unembeddedCount) {
-        applyChanges(Change.remember("a", "aaa"), Change.remember("b", "bbb"), Change.remember("c", "ccc"));
-        runReindexInProcess(_ -> {});
-        applyChanges(IntStream.range(0, unembeddedCount)
-                .mapToObj(i -> Change.remember("m" + i, "aaa"))
-                .toArray(Change[]::new));
-        return listMemories().reversed();
+    /** Writes memories whose times rise with their versions. */
+    private void rememberInOrder(int memoryCount) {
+        Instant startTime = Instant.now().minus(Duration.ofHours(1));
+        for (int i = 0; i < memoryCount; i++) {
+            applyChanges(Change.remember("m" + i, "aaa").withUpdatedAt(startTime.plusMillis(i)));
+        }
+    }
+
+    /** Returns the memories of a recall without a query. */
+    private List<Memory> listNewestMemories(int limit) {
+        try (RelaymemClient client = connectClient()) {
+            return NewestMemories.findMemories(
+                    new SemanticMemory(client, NAMESPACE, endpoint.connectEmbedder("/v1")),
+                    new Selection(List.of(), MemoryTools.JSON.createObjectNode()),
+                    limit);
+        }
+    }
+
+    private static List<String> listIds(List<Memory> memories) {
+        return memories.stream().map(Memory::id).toList();
     }
 
     /** Like an import, gives each of {@code memories} a new version and keeps its update time. */
@@ -471,13 +299,16 @@ class ReindexTest extends SharedNamespaceFixture {
 
     private void runReindexInProcess(Consumer<String> progress) {
         try (RelaymemClient client = connectClient()) {
-            new Reindexer(new SemanticMemory(client, NAMESPACE, Embedder.loadLocalModel(64)), false, progress)
+            new Reindexer(
+                            new SemanticMemory(client, NAMESPACE, Embedder.loadLocalModel(64)),
+                            new Reindexer.Options(false, false),
+                            progress)
                     .reindexMemories();
         }
     }
 
     private void assertOnlyEmbeddingsChanged(List<Memory> before) {
-        List<Memory> after = listMemories();
+        List<Memory> after = listNewestMemories(1_000);
         assertThat(after)
                 .usingRecursiveComparison()
                 .ignoringFields("version", "vector", "tags")
@@ -504,7 +335,6 @@ class ReindexTest extends SharedNamespaceFixture {
         builder.command().add("--reindex");
         builder.command().addAll(List.of(options));
         builder.environment().putAll(MockEmbeddingEndpoint.ENVIRONMENT);
-        builder.environment().putAll(environment);
         return builder.start();
     }
 

@@ -1,11 +1,13 @@
 package io.relaymem.mcp.embedding;
 
+import com.google.common.collect.Streams;
 import java.text.BreakIterator;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Turns text into vectors of the cluster's dimension. */
 public final class Embedder {
@@ -62,28 +64,44 @@ public final class Embedder {
 
     /** Returns a vector that represents all of {@code text}, or throws {@link EmbeddingException}. */
     public float[] embedText(String text) {
-        if (isBlank(text)) {
+        return embedTexts(List.of(text)).getFirst();
+    }
+
+    /** Sends {@code texts} to an endpoint together. It fails if any of them does. */
+    public List<float[]> embedTexts(List<String> texts) {
+        if (texts.stream().anyMatch(Embedder::isBlank)) {
             throw new UnsupportedTextException("the text is blank");
         }
-        float[] vector = reduction.apply(embedParts(model.prepareText(text)));
-        if (!Vectors.hasDirection(vector)) {
+        List<float[]> vectors = embedParts(
+                        texts.stream().map(model::prepareText).toList())
+                .stream()
+                .map(reduction)
+                .toList();
+        if (!vectors.stream().allMatch(Vectors::hasDirection)) {
             throw new UnsupportedTextException("the model " + name + " returned a zero or non-finite vector");
         }
-        return vector;
+        return vectors;
+    }
+
+    private List<float[]> embedParts(List<String> texts) {
+        return Streams.zip(
+                        texts.stream(),
+                        model.embedWholeTexts(texts).stream(),
+                        (text, vector) -> vector.orElseGet(() -> embedHalves(text)))
+                .toList();
     }
 
     /** Halves {@code text} until each part fits the model's input, and returns the parts' mean, weighted by length. */
-    private float[] embedParts(String text) {
-        return model.embedWholeText(text).orElseGet(() -> {
-            int splitIndex = findSplitIndex(text);
-            String first = text.substring(0, splitIndex);
-            String second = text.substring(splitIndex);
-            if (isBlank(first) || isBlank(second)) {
-                return embedParts(isBlank(first) ? second : first);
-            }
-            return Vectors.computeWeightedMean(
-                    embedParts(first), embedParts(second), (float) splitIndex / text.length());
-        });
+    private float[] embedHalves(String text) {
+        int splitIndex = findSplitIndex(text);
+        List<float[]> vectors = Stream.of(text.substring(0, splitIndex), text.substring(splitIndex))
+                .filter(half -> !isBlank(half))
+                .map(half -> embedParts(List.of(half)).getFirst())
+                .toList();
+        return vectors.size() == 1
+                ? vectors.getFirst()
+                : Vectors.computeWeightedMean(
+                        vectors.getFirst(), vectors.getLast(), (float) splitIndex / text.length());
     }
 
     /** Prefers a sentence or word boundary, unless that leaves less than a quarter of {@code text} before it. */

@@ -3,6 +3,7 @@ package io.relaymem.mcp.embedding;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Strings;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -20,6 +22,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,12 +34,19 @@ public final class EndpointClient {
     private static final Duration MIN_BACKOFF = Duration.ofMillis(250);
     private static final int MAX_BACKOFF_DOUBLINGS = 7;
     private static final int MAX_SERVER_ERROR_RETRIES = 2;
-    private static final int MAX_RESPONSE_BYTES = 4 << 20;
+    private static final int MAX_RESPONSE_BYTES = 16 << 20;
     private static final int MAX_QUOTED_LENGTH = 300;
     private static final int OK = 200;
     private static final int TOO_MANY_REQUESTS = 429;
     private static final int FIRST_SERVER_ERROR = 500;
-    private static final Set<Integer> LENGTH_REFUSALS = Set.of(400, 413, 422, 500);
+    private static final Set<Integer> INPUT_REFUSALS = Set.of(400, 413, 422, 500);
+    private static final Set<Integer> TRANSIENT_CLIENT_ERRORS = Set.of(408, 409);
+
+    /** OpenAI sends these with status 429, but no delay ends them. */
+    private static final String EXHAUSTED_QUOTA_MARKER = "insufficient_quota";
+
+    private static final String LARGE_REQUEST_MARKER = "Request too large";
+
     private static final ObjectMapper JSON = new ObjectMapper();
 
     /** Some servers refuse the upgrade request of cleartext HTTP/2. */
@@ -50,8 +60,8 @@ public final class EndpointClient {
     private final Duration retryTimeout;
 
     /** A text fails at once if its next attempt would start more than {@code retryTimeout} after its submission. */
-    public EndpointClient(URI baseUrl, String modelName, @Nullable String apiKey, Duration retryTimeout) {
-        this.url = URI.create(baseUrl.toString().replaceFirst("/*$", "/embeddings"));
+    public EndpointClient(String baseUrl, String modelName, @Nullable String apiKey, Duration retryTimeout) {
+        this.url = EndpointUrls.resolveUrl(baseUrl);
         this.modelName = modelName;
         this.apiKey = apiKey;
         this.retryTimeout = retryTimeout;
@@ -61,27 +71,31 @@ public final class EndpointClient {
         return modelName;
     }
 
-    float[] fetchVector(String text) {
-        return parseVector(sendWithRetries(text));
+    /** Returns the vectors of {@code texts} from one request, in their order. */
+    List<float[]> fetchVectors(List<String> texts) {
+        HttpResponse<String> response = sendWithRetries(createRequest(texts));
+        int status = response.statusCode();
+        if (status == OK) {
+            return parseVectors(response, texts.size());
+        }
+        String message = describeFailure(describeResponse(response) + suggestCause(status));
+        if (status == TOO_MANY_REQUESTS && response.body().contains(EXHAUSTED_QUOTA_MARKER)) {
+            throw new RateLimitException(message);
+        }
+        throw status == TOO_MANY_REQUESTS || INPUT_REFUSALS.contains(status)
+                ? new InputRefusedException(message)
+                : new EmbeddingException(message);
     }
 
-    /** Returns nothing after a status with which servers refuse a text that is too long. */
-    Optional<float[]> fetchVectorIfAccepted(String text) {
-        return Optional.of(sendWithRetries(text))
-                .filter(response -> !LENGTH_REFUSALS.contains(response.statusCode()))
-                .map(this::parseVector);
-    }
-
-    private HttpResponse<String> sendWithRetries(String text) {
+    private HttpResponse<String> sendWithRetries(HttpRequest request) {
         long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
-        HttpRequest request = createRequest(text);
         String lastRefusal = "an earlier request was refused";
         try {
             for (int retryCount = 0; ; retryCount++) {
                 waitUntilAllowed(deadlineNanos, lastRefusal);
                 HttpResponse<String> response = sendRequest(request, /* mayRepeat= */ true);
                 int status = response.statusCode();
-                if (status != TOO_MANY_REQUESTS && status < FIRST_SERVER_ERROR) {
+                if (!isTransient(response)) {
                     return response;
                 }
                 Optional<Duration> retryAfter = parseRetryAfter(response);
@@ -104,15 +118,15 @@ public final class EndpointClient {
         for (long allowedNanos; (allowedNanos = nextRequestNanos.get()) - System.nanoTime() > 0; ) {
             Duration delay = Duration.ofNanos(allowedNanos - System.nanoTime());
             if (allowedNanos - deadlineNanos > 0) {
-                throw new EmbeddingException(
+                throw new RateLimitException(
                         describeFailure(lastRefusal + "; retry after " + (delay.toSeconds() + 1) + " s"));
             }
             Thread.sleep(delay);
         }
     }
 
-    private HttpRequest createRequest(String text) {
-        JsonNode body = JSON.createObjectNode().put("model", modelName).putPOJO("input", List.of(text));
+    private HttpRequest createRequest(List<String> texts) {
+        JsonNode body = JSON.createObjectNode().put("model", modelName).putPOJO("input", texts);
         HttpRequest.Builder request = HttpRequest.newBuilder(url)
                 .header("Content-Type", "application/json")
                 .POST(HttpRequest.BodyPublishers.ofString(body.toString()));
@@ -139,16 +153,49 @@ public final class EndpointClient {
         }
     }
 
-    private float[] parseVector(HttpResponse<String> response) {
+    /** The order of {@code data} is undefined if its elements have an {@code index}. */
+    private List<float[]> parseVectors(HttpResponse<String> response, int expectedCount) {
         try {
-            JsonNode vector = JSON.readTree(response.body()).at("/data/0/embedding");
-            if (response.statusCode() != OK || !vector.isArray() || vector.isEmpty()) {
-                throw new EmbeddingException(describeFailure(describeResponse(response)));
+            List<JsonNode> embeddings = JSON.readTree(response.body())
+                    .path("data")
+                    .valueStream()
+                    .sorted(Comparator.comparingInt(
+                            element -> element.path("index").asInt()))
+                    .map(element -> element.path("embedding"))
+                    .toList();
+            if (embeddings.size() != expectedCount || !embeddings.stream().allMatch(EndpointClient::isVector)) {
+                throw new EmbeddingException(describeFailure(
+                        "expected " + expectedCount + " arrays of numbers, got " + describeResponse(response)));
             }
-            return JSON.treeToValue(vector, float[].class);
+            return embeddings.stream()
+                    .map(embedding -> JSON.convertValue(embedding, float[].class))
+                    .toList();
         } catch (JsonProcessingException e) {
             throw new EmbeddingException(describeFailure(describeResponse(response)), e);
         }
+    }
+
+    /** Some servers write NaN as null, which Jackson would read as 0. */
+    private static boolean isVector(JsonNode embedding) {
+        return embedding.isArray()
+                && !embedding.isEmpty()
+                && embedding.valueStream().allMatch(JsonNode::isNumber);
+    }
+
+    private static boolean isTransient(HttpResponse<String> response) {
+        int status = response.statusCode();
+        return status == TOO_MANY_REQUESTS
+                ? Stream.of(EXHAUSTED_QUOTA_MARKER, LARGE_REQUEST_MARKER).noneMatch(response.body()::contains)
+                : status >= FIRST_SERVER_ERROR || TRANSIENT_CLIENT_ERRORS.contains(status);
+    }
+
+    private static String suggestCause(int status) {
+        return switch (status) {
+            case 401, 403 -> " (check RELAYMEM_EMBEDDING_API_KEY)";
+            case 301, 302, 307, 308, 404, 405 ->
+                " (check --embedding-url, which usually ends in /v1, and --embedding-model)";
+            default -> "";
+        };
     }
 
     /** The header is a number of seconds, or a date on the server's clock. */
@@ -172,8 +219,13 @@ public final class EndpointClient {
         }
     }
 
-    private static String describeResponse(HttpResponse<String> response) {
-        String body = response.body().substring(0, Math.min(response.body().length(), MAX_QUOTED_LENGTH));
+    /** The text reaches the agent, and some servers quote the key or the URL in an error. */
+    private String describeResponse(HttpResponse<String> response) {
+        String body = response.body();
+        for (String secret : new String[] {apiKey, url.getRawQuery()}) {
+            body = Strings.isNullOrEmpty(secret) ? body : body.replace(secret, "***");
+        }
+        body = body.substring(0, Math.min(body.length(), MAX_QUOTED_LENGTH));
         return "HTTP " + response.statusCode() + " " + body.replaceAll("[\\p{C}\\s]+", " ");
     }
 

@@ -10,6 +10,7 @@ import dev.langchain4j.model.embedding.onnx.PoolingMode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -52,7 +53,11 @@ final class LocalModel extends AbstractInProcessEmbeddingModel implements TextMo
     }
 
     @Override
-    public Optional<float[]> embedWholeText(String text) {
+    public List<Optional<float[]>> embedWholeTexts(List<String> texts) {
+        return texts.stream().map(this::embedWholeText).toList();
+    }
+
+    private Optional<float[]> embedWholeText(String text) {
         try {
             return vocabulary.countTokens(text) > MAX_TOKEN_COUNT
                     ? Optional.empty()

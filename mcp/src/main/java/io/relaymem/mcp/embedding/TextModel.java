@@ -1,5 +1,6 @@
 package io.relaymem.mcp.embedding;
 
+import java.util.List;
 import java.util.Optional;
 
 /** An embedding model with a limited input length. */
@@ -14,6 +15,6 @@ interface TextModel {
         return false;
     }
 
-    /** Returns the vector of a prepared {@code text}, or nothing if the model would read only a prefix of it. */
-    Optional<float[]> embedWholeText(String text);
+    /** Returns the vector of each prepared text, or nothing for one of which the model would read only a prefix. */
+    List<Optional<float[]>> embedWholeTexts(List<String> texts);
 }

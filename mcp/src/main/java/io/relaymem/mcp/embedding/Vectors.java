@@ -11,6 +11,11 @@ public final class Vectors {
         return CosineSimilarity.between(Embedding.from(first), Embedding.from(second));
     }
 
+    /** Returns the Euclidean distance between the two directions, from 0 to 2. */
+    static double computeUnitDistance(float[] first, float[] second) {
+        return Math.sqrt(Math.max(0, 2 - 2 * computeSimilarity(first, second)));
+    }
+
     static float[] computeWeightedMean(float[] first, float[] second, float firstWeight) {
         float[] mean = new float[first.length];
         for (int i = 0; i < mean.length; i++) {
