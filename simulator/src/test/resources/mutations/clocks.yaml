@@ -334,7 +334,7 @@
   edits:
     - in: consensus.write.WriteRouter
       from: "if (dependsOnTime(submission))"
-      to: "if (lastTtlWrite != null && !lastTtlWrite.isAnswered)"
+      to: "if (timeWaits.hasUnansweredTtlWrite(submission.getNamespaceHash()))"
 
 - name: wall_clocks_outvote_a_majority_of_anchors
   rule: The wall clocks confirm a later time only against a minority of earlier anchors

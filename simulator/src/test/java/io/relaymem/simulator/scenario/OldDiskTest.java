@@ -26,6 +26,8 @@ class OldDiskTest extends Scenario {
         script.enterRaftPhase(C);
         Map<Integer, DiskImage> oldDisks = copyDisks(B, D, E);
         script.runOnly(B, C, D, E).commitWrite(C);
+        // An append that is still in transit would end the candidacy.
+        holdMessages(selectAppends(RAFT).to(A));
         Interceptor requests = holdMessages(selectRequests(RoundKind.VOTE).from(A));
         script.runOnly(A).startElection(A, RAFT);
         exchangeMessages();
