@@ -143,6 +143,17 @@ class FleetConfigureCommandTest {
     }
 
     @Test
+    void spreadsHostsThatAreSortedByZone() throws IOException {
+        runConfigure("h1 x\nh2 x\nh3 y\nh4 y\nh5 z\nh6 z", "out", 7400).requireOutput();
+
+        assertThat(NodeConfigFile.readConfig(getConfigFile("h4")).nodes())
+                .map(node -> node.host())
+                .containsExactly("h2", "h4", "h6");
+        assertThat(getConfigFile("h4").resolveSibling("zones.json"))
+                .hasContent("{\"zones\":{\"1\":\"x\",\"2\":\"y\",\"3\":\"z\"}}");
+    }
+
+    @Test
     void unitWaitsForTheMountOfTheDataDirectory() throws IOException {
         Path hostsFile = Files.write(directory.resolve("hosts.txt"), HOSTS);
         Commands.runCommand(
@@ -184,6 +195,10 @@ class FleetConfigureCommandTest {
     @CsvSource(delimiter = '|', textBlock = """
             a,,b:7401,c    | line 3: expected one host name or IP address without a port, got 'b:7401'
             a,b c,d        | line 2: expected one host
+            a x,b,c y      | line 2: expected one host and its zone
+            a x,b X,c y    | line 2: the zones 'x' and 'X' differ only in case
+            a 10.0.0.1,b,c | line 1: expected one host and at most a zone
+            a x/1,b,c      | line 1: a zone's name must have
             a,../b,c       | line 2: expected one host
             0.0.0.0,b,c    | line 1: expected one host
             a,b,A          | line 3: a is already on line 1

@@ -27,6 +27,7 @@ import io.relaymem.server.status.NodeMetrics;
 import io.relaymem.server.warmup.FailoverWarmupTrigger;
 import io.relaymem.server.warmup.NodeWarmup;
 import io.relaymem.server.warmup.RequestWarmup;
+import io.relaymem.server.zone.LeaderDrain;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -133,11 +134,14 @@ public final class Node implements AutoCloseable {
         Futures.waitForResult(loading);
     }
 
-    /** Makes status compare the settings in force with {@code configFile}, and reloads changed credentials. */
+    /** Makes status compare the settings in force with {@code configFile}, reloads changed credentials, and applies the zones. */
     void watchFiles(Path configFile) {
+        host.getZoneStore().loadFiles(configFile);
+        LeaderDrain leaderDrain = new LeaderDrain(host, host);
         ConfigFileWatcher.startWatching(configFile, host::setFileMaxMemoryBytes, () -> {
             security.reloadCertificates();
             host.reloadCredentials();
+            leaderDrain.transferIfDrained();
         });
     }
 
@@ -159,7 +163,7 @@ public final class Node implements AutoCloseable {
 
     /** Opens the client ports. The node answers status, and refuses data requests until {@link #loadData} has finished. */
     public void listenForClients() {
-        fleet = config.fleet() == null ? null : new FleetRouter(config, host::getView, onFatalError);
+        fleet = config.fleet() == null ? null : new FleetRouter(config, host, onFatalError);
         NodeAddress address = config.getNode(config.nodeId());
         InetSocketAddress respAddress = Sockets.resolveAddress(address.host(), address.respPort());
         gracefulStop.addClientListener(Sockets.bindListener(

@@ -39,6 +39,7 @@ import io.relaymem.server.security.TokenStore;
 import io.relaymem.server.status.EventCounters;
 import io.relaymem.server.status.NodeReport;
 import io.relaymem.server.status.StatusSource;
+import io.relaymem.server.zone.ZoneStore;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -80,6 +81,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     private final IdleDetector idleDetector = new IdleDetector();
     private final NodeReports probeReports;
     private final @Nullable UUID restoreSourceId;
+    private final ZoneStore zoneStore;
     private volatile @Nullable NodeCore core;
     private volatile long fileMaxMemoryBytes;
     private volatile boolean quarantined;
@@ -102,6 +104,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
         this.loop = loop;
         restoreSourceId =
                 new RestoreSourceFile(config.dataDir(), config.clusterId().toString()).readSourceId();
+        zoneStore = new ZoneStore(config.dataDir());
         transport = new PeerTransport(config, loop, this);
         environment = new CoreEnvironment(config.settings().countApplyThreads(), events, onFatalError);
         probeReports = new NodeReports(
@@ -224,6 +227,11 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     @Override
     public @Nullable UUID getRestoreSourceId() {
         return restoreSourceId;
+    }
+
+    @Override
+    public ZoneStore getZoneStore() {
+        return zoneStore;
     }
 
     @Override

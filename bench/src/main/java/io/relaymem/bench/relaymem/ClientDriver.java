@@ -53,6 +53,7 @@ final class ClientDriver implements Driver {
                 .withConnections(
                         Math.ceilDiv(driverOptions.connectionCount(), nodeCount), driverOptions.pipelineDepth())
                 .withProbes(driverOptions.probes())
+                .withZone(driverOptions.findZone())
                 .withCredentials(credentials);
     }
 

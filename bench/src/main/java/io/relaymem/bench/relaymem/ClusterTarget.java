@@ -21,6 +21,7 @@ import io.relaymem.cluster.admin.DigestReport;
 import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.admin.StorageClient;
 import io.relaymem.cluster.delay.ZoneAddresses;
+import io.relaymem.cluster.zone.LocalZones;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.view.Phase;
 import java.io.IOException;
@@ -88,7 +89,21 @@ public final class ClusterTarget implements Target {
         if (ioThreadCount != null) {
             options.ioThreadCount(ioThreadCount);
         }
-        return startCluster(createDirectory(), options.build(), launch, protocol);
+        ClusterTarget target = startCluster(createDirectory(), options.build(), launch, protocol);
+        target.assignZones(workload.getZoneCount());
+        return target;
+    }
+
+    /** The nodes of a build without zones stay as they are. */
+    private void assignZones(int zoneCount) {
+        if (zoneCount > 0 && cluster.getAdmin(1).getStatus().json().has("zones")) {
+            LocalZones.assignZones(
+                    List.of(cluster),
+                    cluster.getNodeIds().stream()
+                            .map(nodeId -> DriverOptions.formatZone((nodeId - 1) % zoneCount))
+                            .toList(),
+                    _ -> {});
+        }
     }
 
     /** After a failed start or the exit of this JVM, neither a node, {@code directory} nor a witness remains. */

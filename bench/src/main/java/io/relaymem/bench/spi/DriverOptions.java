@@ -19,6 +19,15 @@ public record DriverOptions(int connectionCount, int pipelineDepth, boolean prob
         this(connectionCount, pipelineDepth, probes, NO_ZONE);
     }
 
+    /** Returns the name that the nodes give the zone {@code zoneIndex}. */
+    public static String formatZone(int zoneIndex) {
+        return Character.toString('a' + zoneIndex);
+    }
+
+    public @Nullable String findZone() {
+        return zoneIndex == NO_ZONE ? null : formatZone(zoneIndex);
+    }
+
     /** Returns the address to which the driver binds its sockets, or null for any. */
     public @Nullable InetSocketAddress findSourceAddress() {
         return zoneIndex == NO_ZONE ? null : new InetSocketAddress(ZoneAddresses.getClientAddress(zoneIndex), 0);

@@ -2,6 +2,7 @@ package io.relaymem.cli.cluster;
 
 import io.relaymem.cli.option.ClusterCreationOptions;
 import io.relaymem.cli.option.DirectoryOption;
+import io.relaymem.cli.option.ZonesOption;
 import io.relaymem.cli.output.ReportOutput;
 import io.relaymem.cli.output.TextReports;
 import io.relaymem.cluster.ClusterOptions;
@@ -15,6 +16,7 @@ import io.relaymem.storage.snapshot.BackupFile;
 import io.relaymem.storage.snapshot.BackupHeader;
 import io.relaymem.storage.snapshot.BackupOwner;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,6 +35,9 @@ final class ClusterUpCommand implements Runnable {
     @Mixin
     private ClusterCreationOptions creation = new ClusterCreationOptions();
 
+    @Mixin
+    private ZonesOption zones = new ZonesOption();
+
     @Option(
             names = "--restore",
             paramLabel = "FILE",
@@ -46,6 +51,11 @@ final class ClusterUpCommand implements Runnable {
     public void run() {
         ClusterOptions.Builder defaults = ClusterOptions.builder();
         boolean hasCluster = LocalCluster.isClusterDirectory(directory.getPath());
+        if (!hasCluster) {
+            zones.validateZones(creation.applyTo(LocalFleet.createDefaultOptions(directory.getPath()))
+                    .build()
+                    .nodeCount());
+        }
         if (backupFile != null) {
             restoreCluster(new BackupFile(backupFile));
         } else if (hasCluster) {
@@ -64,6 +74,7 @@ final class ClusterUpCommand implements Runnable {
                 ClusterRestorer.requireUnchangedBackup(cluster);
             }
             creation.warnAboutIgnoredOptions(cluster.getOptions(), output);
+            zones.applyZones(List.of(cluster), output);
             ClusterStatus status = cluster.getClusterStatus();
             output.printReport(status.toJson(), TextReports.formatCluster(status) + describeCredentials(cluster));
         }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.relaymem.cli.maintenance.CompactCommand;
 import io.relaymem.cli.option.ClusterCreationOptions;
 import io.relaymem.cli.option.DirectoryOption;
+import io.relaymem.cli.option.ZonesOption;
 import io.relaymem.cli.output.ReportOutput;
 import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.LocalFleet;
@@ -36,6 +37,9 @@ import picocli.CommandLine.Option;
             FleetRepairCommand.class,
             FleetConfigureCommand.class,
             FleetBackupCommand.class,
+            FleetDrainCommand.class,
+            FleetSetZonesCommand.class,
+            FleetBalanceLeadersCommand.class,
             FleetSetCommand.class
         })
 public final class FleetCommand {
@@ -49,6 +53,7 @@ public final class FleetCommand {
             @Option(names = "--clusters", paramLabel = "COUNT", description = "Required for a new fleet.") @Nullable
                     Integer clusterCount,
             @Mixin ClusterCreationOptions creation,
+            @Mixin ZonesOption zones,
             @Mixin ReportOutput output) {
         if (LocalFleet.isFleetDirectory(directory.getPath())) {
             creation.requireRequestedSecurity(LocalFleet.open(directory.getPath())
@@ -57,6 +62,8 @@ public final class FleetCommand {
                     .getOptions());
         } else if (clusterCount == null) {
             throw new ClusterException("--clusters is required, because " + directory.getPath() + " has no fleet yet");
+        } else {
+            zones.validateZones(creation.createBuilder().build().nodeCount());
         }
         LocalFleet fleet = LocalFleet.start(
                 directory.getPath(),
@@ -67,6 +74,7 @@ public final class FleetCommand {
             output.printWarning("--clusters was ignored: an existing fleet keeps its clusters");
         }
         creation.warnAboutIgnoredOptions(fleet.getClusters().getFirst().getOptions(), output);
+        zones.applyZones(fleet.getClusters(), output);
         FleetReport.printHealth(fleet.listAdmins(), output);
     }
 

@@ -2,6 +2,7 @@ package io.relaymem.cli.fleet;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.relaymem.cli.option.DataOptions;
+import io.relaymem.cli.option.ZonesOption;
 import io.relaymem.cli.output.ReportOutput;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.fleet.FleetConfigurator;
@@ -10,6 +11,7 @@ import io.relaymem.server.config.FleetMap;
 import io.relaymem.server.config.NodeSettings;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,7 +30,8 @@ final class FleetConfigureCommand implements Runnable {
             names = "--hosts",
             paramLabel = "FILE",
             required = true,
-            description = "One host on each line. Consecutive hosts form a cluster.")
+            description =
+                    "One host on each line, optionally followed by its zone. Without zones, consecutive hosts form a cluster.")
     private Path hostsFile;
 
     @Option(names = "--output", paramLabel = "DIRECTORY", required = true, description = "A new or empty directory.")
@@ -80,9 +83,15 @@ final class FleetConfigureCommand implements Runnable {
                 /* snapshotIntervalMs= */ null,
                 /* compactionIntervalMs= */ null,
                 /* maxConnections= */ null);
-        List<String> hosts = HostsFile.readHosts(hostsFile);
+        List<HostsFile.Host> hosts = HostsFile.readHosts(hostsFile);
         FleetMap map = new FleetConfigurator(nodeCount, basePort, dataDirectory, settings, !withoutTls)
                 .writeFiles(hosts, outputDirectory.toAbsolutePath());
+        ZonesOption.warnAboutFewZones(
+                hosts.stream()
+                        .map(HostsFile.Host::zone)
+                        .filter(Objects::nonNull)
+                        .toList(),
+                output);
         output.printReport(
                 JsonNodeFactory.instance
                         .objectNode()

@@ -30,6 +30,14 @@ final class FleetLocation {
                 : LocalFleet.listAdmins(file, credentials.readCredentials());
     }
 
+    /** Like {@link #listAdmins}, but {@code --dir} may also hold a single cluster. */
+    List<ClusterAdmin> listAdminsOfFleetOrCluster(CredentialOptions credentials) {
+        return directory != null && LocalCluster.isClusterDirectory(directory)
+                ? List.of(
+                        LocalCluster.open(directory, credentials.readOptions()).createClusterAdmin())
+                : listAdmins(credentials);
+    }
+
     /** With {@code --dir}, this also updates the cluster's files. */
     NodeStatus changeSettings(ClusterAdmin cluster, SettingsChange change) {
         return directory == null

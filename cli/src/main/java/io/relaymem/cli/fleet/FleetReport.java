@@ -7,13 +7,19 @@ import io.relaymem.cli.output.ReportOutput;
 import io.relaymem.cli.output.TextReports;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.fleet.ClusterHealth;
+import io.relaymem.cluster.zone.ZoneHealth;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The status of a fleet, as JSON or as a table with one row for each cluster. */
 public record FleetReport(List<ClusterHealth> clusters) {
+    private static final List<String> ZONE_HEADER =
+            List.of("ZONE", "NODES", "LEADERS", "DRAINED", "ITS LOSS WOULD STOP");
     private static final List<String> HEADER = List.of(
             "CLUSTER",
             "PHASE",
@@ -42,8 +48,40 @@ public record FleetReport(List<ClusterHealth> clusters) {
     }
 
     String formatText() {
-        return TextReports.formatTable(HEADER, clusters.stream().map(FleetReport::formatCells)) + "\n"
-                + formatSummary();
+        return TextReports.formatTable(HEADER, clusters.stream().map(FleetReport::formatCells)) + "\n" + formatSummary()
+                + formatZones();
+    }
+
+    /** Returns a table with a row for each zone, and the nodes that disagree about the zones; without zones, nothing. */
+    private String formatZones() {
+        List<ZoneHealth> states = clusters.stream().map(ZoneHealth::new).toList();
+        List<String> nodeZones = states.stream()
+                .flatMap(state -> state.zones().zonesByNodeId().values().stream())
+                .toList();
+        Stream<List<String>> rows = nodeZones.stream()
+                .distinct()
+                .sorted()
+                .map(zone -> List.of(
+                        zone,
+                        Integer.toString(Collections.frequency(nodeZones, zone)),
+                        Long.toString(states.stream()
+                                .filter(state -> state.findLeaderZone().equals(Optional.of(zone)))
+                                .count()),
+                        states.stream()
+                                        .anyMatch(state ->
+                                                state.zones().drainedZones().contains(zone))
+                                ? "yes"
+                                : "no",
+                        states.stream()
+                                .filter(state -> state.listCriticalZones().contains(zone))
+                                .map(state -> state.health().cluster().name())
+                                .collect(Collectors.joining(", "))));
+        return (nodeZones.isEmpty() ? "" : "\n" + TextReports.formatTable(ZONE_HEADER, rows))
+                + states.stream()
+                        .flatMap(state -> state.listProblems().stream()
+                                .map(problem ->
+                                        "\nWarning: " + state.health().cluster().name() + ": " + problem))
+                        .collect(Collectors.joining());
     }
 
     String formatSummary() {

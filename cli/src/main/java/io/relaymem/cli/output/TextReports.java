@@ -6,6 +6,7 @@ import io.relaymem.cluster.ClusterStatus;
 import io.relaymem.cluster.admin.DigestReport;
 import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.server.config.SettingsChange;
+import io.relaymem.server.zone.Zones;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -53,9 +54,22 @@ public final class TextReports {
                         .map(conflict -> conflict + "\n")
                         .orElse("")
                 + formatTable(CLUSTER_HEADER, status.members().stream().map(TextReports::formatMember))
+                + formatZones(statuses)
                 + status.listWarnings().stream()
                         .map(warning -> "\nWarning: " + warning)
                         .collect(Collectors.joining());
+    }
+
+    private static String formatZones(List<NodeStatus> statuses) {
+        Zones zones = NodeStatus.findMostAdvanced(statuses)
+                .map(status -> Zones.parseStatus(status.json()))
+                .orElse(Zones.NONE);
+        return zones.zonesByNodeId().isEmpty()
+                ? ""
+                : zones.zonesByNodeId().entrySet().stream()
+                        .map(node -> "node " + node.getKey() + " in " + node.getValue()
+                                + (zones.isDrained(node.getKey()) ? " (drained)" : ""))
+                        .collect(Collectors.joining(", ", "\nZones: ", ""));
     }
 
     public static String formatDigests(DigestReport report) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.cluster.admin.NodeStatus;
+import io.relaymem.cluster.zone.ZoneHealth;
 import io.relaymem.consensus.view.Phase;
 import io.relaymem.server.config.FleetCluster;
 import java.util.ArrayList;
@@ -84,6 +85,14 @@ public record ClusterHealth(FleetCluster cluster, List<NodeStatus> statuses, Map
         return statuses.stream().filter(status -> status.node() == nodeId).findFirst();
     }
 
+    /** Returns the nodes that answered, serve, and count in quorums. */
+    public List<Integer> listHealthyNodeIds() {
+        return statuses.stream()
+                .filter(status -> findNodeProblem(status).isEmpty())
+                .map(NodeStatus::node)
+                .toList();
+    }
+
     /** Returns everything that distinguishes the cluster from a fully working one. */
     public List<String> listProblems() {
         List<String> problems = listFailures();
@@ -122,7 +131,10 @@ public record ClusterHealth(FleetCluster cluster, List<NodeStatus> statuses, Map
                 .put("tolerated_failures", findToleratedFailureCount().orElse(null))
                 .put("cluster_version", findClusterVersion().orElse(null));
         listBuilds().forEach(json.putArray("builds")::add);
+        ZoneHealth zones = new ZoneHealth(this);
+        zones.putFields(json);
         listProblems().forEach(json.putArray("problems")::add);
+        zones.listProblems().forEach(json.putArray("zone_warnings")::add);
         return json;
     }
 

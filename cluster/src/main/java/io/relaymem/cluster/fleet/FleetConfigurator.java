@@ -1,12 +1,13 @@
 package io.relaymem.cluster.fleet;
 
-import com.google.common.collect.Lists;
 import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.FleetShare;
+import io.relaymem.cluster.fleet.HostsFile.Host;
 import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.cluster.support.JsonFiles;
+import io.relaymem.cluster.zone.ZonePlacement;
 import io.relaymem.server.config.FleetCluster;
 import io.relaymem.server.config.FleetMap;
 import io.relaymem.server.config.FleetMembership;
@@ -16,6 +17,7 @@ import io.relaymem.server.config.NodeConfigFile;
 import io.relaymem.server.config.NodeSettings;
 import io.relaymem.server.config.PrivateFiles;
 import io.relaymem.server.config.SecurityConfig;
+import io.relaymem.server.zone.ZoneChange;
 import io.relaymem.storage.StorageConfig;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -30,7 +32,7 @@ import org.apache.commons.io.file.PathUtils;
 /**
  * Turns a list of hosts into the files of a fleet with one node on each host. It contacts no host.
  *
- * @param nodeCount how many consecutive hosts form one cluster
+ * @param nodeCount how many hosts form one cluster
  * @param basePort the port from which each node's RESP, HTTP and peer ports are numbered
  * @param dataDirectory the data directory on each host
  */
@@ -47,7 +49,7 @@ public record FleetConfigurator(int nodeCount, int basePort, Path dataDirectory,
     }
 
     /** Writes the fleet file, the operator's credentials, and one directory for each host. */
-    public FleetMap writeFiles(List<String> hosts, Path outputDirectory) {
+    public FleetMap writeFiles(List<Host> hosts, Path outputDirectory) {
         FleetMap map = createMap(hosts);
         try {
             // New cluster ids and secrets would lock a running fleet out of its own data.
@@ -58,6 +60,12 @@ public record FleetConfigurator(int nodeCount, int basePort, Path dataDirectory,
             JsonFiles.replaceFile(outputDirectory.resolve(FLEET_FILE), map);
             for (FleetCluster cluster : map.clusters()) {
                 writeCluster(cluster, outputDirectory);
+                if (hosts.getFirst().zone() != null) {
+                    ZoneChange zones = ZoneChange.ofZones(HostsFile.findZones(hosts, cluster));
+                    cluster.nodes()
+                            .forEach(node -> zones.writeFile(
+                                    outputDirectory.resolve("hosts", node.host(), ZoneChange.FILE_NAME)));
+                }
             }
         } catch (IOException e) {
             throw ClusterException.fromIoFailure("write to " + outputDirectory, e);
@@ -65,7 +73,7 @@ public record FleetConfigurator(int nodeCount, int basePort, Path dataDirectory,
         return map;
     }
 
-    private FleetMap createMap(List<String> hosts) {
+    private FleetMap createMap(List<Host> hosts) {
         // Every host uses the ports of a local cluster's first node.
         ClusterNode ports = ClusterOptions.builder()
                 .nodeCount(nodeCount)
@@ -76,17 +84,17 @@ public record FleetConfigurator(int nodeCount, int basePort, Path dataDirectory,
             throw new ClusterException("the number of hosts must be a positive multiple of --nodes, which is %d, got %d"
                     .formatted(nodeCount, hosts.size()));
         }
-        List<List<String>> groups = Lists.partition(hosts, nodeCount);
+        List<List<Host>> groups = ZonePlacement.groupHosts(hosts, nodeCount);
         return FleetMap.of(IntStream.range(0, groups.size())
                 .mapToObj(
                         index -> createCluster(FleetShare.createShare(index, groups.size()), groups.get(index), ports))
                 .toList());
     }
 
-    private static FleetCluster createCluster(FleetShare share, List<String> hosts, ClusterNode ports) {
+    private static FleetCluster createCluster(FleetShare share, List<Host> hosts, ClusterNode ports) {
         List<FleetNode> nodes = IntStream.rangeClosed(1, hosts.size())
                 .mapToObj(id -> new FleetNode(
-                        id, null, hosts.get(id - 1), ports.respPort(), ports.httpPort(), ports.peerPort(), null))
+                        id, null, hosts.get(id - 1).name(), ports.respPort(), ports.httpPort(), ports.peerPort(), null))
                 .toList();
         return new FleetCluster(share.clusterName(), share.slots(), nodes);
     }

@@ -51,20 +51,38 @@ public final class RecordFiles {
 
     /** Reads {@code file} as a {@code recordType}. {@code precondition} sees the content before its keys are checked. */
     public static <T> T readRecord(Path file, Class<T> recordType, Consumer<JsonNode> precondition) {
+        return bindRecord(file.toString(), () -> MAPPER.readTree(file.toFile()), recordType, precondition);
+    }
+
+    /** Like {@link #readRecord}, for {@code json} that errors call {@code source}. */
+    public static <T> T parseRecord(String source, byte[] json, Class<T> recordType) {
+        return bindRecord(source, () -> MAPPER.readTree(json), recordType, _ -> {});
+    }
+
+    public static String formatRecord(Record value) {
+        return MAPPER.valueToTree(value).toString();
+    }
+
+    private interface TreeReader {
+        JsonNode readTree() throws IOException;
+    }
+
+    private static <T> T bindRecord(
+            String source, TreeReader reader, Class<T> recordType, Consumer<JsonNode> precondition) {
         try {
-            JsonNode tree = MAPPER.readTree(file.toFile());
+            JsonNode tree = reader.readTree();
             if (!tree.isObject()) {
-                throw new ConfigException(file + ": expected a JSON object");
+                throw new ConfigException(source + ": expected a JSON object");
             }
             precondition.accept(tree);
-            checkKeys(file, "", tree, recordType);
+            checkKeys(source, "", tree, recordType);
             return MAPPER.treeToValue(tree, recordType);
         } catch (JsonMappingException e) {
-            throw new ConfigException(file + ": " + describeMappingError(e), e);
+            throw new ConfigException(source + ": " + describeMappingError(e), e);
         } catch (JsonProcessingException e) {
             String line =
                     e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
-            throw new ConfigException(file + line + ": " + e.getOriginalMessage(), e);
+            throw new ConfigException(source + line + ": " + e.getOriginalMessage(), e);
         } catch (IOException e) {
             throw new ConfigException("cannot read the configuration file " + e.getMessage(), e);
         }
@@ -91,7 +109,7 @@ public final class RecordFiles {
     }
 
     /** Runs before binding, because Jackson reports a misspelt key as the absence of the correct one. */
-    private static void checkKeys(Path file, String keyPrefix, JsonNode object, Class<?> recordType) {
+    private static void checkKeys(String source, String keyPrefix, JsonNode object, Class<?> recordType) {
         Map<String, JavaType> typesByKey = new LinkedHashMap<>();
         for (RecordComponent component : recordType.getRecordComponents()) {
             typesByKey.put(NAMING.translate(component.getName()), MAPPER.constructType(component.getGenericType()));
@@ -102,16 +120,16 @@ public final class RecordFiles {
             JavaType type = typesByKey.get(entry.getKey());
             if (type == null) {
                 throw new ConfigException(
-                        "%s: unknown key \"%s\"; expected one of %s".formatted(file, key, typesByKey.keySet()));
+                        "%s: unknown key \"%s\"; expected one of %s".formatted(source, key, typesByKey.keySet()));
             } else if (type.isRecordType()) {
-                checkKeys(file, key + ".", value, type.getRawClass());
+                checkKeys(source, key + ".", value, type.getRawClass());
             } else if (type.isCollectionLikeType() && type.getContentType().isRecordType() && value.isArray()) {
                 for (int index = 0; index < value.size(); index++) {
                     if (value.get(index).isNull()) {
-                        throw new ConfigException("%s: %s[%d] must not be null".formatted(file, key, index));
+                        throw new ConfigException("%s: %s[%d] must not be null".formatted(source, key, index));
                     }
                     checkKeys(
-                            file,
+                            source,
                             key + "[" + index + "].",
                             value.get(index),
                             type.getContentType().getRawClass());

@@ -3,15 +3,14 @@ package io.relaymem.server.fleet;
 import io.relaymem.api.HashSlots;
 import io.relaymem.api.parse.Field;
 import io.relaymem.api.parse.RequestKind;
-import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.server.config.FleetMap;
 import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.status.StatusSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -26,7 +25,7 @@ public final class FleetRouter implements AutoCloseable {
     private final List<RemoteCluster> clusters;
 
     /** Reads the fleet file and starts answering the other clusters, or throws {@link ConfigException}. */
-    public FleetRouter(NodeConfig config, Supplier<ClusterView> viewSource, Consumer<Throwable> onFatalError) {
+    public FleetRouter(NodeConfig config, StatusSource statusSource, Consumer<Throwable> onFatalError) {
         fileReader = new FleetFileReader(config.clusterName(), Objects.requireNonNull(config.fleet()));
         FleetMap map = fileReader.getInitialMap();
         clusterIndexBySlot = map.buildSlotTable();
@@ -35,7 +34,7 @@ public final class FleetRouter implements AutoCloseable {
         clusters = IntStream.range(0, map.clusters().size())
                 .mapToObj(index -> new RemoteCluster(index, map.clusters().get(index), transport))
                 .toList();
-        transport.start(config, viewSource, this::dispatchReply);
+        transport.start(config, statusSource, this::dispatchReply);
     }
 
     /** A request without a namespace is for the cluster that receives it. */

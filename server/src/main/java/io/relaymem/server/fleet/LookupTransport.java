@@ -1,13 +1,13 @@
 package io.relaymem.server.fleet;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.config.FleetNode;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.loop.Sockets;
 import io.relaymem.server.loop.WorkerPool;
+import io.relaymem.server.status.StatusSource;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Objects;
@@ -18,7 +18,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** The socket and the threads of a {@link FleetRouter}. They keep DNS and file access off the event loops. */
 final class LookupTransport implements RemoteCluster.Environment, AutoCloseable {
@@ -42,8 +41,8 @@ final class LookupTransport implements RemoteCluster.Environment, AutoCloseable 
         receiver = new WorkerPool("fleet-receiver", 1, onFatalError);
     }
 
-    void start(NodeConfig config, Supplier<ClusterView> viewSource, Consumer<RoleDatagram> replyHandler) {
-        receiver.execute(() -> socket.receiveDatagrams(config, viewSource, replyHandler));
+    void start(NodeConfig config, StatusSource statusSource, Consumer<RoleDatagram> replyHandler) {
+        receiver.execute(() -> socket.receiveDatagrams(config, statusSource, replyHandler));
     }
 
     @Override

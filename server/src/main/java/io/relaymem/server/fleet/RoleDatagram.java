@@ -2,6 +2,7 @@ package io.relaymem.server.fleet;
 
 import com.google.common.hash.Hashing;
 import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.server.zone.Zones;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -39,14 +40,15 @@ record RoleDatagram(@Nullable Role role, long lookupId, int nodeId, long epoch, 
         return nodeId == receiverId && (epoch == 0 || epoch == hashClusterName(clusterName));
     }
 
-    RoleDatagram createReply(ClusterView view) {
+    /** Nodes in drained zones are reported as unavailable, so that the other clusters' topology replies omit them. */
+    RoleDatagram createReply(ClusterView view, Zones zones) {
         Role followerRole = view.servesRecalls() ? Role.SERVING : Role.NOT_SERVING;
         return new RoleDatagram(
                 view.acceptsWrites() ? Role.LEADER : followerRole,
                 lookupId,
                 nodeId,
                 view.epoch(),
-                view.unavailableNodeMask());
+                view.unavailableNodeMask() | zones.computeDrainedNodeMask());
     }
 
     /** Returns the content of {@code input}, or null if it is not a datagram of this version. */

@@ -1,9 +1,9 @@
 package io.relaymem.server.fleet;
 
 import io.netty.util.NetUtil;
-import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.status.StatusSource;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.DatagramPacket;
@@ -12,7 +12,6 @@ import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,8 +32,8 @@ final class RoleSocket implements AutoCloseable {
         }
     }
 
-    /** Answers the queries for this node from {@code viewSource}, and passes replies to {@code replyHandler}, until the socket closes. */
-    void receiveDatagrams(NodeConfig config, Supplier<ClusterView> viewSource, Consumer<RoleDatagram> replyHandler) {
+    /** Answers the queries for this node from {@code statusSource}, and passes replies to {@code replyHandler}, until the socket closes. */
+    void receiveDatagrams(NodeConfig config, StatusSource statusSource, Consumer<RoleDatagram> replyHandler) {
         // One more byte, so that a longer datagram is not truncated to a valid one.
         byte[] buffer = new byte[RoleDatagram.BYTE_COUNT + 1];
         DatagramPacket packet = new DatagramPacket(buffer, buffer.length);
@@ -44,7 +43,11 @@ final class RoleSocket implements AutoCloseable {
                 RoleDatagram datagram = RoleDatagram.decodeBytes(ByteBuffer.wrap(buffer, 0, packet.getLength()));
                 if (datagram != null && datagram.role() == null) {
                     if (datagram.isAddressedTo(config.clusterName(), config.nodeId())) {
-                        sendDatagram(datagram.createReply(viewSource.get()), packet.getSocketAddress());
+                        sendDatagram(
+                                datagram.createReply(
+                                        statusSource.getView(),
+                                        statusSource.getZoneStore().getZones()),
+                                packet.getSocketAddress());
                     }
                 } else if (datagram != null) {
                     replyHandler.accept(datagram);

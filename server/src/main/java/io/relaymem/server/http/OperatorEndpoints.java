@@ -16,6 +16,7 @@ import io.relaymem.server.security.TokenStore;
 import io.relaymem.server.status.NodeMetrics;
 import io.relaymem.server.status.StatusJson;
 import io.relaymem.server.status.StatusSource;
+import io.relaymem.server.zone.Zones;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -58,6 +59,7 @@ public final class OperatorEndpoints {
         postHandlers.put("/v1/upgrade/finalize", maintenance::finalizeUpgrade);
         postHandlers.put("/v1/leader/transfer", maintenance::transferLeadership);
         postHandlers.put("/v1/recovery/replace-node", maintenance::replaceMachine);
+        postHandlers.put("/v1/zones", new ZoneEndpoint(statusSource, this::sendStatus)::changeZones);
         postHandlers.put("/v1/tokens/revoke", new TokenEndpoint(statusSource, tokens)::revokeToken);
         for (MigrationStep step : MigrationStep.values()) {
             postHandlers.put(
@@ -103,12 +105,20 @@ public final class OperatorEndpoints {
 
     private void sendStatus(HttpExchange exchange) {
         statusSource.collectReport(
-                exchange.getLoop(), report -> exchange.sendJson(200, StatusJson.renderStatus(report)));
+                exchange.getLoop(),
+                report -> exchange.sendJson(
+                        200,
+                        StatusJson.renderStatus(
+                                report, statusSource.getZoneStore().getZones())));
     }
 
     private void sendHealth(HttpExchange exchange) {
         ClusterView view = statusSource.getView();
-        exchange.sendJson(view.servesRecalls() ? 200 : 503, StatusJson.renderHealth(view));
+        Zones zones = statusSource.getZoneStore().getZones();
+        int nodeId = statusSource.getConfig().nodeId();
+        exchange.sendJson(
+                view.servesRecalls() && !zones.isDrained(nodeId) ? 200 : 503,
+                StatusJson.renderHealth(view, zones, nodeId));
     }
 
     /** It needs no quorum, which a restart would not restore, but gets no reply if the replica's loop hangs. */

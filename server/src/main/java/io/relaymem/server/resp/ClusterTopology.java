@@ -7,6 +7,7 @@ import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.SlotRange;
 import io.relaymem.server.fleet.FleetRouter;
 import io.relaymem.server.fleet.Shard;
+import io.relaymem.server.zone.Zones;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,7 +25,10 @@ import org.jspecify.annotations.Nullable;
  * @param fleet null if this node's cluster owns every slot
  */
 record ClusterTopology(
-        NodeConfig config, ClusterView view, @Nullable FleetRouter fleet) {
+        NodeConfig config,
+        ClusterView view,
+        Zones zones,
+        @Nullable FleetRouter fleet) {
     /** Returns whether the reply to the command names the master of every shard. */
     static boolean isShardListing(RespArguments arguments) {
         return arguments.matchesKeyword(0, "CLUSTER")
@@ -73,7 +77,19 @@ record ClusterTopology(
                         + config.nodes().stream()
                                 .map(node -> node.host() + ":" + node.respPort())
                                 .collect(Collectors.joining(",")),
-                "relaymem_restored_from:" + Objects.toString(restoreSourceId, ""));
+                "relaymem_restored_from:" + Objects.toString(restoreSourceId, ""),
+                "relaymem_zone:" + formatZone(config.nodeId()),
+                "relaymem_zones:"
+                        + (zones.zonesByNodeId().isEmpty()
+                                ? ""
+                                : config.nodes().stream()
+                                        .map(node -> formatZone(node.id()))
+                                        .collect(Collectors.joining(","))),
+                "relaymem_drained_zones:" + String.join(",", zones.drainedZones()));
+    }
+
+    private String formatZone(int nodeId) {
+        return Objects.toString(zones.findZone(nodeId), "");
     }
 
     /** {@code loading} is always 0: clients would wait for this node instead of using the others. */
@@ -84,6 +100,7 @@ record ClusterTopology(
                 "redis_version:" + ConnectionCommands.REDIS_VERSION,
                 "redis_mode:cluster",
                 "tcp_port:" + config.getNode(config.nodeId()).respPort(),
+                "availability_zone:" + formatZone(config.nodeId()),
                 "# Persistence",
                 "loading:0",
                 "# Replication",
@@ -116,7 +133,7 @@ record ClusterTopology(
                 config.nodes().stream().map(FleetNode::fromAddress).toList(),
                 getMasterId(),
                 view.epoch(),
-                view.unavailableNodeMask()));
+                view.unavailableNodeMask() | zones.computeDrainedNodeMask()));
         shards.sort(Comparator.comparingInt(shard -> shard.slots().getFirst().first()));
         return shards;
     }

@@ -195,7 +195,11 @@ record ConnectionCommands(
     }
 
     private ClusterTopology readTopology() {
-        return new ClusterTopology(statusSource.getConfig(), statusSource.getView(), fleet);
+        return new ClusterTopology(
+                statusSource.getConfig(),
+                statusSource.getView(),
+                statusSource.getZoneStore().getZones(),
+                fleet);
     }
 
     private String getUpperCase(int index) {

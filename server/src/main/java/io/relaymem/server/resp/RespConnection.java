@@ -238,7 +238,10 @@ public final class RespConnection extends ClientConnection {
         statusSource.collectReport(
                 getProcessor().getLoop(),
                 report -> completeReply(
-                        slot, buffer -> format.beginReply(buffer).writeStrings(StatusJson.renderStatus(report))));
+                        slot,
+                        buffer -> format.beginReply(buffer)
+                                .writeStrings(StatusJson.renderStatus(
+                                        report, statusSource.getZoneStore().getZones()))));
     }
 
     private static boolean isHttpRequest(RespArguments arguments) {

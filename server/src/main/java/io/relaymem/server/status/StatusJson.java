@@ -12,6 +12,7 @@ import io.relaymem.engine.EngineStatistics;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.SettingsChange;
 import io.relaymem.server.config.SlotRange;
+import io.relaymem.server.zone.Zones;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -21,11 +22,14 @@ import org.jspecify.annotations.Nullable;
 public final class StatusJson {
     private StatusJson() {}
 
-    public static String renderHealth(ClusterView view) {
-        return putView(JsonNodeFactory.instance.objectNode(), view).toString();
+    public static String renderHealth(ClusterView view, Zones zones, int nodeId) {
+        return putView(JsonNodeFactory.instance.objectNode(), view)
+                .put("zone", zones.findZone(nodeId))
+                .put("drained", zones.isDrained(nodeId))
+                .toString();
     }
 
-    public static String renderStatus(NodeReport report) {
+    public static String renderStatus(NodeReport report, Zones zones) {
         ObjectNode status = JsonNodeFactory.instance
                 .objectNode()
                 .put("cluster", report.config().clusterName())
@@ -62,6 +66,7 @@ public final class StatusJson {
         putRecovery(status.putObject("recovery"), report);
         putRestore(status, report.progress().restore());
         putAddresses(status.putArray("nodes"), report.config().nodes());
+        zones.putFields(status, report.config().nodeId());
         ArrayNode peers = status.putArray("peers");
         for (ReplicaProgress.Peer peer : report.progress().peers()) {
             peers.addObject()

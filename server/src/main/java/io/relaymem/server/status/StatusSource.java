@@ -2,6 +2,7 @@ package io.relaymem.server.status;
 
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.zone.ZoneStore;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -14,6 +15,8 @@ public interface StatusSource {
     /** Returns the id of the cluster whose backup this node restored, if any. */
     @Nullable
     UUID getRestoreSourceId();
+
+    ZoneStore getZoneStore();
 
     /** Returns the view as of now. */
     ClusterView getView();
