@@ -34,6 +34,9 @@ final class SimdKernels {
     /** The number of partial sums of an exact score. It is the same on every CPU, and so is the rounding. */
     static final int SCORE_LANE_COUNT = 8;
 
+    /** A constant has an exact class, and so do the results of its methods. Those of the static factories do not. */
+    private static final FloatVector FLOAT_ZERO = FloatVector.zero(FLOATS);
+
     private SimdKernels() {}
 
     /**
@@ -84,7 +87,7 @@ final class SimdKernels {
         FloatVector errorFactor = FloatVector.broadcast(FLOATS, query.getErrorFactor());
         FloatVector roundingFactor = FloatVector.broadcast(FLOATS, query.getRoundingFactor());
         FloatVector margin = FloatVector.broadcast(FLOATS, query.getMargin());
-        FloatVector queryCoefficient = FloatVector.broadcast(FLOATS, query.getCoefficient());
+        FloatVector queryCoefficient = FLOAT_ZERO.broadcast(query.getCoefficient());
         for (int i = 0; i < laneCount; i += INTS.length()) {
             long column = VectorBlock.getColumn(blocks, i);
             IntVector factors =
@@ -101,8 +104,8 @@ final class SimdKernels {
                     .add(factors.lanewise(LSHL, Short.SIZE)
                             .reinterpretAsFloats()
                             .mul(errorFactor));
-            coefficients
-                    .mul(queryCoefficient)
+            queryCoefficient
+                    .mul(coefficients)
                     .add(products.add(errors).add(margin))
                     .intoArray(bounds, i);
         }
