@@ -84,9 +84,6 @@ final class ResourceLimitTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A list visits each expired memory until it is freed",
-            withExceptions = AssertionError.class)
     void listSkipsExpiredMemoriesWithoutVisitingThem() {
         driver.applyOperations("n", createRemember("kept", "tea", null));
         for (int i = 0; i < 100_000; i++) {
