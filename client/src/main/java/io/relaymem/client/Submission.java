@@ -4,6 +4,7 @@ import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.Request;
 import io.relaymem.api.RequestException;
+import io.relaymem.api.WriteRequest;
 import io.relaymem.api.WriteResult;
 import io.relaymem.client.core.Callback;
 import io.relaymem.client.core.ClientCore;
@@ -16,8 +17,11 @@ record Submission<T>(Request request, int slot, CompletableFuture<T> future, Cla
         try {
             core.submitRequest(request, slot, this);
         } catch (RuntimeException | Error e) {
-            // The other requests of the batch must still be submitted.
-            future.completeExceptionally(e);
+            // The other requests of the batch must still be submitted. This one may already be queued.
+            future.completeExceptionally(
+                    request instanceof WriteRequest
+                            ? new RequestException(ErrorCode.OUTCOME_UNKNOWN, "the write may have been applied; " + e)
+                            : e);
         }
     }
 

@@ -158,13 +158,13 @@ public final class ClientCore {
             quota.retryBudget.recordRequest();
             routeCall(call);
             router.recordRequest(call, nowNanos);
-            pacer.recordRequest(nowNanos);
+            pacer.recordRequest(pendingCalls.getCount(), nowNanos);
         }
     }
 
     /** Returns whether {@code requestCount} further requests would wait for a larger batch before they are sent. */
     public boolean defersRequests(int requestCount) {
-        return pacer.defersFlush(pendingCalls.getCount() - requestCount, System.nanoTime());
+        return pacer.defersFlush(pendingCalls.getCount() + requestCount, System.nanoTime());
     }
 
     /** Fails the pending requests and closes all connections. */

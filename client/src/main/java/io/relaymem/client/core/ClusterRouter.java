@@ -120,6 +120,10 @@ final class ClusterRouter {
         if (planner.mayUseProbes()) {
             probeSender.detectReporters(nowNanos);
         }
+        if (leader != null) {
+            // The earlier the leader reports, the fewer writes it names that the other nodes' results lack.
+            leader.flushOutput();
+        }
         nodes.forEach(Node::flushOutput);
     }
 

@@ -12,8 +12,11 @@ final class FlushPacer {
     /** 32,000 requests per second. At a lower rate, a wait would collect few more. */
     private static final int MIN_WINDOW_REQUEST_COUNT = 128;
 
-    /** With fewer, the callers may be waiting for answers before they submit more. */
-    private static final int MIN_IN_FLIGHT_COUNT = 32;
+    /** The peak of the pending requests halves in about 0.2 s. */
+    private static final double PEAK_DECAY_FACTOR = 0.986;
+
+    /** Fewer concurrent requests cannot fill the batches. */
+    private static final int MIN_PEAK_COUNT = 64;
 
     /** A larger batch gains little, and occupies a node's loop for longer. */
     private static final int MAX_BATCH_SIZE = 256;
@@ -23,29 +26,39 @@ final class FlushPacer {
     private boolean rateHigh;
     private long lastFlushNanos;
     private int batchSize;
+    private double peakPendingCount;
 
     FlushPacer(long nowNanos) {
         windowStartNanos = nowNanos;
         lastFlushNanos = nowNanos;
     }
 
-    void recordRequest(long nowNanos) {
+    /** {@code pendingCount} includes the new request. */
+    void recordRequest(int pendingCount, long nowNanos) {
         long windowNanos = nowNanos - windowStartNanos;
         if (windowNanos >= RATE_WINDOW_NANOS) {
             rateHigh = windowRequestCount * RATE_WINDOW_NANOS / windowNanos >= MIN_WINDOW_REQUEST_COUNT;
             windowStartNanos = nowNanos;
             windowRequestCount = 0;
+            peakPendingCount = rateHigh ? peakPendingCount * PEAK_DECAY_FACTOR : 0;
         }
         windowRequestCount++;
         batchSize++;
+        if (pendingCount > peakPendingCount) {
+            peakPendingCount = pendingCount;
+        }
     }
 
-    /** Returns whether the queued requests should wait for more. {@code pendingCount} includes them. */
+    /**
+     * Returns whether the queued requests, which {@code pendingCount} includes, should wait for more. Near the peak, none may
+     * come: a fixed number of callers who each wait for their answer would only be slowed.
+     */
     boolean defersFlush(int pendingCount, long nowNanos) {
         return rateHigh
                 && nowNanos - lastFlushNanos < TimeUnit.MICROSECONDS.toNanos(Variants.FLUSH_MICROS)
                 && batchSize < MAX_BATCH_SIZE
-                && pendingCount - batchSize >= MIN_IN_FLIGHT_COUNT;
+                && peakPendingCount >= MIN_PEAK_COUNT
+                && pendingCount < 0.75 * peakPendingCount;
     }
 
     void recordFlush(long nowNanos) {
