@@ -269,6 +269,10 @@ public final class ClientCore {
         }
     }
 
+    boolean sendsFullBatches() {
+        return pacer.isActive();
+    }
+
     Connector getConnector() {
         return connector;
     }

@@ -54,11 +54,15 @@ final class FlushPacer {
      * come: a fixed number of callers who each wait for their answer would only be slowed.
      */
     boolean defersFlush(int pendingCount, long nowNanos) {
-        return rateHigh
+        return isActive()
                 && nowNanos - lastFlushNanos < TimeUnit.MICROSECONDS.toNanos(Variants.FLUSH_MICROS)
                 && batchSize < MAX_BATCH_SIZE
-                && peakPendingCount >= MIN_PEAK_COUNT
                 && pendingCount < 0.75 * peakPendingCount;
+    }
+
+    /** Returns whether the client has enough requests to fill batches. */
+    boolean isActive() {
+        return rateHigh && peakPendingCount >= MIN_PEAK_COUNT;
     }
 
     void recordFlush(long nowNanos) {

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The connections to one node and its observed responsiveness. Requests use the first connection that is not busy: each
+ * The connections to one node and its observed responsiveness. Below full batches, requests use the first connection that is not busy: each
  * further one in use can wake another of the node's event loops, and makes the batches smaller.
  */
 final class Node {
@@ -275,13 +275,15 @@ final class Node {
         return outputConnection;
     }
 
-    /** Connections that take one request each cannot batch, so they take turns, as do busy ones. */
+    /**
+     * Connections take turns if they cannot batch, or are all busy. They also do for full batches, so that the node can
+     * divide this client's load among its loops.
+     */
     private Connection findPreferredConnection() {
-        if (core.getOptions().pipelineDepth() > 1 && Variants.FILL) {
-            for (Connection connection : connections) {
-                if (connection.isReady() && !connection.isBusy() && !connection.isFull()) {
-                    return connection;
-                }
+        boolean takesTurns = core.getOptions().pipelineDepth() == 1 || (core.sendsFullBatches() && !Variants.FILL);
+        for (Connection connection : takesTurns ? availableConnections : connections) {
+            if (connection.isReady() && !connection.isBusy() && !connection.isFull()) {
+                return connection;
             }
         }
         return availableConnections.getFirst();

@@ -2,7 +2,7 @@ package io.relaymem.client.core;
 
 /** Selects the competing designs that are being measured. */
 public final class Variants {
-    static final boolean FILL = !Boolean.getBoolean("relaymem.client.rotate");
+    static final boolean FILL = Boolean.getBoolean("relaymem.client.fill");
     static final boolean PRELOAD = !Boolean.getBoolean("relaymem.client.noPreload");
     static final boolean OLD_REPEAT = Boolean.getBoolean("relaymem.client.oldRepeat");
     static final boolean SUSPEND = Boolean.getBoolean("relaymem.client.suspend");
