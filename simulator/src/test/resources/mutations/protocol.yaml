@@ -546,7 +546,7 @@
   test: scenario.WriteOutcomeTest#retryReturnsTheFirstResultAfterAHandoffASnapshotAndARestart
   edits:
     - in: engine.WriteTask
-      from: "status != WriteStatus.MEMORY_FULL"
+      from: "status.isStored()"
       to: "false"
 
 - name: evict_within_retention

@@ -35,7 +35,11 @@ public sealed interface Operation {
         }
     }
 
-    /** Replaces the given fields of an existing memory. A null field, or {@link #NO_TTL}, keeps the stored value. */
+    /**
+     * Replaces the given fields of an existing memory. A null field, or {@link #NO_TTL}, keeps the stored value.
+     *
+     * @param isMetadataPatch whether {@code metadata} is a JSON Merge Patch of the stored metadata, instead of its replacement
+     */
     record Update(
             byte[] id,
             byte @Nullable [] text,
@@ -44,8 +48,21 @@ public sealed interface Operation {
             byte @Nullable [] metadata,
             long ttlMs,
             long ifVersion,
-            MemoryTimes times)
+            MemoryTimes times,
+            boolean isMetadataPatch)
             implements Operation {
+        public Update(
+                byte[] id,
+                byte @Nullable [] text,
+                @Nullable List<byte[]> tags,
+                float @Nullable [] vector,
+                byte @Nullable [] metadata,
+                long ttlMs,
+                long ifVersion,
+                MemoryTimes times) {
+            this(id, text, tags, vector, metadata, ttlMs, ifVersion, times, false);
+        }
+
         public Update(
                 byte[] id,
                 byte @Nullable [] text,

@@ -38,6 +38,7 @@ public final class Change {
     private @Nullable List<byte[]> tags;
     private float @Nullable [] vector;
     private byte @Nullable [] metadata;
+    private boolean isMetadataPatch;
     private @Nullable Filter filter;
     private MemoryTimes times = MemoryTimes.NONE;
     private long ttlMs = Operation.NO_TTL;
@@ -55,6 +56,7 @@ public final class Change {
         tags = source.tags;
         vector = source.vector;
         metadata = source.metadata;
+        isMetadataPatch = source.isMetadataPatch;
         filter = source.filter;
         times = source.times;
         ttlMs = source.ttlMs;
@@ -141,6 +143,15 @@ public final class Change {
         }
         Change copy = new Change(this);
         copy.metadata = Utf8.encodeText("metadata", json);
+        copy.isMetadataPatch = false;
+        return copy;
+    }
+
+    /** Merges the JSON object {@code json} into the stored metadata, in place of {@link #withMetadata}. Null removes a key. */
+    public Change withMetadataPatch(String json) {
+        Arguments.requireValid(kind == Kind.UPDATE, "metadata_patch does not apply to " + kind);
+        Change copy = withMetadata(json);
+        copy.isMetadataPatch = true;
         return copy;
     }
 
@@ -213,7 +224,8 @@ public final class Change {
                         ttlMs,
                         expectedVersion,
                         times);
-            case UPDATE -> new Operation.Update(id, text, tags, vector, metadata, ttlMs, expectedVersion, times);
+            case UPDATE ->
+                new Operation.Update(id, text, tags, vector, metadata, ttlMs, expectedVersion, times, isMetadataPatch);
             case FORGET -> new Operation.Forget(id, expectedVersion);
             case FORGET_ALL -> filter == null ? new Operation.ForgetAll() : new Operation.ForgetMatching(filter);
         };

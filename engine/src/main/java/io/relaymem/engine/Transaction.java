@@ -2,11 +2,13 @@ package io.relaymem.engine;
 
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
+import io.relaymem.api.Limits;
 import io.relaymem.api.MemoryTimes;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.MemoryBody;
 import io.relaymem.engine.format.Mutation;
 import io.relaymem.engine.query.FilteredDeletion;
+import io.relaymem.engine.query.MetadataPatch;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.MemoryStore;
@@ -68,6 +70,15 @@ final class Transaction {
             version = 0;
             body = null;
             wasDeleted = true;
+        }
+
+        /** Requires that the memory is present. */
+        byte[] findMetadata() {
+            UnsafeBuffer source = body == null ? MemoryRecord.getBody(storedRecord) : body;
+            for (Mutation update : updates) {
+                source = (update.fieldMask() & Mutation.METADATA) == 0 ? source : update.body();
+            }
+            return MemoryBody.decodeMetadata(source);
         }
 
         int countTags() {
@@ -188,7 +199,15 @@ final class Transaction {
         if (mutation.hasCondition() && mutation.ifVersion() != memory.version) {
             return WriteStatus.VERSION_MISMATCH;
         }
-        if (mutation.kind() != Mutation.Kind.FORGET) {
+        if (mutation.hasMetadataPatch()) {
+            byte[] metadata =
+                    MetadataPatch.applyPatch(memory.findMetadata(), MemoryBody.decodeMetadata(mutation.body()));
+            if (metadata.length > Limits.MAX_METADATA_BYTES) {
+                return WriteStatus.METADATA_TOO_LARGE;
+            }
+            stageContent(memory, mutation.withPatchedMetadata(metadata));
+            count++;
+        } else if (mutation.kind() != Mutation.Kind.FORGET) {
             stageContent(memory, mutation);
             count++;
         } else if (memory.version != 0) {

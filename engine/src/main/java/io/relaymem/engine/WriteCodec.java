@@ -59,11 +59,13 @@ public final class WriteCodec {
                     var metadata,
                     long ttlMs,
                     long ifVersion,
-                    var times) -> {
+                    var times,
+                    boolean isMetadataPatch) -> {
                 int fieldMask = (text == null ? 0 : Mutation.TEXT)
                         | (tags == null ? 0 : Mutation.TAGS)
                         | (vector == null ? 0 : Mutation.VECTOR)
-                        | (metadata == null ? 0 : Mutation.METADATA);
+                        | (metadata == null ? 0 : Mutation.METADATA)
+                        | (isMetadataPatch ? Mutation.METADATA_PATCH : 0);
                 yield new Mutation(
                         Mutation.Kind.UPDATE,
                         fieldMask,

@@ -1,9 +1,11 @@
 package io.relaymem.engine;
 
 import io.relaymem.api.ErrorCode;
+import io.relaymem.api.Limits;
 import io.relaymem.api.Operation;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.WriteRequest;
+import io.relaymem.api.parse.RequestErrors;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Uuid7;
 import java.nio.charset.StandardCharsets;
@@ -19,7 +21,9 @@ public enum WriteStatus {
     REQUEST_ID_IN_FUTURE,
     MEMORY_FULL,
     OVERLOADED,
-    INVALID_COMMAND;
+    INVALID_COMMAND,
+    /** From cluster version 2. */
+    METADATA_TOO_LARGE;
 
     /** A correct cluster clock evicts no UUIDv7 that is younger. */
     private static final int MIN_EVICTED_AGE_SECONDS = 300;
@@ -73,6 +77,11 @@ public enum WriteStatus {
                 new RequestException(
                         ErrorCode.OVERLOADED,
                         "the request id table is full until its oldest entries pass their retention");
+            case METADATA_TOO_LARGE ->
+                RequestErrors.createTooLarge(
+                        describePosition(request, count) + "the metadata after metadata_patch",
+                        Limits.MAX_METADATA_BYTES,
+                        "bytes");
             case INVALID_COMMAND ->
                 new RequestException(
                         ErrorCode.INVALID_ARGUMENT,
@@ -97,9 +106,12 @@ public enum WriteStatus {
                 && !(request.operations().get(operationIndex) instanceof Operation.ForgetMatching);
     }
 
+    private static String describePosition(WriteRequest request, int operationIndex) {
+        return request.operations().size() > 1 ? "operations[" + operationIndex + "]: " : "";
+    }
+
     private String describeFailedOperation(WriteRequest request, int operationIndex) {
-        String prefix = request.operations().size() > 1 ? "operations[" + operationIndex + "]: " : "";
-        return prefix
+        return describePosition(request, operationIndex)
                 + switch (request.operations().get(operationIndex)) {
                     case Operation.Remember remember -> describeCondition(remember.id(), remember.ifVersion());
                     case Operation.Update update -> describeCondition(update.id(), update.ifVersion());

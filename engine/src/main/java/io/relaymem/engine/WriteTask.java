@@ -157,7 +157,7 @@ final class WriteTask extends ApplyTask {
         if (hasPreliminaryResult) {
             state.getRequestIds()
                     .replaceResult(command, timestampMs, status.getCode(), epoch, index, transaction.getCount());
-        } else if (status != WriteStatus.MEMORY_FULL) {
+        } else if (status.isStored()) {
             state.getRequestIds()
                     .addResult(command, timestampMs, status.getCode(), epoch, index, transaction.getCount());
         }

@@ -212,7 +212,7 @@ final class ReferenceEngine {
                                 .sorted(StoredMemory.BYTEWISE)
                                 .toList(),
                 update.vector() == null ? stored.vector() : StoredMemory.boxVector(update.vector()),
-                update.metadata() == null ? stored.metadata() : toText(update.metadata()),
+                ReferencePatch.computeMetadata(stored.metadata(), update),
                 selectTime(update.times().createdAtMs(), stored.createdAtMs()),
                 selectTime(update.times().updatedAtMs(), nowMs),
                 update.ttlMs() == Operation.NO_TTL

@@ -148,17 +148,23 @@ final class RequestGenerator {
         };
         return switch (random.nextInt(4)) {
             case 0 -> new Operation.Forget(toBytes(id), ifVersion);
-            case 1 ->
-                new Operation.Update(
-                        toBytes(id),
-                        omitRandomly(nextText()),
-                        omitRandomly(nextTags(3)),
-                        omitRandomly(nextVector()),
-                        nextMetadata(),
-                        nextTtlMs(),
-                        ifVersion);
+            case 1 -> nextUpdate(id, ifVersion);
             default -> nextRemember(id, ifVersion);
         };
+    }
+
+    private Operation nextUpdate(String id, long ifVersion) {
+        byte[] metadata = nextMetadata();
+        return new Operation.Update(
+                toBytes(id),
+                omitRandomly(nextText()),
+                omitRandomly(nextTags(3)),
+                omitRandomly(nextVector()),
+                metadata,
+                nextTtlMs(),
+                ifVersion,
+                MemoryTimes.NONE,
+                metadata != null && random.nextBoolean());
     }
 
     private Operation nextRemember(String id, long ifVersion) {

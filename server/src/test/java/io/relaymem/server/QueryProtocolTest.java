@@ -94,6 +94,19 @@ class QueryProtocolTest extends SingleNodeTestBase {
     }
 
     @Test
+    void forgetsByLogicalOperators() throws IOException {
+        for (String id : List.of("a", "b", "c", "d")) {
+            rememberFields("v", id, ",'metadata':{'labels':['" + id + "']}");
+        }
+        String filter = "'filter':{'or':[{'id':'a'},{'metadata':{'labels':{'contains':'b'}}}]}";
+
+        postFields("forget-all", "'namespace':'v','request_id':'or'," + filter);
+        assertThat(extractIds(resp.callInline("MEM.LIST v"))).containsExactly("d", "c");
+        resp.callCommand("MEM.FORGETALL", "v", "REQID", "not", "FILTER", "{\"not\":{\"id\":{\"in\":[\"d\"]}}}");
+        assertThat(extractIds(resp.callInline("MEM.LIST v"))).containsExactly("d");
+    }
+
+    @Test
     void countsByTagAndInAnAbsentNamespace() throws IOException {
         assertThat(getElement(resp.callInline("MEM.COUNT u TAG b"), 1)).isEqualTo(2L);
         assertThat(getElement(resp.callInline("MEM.COUNT u MININDEX 1"), 1)).isEqualTo(3L);

@@ -25,7 +25,8 @@ public enum Field {
     PREFIX,
     CREATED_AT_MS,
     UPDATED_AT_MS,
-    EXPIRES_AT_MS;
+    EXPIRES_AT_MS,
+    METADATA_PATCH;
 
     private final String jsonName = name().toLowerCase(Locale.ROOT);
 

@@ -70,6 +70,14 @@ public final class JsonRequestParser {
                 "filter", json, reader -> FilterParser.createForLog(reader).readFilter());
     }
 
+    /** Returns the stored form of the JSON object {@code json}. */
+    public static byte[] parseMetadata(byte[] json) {
+        return JsonReader.readDocument("metadata", json, reader -> {
+            reader.requireObject("metadata");
+            return MetadataCompactor.compactObject(reader.getParser());
+        });
+    }
+
     private RequestBuilder readRequest(int dimension) throws IOException {
         RequestBuilder builder = new RequestBuilder(dimension);
         reader.requireObject("the request body");
@@ -108,9 +116,9 @@ public final class JsonRequestParser {
                 reader.requireNumber(name);
                 builder.setMinScore(parser.getDoubleValue());
             }
-            case METADATA -> {
+            case METADATA, METADATA_PATCH -> {
                 reader.requireObject(name);
-                builder.setMetadata(MetadataCompactor.compactObject(parser));
+                builder.setMetadata(field, MetadataCompactor.compactObject(parser));
             }
         }
     }

@@ -144,9 +144,13 @@ public final class RequestBuilder {
         withVector = value;
     }
 
-    void setMetadata(byte[] compactJson) {
-        markGiven(Field.METADATA);
-        metadata = checkString("metadata", compactJson, Limits.MAX_METADATA_BYTES);
+    /** {@code field} is the metadata or its patch. */
+    void setMetadata(Field field, byte[] compactJson) {
+        markGiven(field);
+        if (metadata != null) {
+            throw RequestErrors.createInvalid("metadata and metadata_patch must not both be given");
+        }
+        metadata = checkString(field.getJsonName(), compactJson, Limits.MAX_METADATA_BYTES);
     }
 
     void setFilter(Filter value) {
@@ -222,7 +226,17 @@ public final class RequestBuilder {
                         ttlMs,
                         ifVersion,
                         times);
-            case UPDATE -> new Operation.Update(id, text, tags, vector, metadata, ttlMs, ifVersion, times);
+            case UPDATE ->
+                new Operation.Update(
+                        id,
+                        text,
+                        tags,
+                        vector,
+                        metadata,
+                        ttlMs,
+                        ifVersion,
+                        times,
+                        (givenMask & Field.METADATA_PATCH.getMask()) != 0);
             case FORGET -> new Operation.Forget(id, ifVersion);
             case FORGET_ALL -> createForgetAll();
             default -> throw new IllegalArgumentException(kind + " is not a single write operation");
@@ -232,10 +246,6 @@ public final class RequestBuilder {
     private Operation createForgetAll() {
         if (emptyConditionName != null) {
             throw createEmptyConditionError(emptyConditionName);
-        }
-        if (filter != null && filter.requiresClusterVersion2()) {
-            throw RequestErrors.createInvalid("a forget-all does not yet accept a filter with id, and, or, not, ne, in,"
-                    + " nin, contains or exists; list the memories, and forget them in a batch");
         }
         if (tags != null) {
             return new Operation.ForgetMatching(

@@ -9,6 +9,7 @@ import static io.relaymem.api.parse.Field.IF_VERSION;
 import static io.relaymem.api.parse.Field.K;
 import static io.relaymem.api.parse.Field.LIMIT;
 import static io.relaymem.api.parse.Field.METADATA;
+import static io.relaymem.api.parse.Field.METADATA_PATCH;
 import static io.relaymem.api.parse.Field.MIN_INDEX;
 import static io.relaymem.api.parse.Field.MIN_SCORE;
 import static io.relaymem.api.parse.Field.NAMESPACE;
@@ -32,7 +33,7 @@ public enum RequestKind {
             combineMasks(TAGS, VECTOR, METADATA, TTL_MS, IF_VERSION, CREATED_AT_MS, UPDATED_AT_MS, EXPIRES_AT_MS)),
     UPDATE(
             combineMasks(NAMESPACE, REQUEST_ID, ID),
-            combineMasks(TEXT, TAGS, VECTOR, METADATA, TTL_MS, IF_VERSION, UPDATED_AT_MS)),
+            combineMasks(TEXT, TAGS, VECTOR, METADATA, METADATA_PATCH, TTL_MS, IF_VERSION, UPDATED_AT_MS)),
     FORGET(combineMasks(NAMESPACE, REQUEST_ID, ID), combineMasks(IF_VERSION)),
     FORGET_ALL(combineMasks(NAMESPACE, REQUEST_ID), combineMasks(TAGS, FILTER)),
     BATCH(combineMasks(NAMESPACE, REQUEST_ID, OPERATIONS), combineMasks()),

@@ -43,6 +43,9 @@ class WriteFieldsTest {
             REMEMBER   | "id":"m","text":"","updated_at_ms":281474976710656 | updated_at_ms must be from 0 to
             REMEMBER   | "id":"m","text":"","expires_at_ms":1900000000  | expires_at_ms must be from 1000000000000 to
             REMEMBER   | "id":"m","text":"","expires_at_ms":1900000000000,"ttl_ms":5 | ttl_ms and expires_at_ms must not
+            UPDATE     | "id":"m","metadata":{},"metadata_patch":{}     | metadata and metadata_patch must not both
+            UPDATE     | "id":"m","metadata_patch":[]                   | metadata_patch must be a JSON object
+            REMEMBER   | "id":"m","text":"","metadata_patch":{}         | metadata_patch is not allowed
             UPDATE     | "id":"m","created_at_ms":5                     | created_at_ms is not allowed
             """)
     void refusesBadFields(RequestKind kind, String fields, String expectedMessage) {

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -58,6 +59,7 @@ class MixedBuildStateTest {
         long formerFingerprintCount = getStatusValue(RELEASED_NODE, "/request_ids/fingerprints");
 
         leadAndWrite(UPGRADED_NODE, 1 << 20);
+        assertVersion2WritesAreRefused();
         compactAndWipe(UPGRADED_NODE, RELEASED_NODE);
         release.runCommand("cluster", "start-node", "--dir", directory, "--node", RELEASED_NODE)
                 .requireOutput();
@@ -102,6 +104,21 @@ class MixedBuildStateTest {
                     TIMEOUT,
                     () -> getStatusValue(RELEASED_NODE, pointer) == getStatusValue(UPGRADED_NODE, pointer));
         }
+    }
+
+    /** The released node could not apply their entries. */
+    private void assertVersion2WritesAreRefused() {
+        ObjectNode update = JsonNodeFactory.instance.objectNode().put("id", "m1");
+        update.putObject("metadata_patch").put("rank", 1);
+        ObjectNode forget = JsonNodeFactory.instance.objectNode();
+        forget.putObject("filter").putObject("not").put("id", "m1");
+        Map.of("update", update, "forget-all", forget).forEach((operation, request) -> {
+            request.put("namespace", "u2").put("request_id", RequestIds.generateId());
+            JsonNode reply = new MemoryRequests(cluster)
+                    .sendOnce(UPGRADED_NODE, operation, request)
+                    .parseJson();
+            assertThat(reply.at("/error/code").asText()).as("%s", reply).isEqualTo("UPGRADE_REQUIRED");
+        });
     }
 
     /** The wiped node then needs the snapshot of {@code sourceId}, the leader. */

@@ -16,7 +16,8 @@ record OperationFields(
         long ttlMs,
         long ifVersion,
         MemoryTimes times,
-        @Nullable Filter filter) {
+        @Nullable Filter filter,
+        boolean isMetadataPatch) {
     static OperationFields of(Operation operation) {
         return switch (operation) {
             case Operation.Remember(
@@ -27,7 +28,8 @@ record OperationFields(
                     var metadata,
                     long ttlMs,
                     long ifVersion,
-                    var times) -> new OperationFields(id, text, tags, vector, metadata, ttlMs, ifVersion, times, null);
+                    var times) ->
+                new OperationFields(id, text, tags, vector, metadata, ttlMs, ifVersion, times, null, false);
             case Operation.Update(
                     var id,
                     var text,
@@ -36,7 +38,9 @@ record OperationFields(
                     var metadata,
                     long ttlMs,
                     long ifVersion,
-                    var times) -> new OperationFields(id, text, tags, vector, metadata, ttlMs, ifVersion, times, null);
+                    var times,
+                    boolean isMetadataPatch) ->
+                new OperationFields(id, text, tags, vector, metadata, ttlMs, ifVersion, times, null, isMetadataPatch);
             case Operation.Forget(var id, long ifVersion) -> ofDeletion(id, ifVersion, null);
             case Operation.ForgetAll _ -> ofDeletion(null, Operation.ANY_VERSION, null);
             case Operation.ForgetMatching(var filter) -> ofDeletion(null, Operation.ANY_VERSION, filter);
@@ -44,6 +48,7 @@ record OperationFields(
     }
 
     private static OperationFields ofDeletion(byte @Nullable [] id, long ifVersion, @Nullable Filter filter) {
-        return new OperationFields(id, null, null, null, null, Operation.NO_TTL, ifVersion, MemoryTimes.NONE, filter);
+        return new OperationFields(
+                id, null, null, null, null, Operation.NO_TTL, ifVersion, MemoryTimes.NONE, filter, false);
     }
 }

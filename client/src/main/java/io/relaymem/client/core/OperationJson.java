@@ -40,7 +40,9 @@ public final class OperationJson {
             json.putPOJO("vector", fields.vector());
         }
         if (fields.metadata() != null) {
-            json.putRawValue("metadata", new RawValue(new String(fields.metadata(), UTF_8)));
+            json.putRawValue(
+                    fields.isMetadataPatch() ? "metadata_patch" : "metadata",
+                    new RawValue(new String(fields.metadata(), UTF_8)));
         }
         if (fields.filter() != null) {
             json.putRawValue("filter", new RawValue(new String(FilterJson.encodeFilter(fields.filter()), UTF_8)));

@@ -38,6 +38,7 @@ final class RespEncoder {
     private static final byte[] FILTER = encodeAscii("FILTER");
     private static final byte[] VECTOR = encodeAscii("VECTOR");
     private static final byte[] METADATA = encodeAscii("META");
+    private static final byte[] METADATA_PATCH = encodeAscii("METAPATCH");
     private static final byte[] TTL = encodeAscii("TTL");
     private static final byte[] IF_VERSION = encodeAscii("IFVERSION");
     private static final byte[] CREATED_AT = encodeAscii("CREATEDAT");
@@ -103,7 +104,7 @@ final class RespEncoder {
         addPair(REQUEST_ID, write.requestId());
         addPair(TEXT, fields.text());
         addTags(Objects.requireNonNullElse(fields.tags(), List.of()));
-        addPair(METADATA, fields.metadata());
+        addPair(fields.isMetadataPatch() ? METADATA_PATCH : METADATA, fields.metadata());
         addInteger(TTL, fields.ttlMs(), Operation.NO_TTL);
         addInteger(IF_VERSION, fields.ifVersion(), Operation.ANY_VERSION);
         addInteger(CREATED_AT, fields.times().createdAtMs(), MemoryTimes.NOT_GIVEN);

@@ -84,6 +84,11 @@ public record MemoryBody(byte[] id, int tagCount, byte[] tags, byte[] text, byte
         return Buffers.copyRange(body, HEADER_BYTES, body.getChar(ID_LENGTH));
     }
 
+    public static byte[] decodeMetadata(UnsafeBuffer body) {
+        int length = body.getChar(METADATA_LENGTH);
+        return Buffers.copyRange(body, decodeLength(body) - body.getChar(DIMENSION) * Float.BYTES - length, length);
+    }
+
     /** Returns the length of the body that starts with {@code header}. */
     public static int decodeLength(UnsafeBuffer header) {
         return HEADER_BYTES

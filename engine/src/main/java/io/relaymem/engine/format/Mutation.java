@@ -5,6 +5,7 @@ import io.relaymem.api.Operation;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.filter.Filter;
 import io.relaymem.api.parse.JsonRequestParser;
+import java.util.Arrays;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, Mem
     public static final int TAGS = 2;
     public static final int VECTOR = 4;
     public static final int METADATA = 8;
+
+    /** With {@link #METADATA}, the body holds a patch instead of a replacement. From cluster version 2. */
+    public static final int METADATA_PATCH = 128;
 
     // Most operations have none of these values, so each is encoded only if its flag is set.
     private static final int HAS_TTL = 16;
@@ -56,7 +60,7 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, Mem
             return null;
         }
         int ordinal = Byte.toUnsignedInt(input.getByte(offset));
-        int flags = input.getByte(offset + FLAGS);
+        int flags = Byte.toUnsignedInt(input.getByte(offset + FLAGS));
         int bodyLength = input.getInt(offset + BODY_LENGTH);
         int ttlOffset = offset + getBodyOffset(flags & HAS_TIMES);
         int bodyOffset = offset + getBodyOffset(flags);
@@ -65,7 +69,7 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, Mem
         }
         Mutation mutation = new Mutation(
                 KINDS.get(ordinal),
-                flags & (TEXT | TAGS | VECTOR | METADATA),
+                flags & (TEXT | TAGS | VECTOR | METADATA | METADATA_PATCH),
                 (flags & HAS_TTL) == 0 ? Operation.NO_TTL : input.getLong(ttlOffset),
                 (flags & HAS_CONDITION) == 0 ? Operation.ANY_VERSION : input.getLong(bodyOffset - Long.BYTES),
                 (flags & HAS_TIMES) == 0 ? MemoryTimes.NONE : decodeTimes(input, offset + HEADER_BYTES),
@@ -101,6 +105,18 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, Mem
 
     public boolean hasCondition() {
         return ifVersion != Operation.ANY_VERSION;
+    }
+
+    public boolean hasMetadataPatch() {
+        return (fieldMask & METADATA_PATCH) != 0;
+    }
+
+    /** Returns this update with {@code metadata} as the replacement, in place of its patch. */
+    public Mutation withPatchedMetadata(byte[] metadata) {
+        MemoryBody given = MemoryBody.decode(body);
+        MemoryBody patched =
+                new MemoryBody(given.id(), given.tagCount(), given.tags(), given.text(), metadata, given.vector());
+        return new Mutation(kind, fieldMask & ~METADATA_PATCH, ttlMs, ifVersion, times, patched.encode());
     }
 
     /** Returns {@code storedBody} with the fields of this update replaced. */
@@ -166,14 +182,22 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, Mem
     }
 
     private boolean hasWellFormedBody(int dimension) {
-        if (kind != Kind.FORGET_MATCHING) {
-            return kind == Kind.FORGET_ALL || MemoryBody.isWellFormed(body, dimension);
-        }
         try {
-            decodeFilter();
-            return true;
-        } catch (RequestException malformedFilter) {
+            if (kind == Kind.FORGET_MATCHING) {
+                decodeFilter();
+                return true;
+            }
+            return kind == Kind.FORGET_ALL
+                    || (MemoryBody.isWellFormed(body, dimension) && (!hasMetadataPatch() || hasWellFormedPatch()));
+        } catch (RequestException malformedJson) {
             return false;
         }
+    }
+
+    private boolean hasWellFormedPatch() {
+        byte[] patch = MemoryBody.decodeMetadata(body);
+        return kind == Kind.UPDATE
+                && (fieldMask & METADATA) != 0
+                && Arrays.equals(patch, JsonRequestParser.parseMetadata(patch));
     }
 }

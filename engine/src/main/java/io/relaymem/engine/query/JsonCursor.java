@@ -16,8 +16,13 @@ final class JsonCursor {
     private static final int UNICODE_ESCAPE_LENGTH = 6;
     private static final int MAX_RETAINED_BYTES = 512;
 
-    private byte[] json = {};
+    private byte[] json;
     private int position;
+
+    JsonCursor(byte[] json, int position) {
+        this.json = json;
+        this.position = position;
+    }
 
     /** Moves to the start of the metadata of {@code record}, and returns false if it has none. */
     boolean loadMetadata(long record) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the metadata values that a filter refers to. Their paths form a tree, so one pass over a record finds all. */
 final class MetadataValues {
-    private final JsonCursor cursor = new JsonCursor();
+    private final JsonCursor cursor = new JsonCursor(new byte[0], 0);
     private final Path root = new Path("");
     private long record;
     private boolean isLocated;

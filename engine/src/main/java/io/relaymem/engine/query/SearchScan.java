@@ -67,8 +67,9 @@ public final class SearchScan implements Scan {
     /** Returns a rough estimate of the time of a search. */
     public static double estimateNanos(long namespace, RecallRequest.Search request) {
         double memoryCount = Namespace.getMemoryCount(namespace);
-        return (request.vector().length + 16)
-                        * (0.1 * VectorIndex.getSlotCount(namespace) + 2 * Math.min(request.k(), memoryCount))
+        int dimension = request.vector().length;
+        return (0.1 * dimension + 3) * VectorIndex.getSlotCount(namespace)
+                + 2 * (dimension + 16) * Math.min(request.k(), memoryCount)
                 + RecordFilter.estimateNanos(namespace, request.filter());
     }
 

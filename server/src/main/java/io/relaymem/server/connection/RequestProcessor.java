@@ -94,6 +94,12 @@ public final class RequestProcessor {
     /** See {@link RequestScheduler#acceptRequest}. */
     public void acceptRequest(
             ClientConnection connection, RequestKind kind, Request request, ReplyFormat format, int wireBytes) {
+        try {
+            scheduler.requireClusterVersion(request);
+        } catch (RequestException refusal) {
+            connection.sendError(format, refusal);
+            return;
+        }
         BackgroundParse parse = connection.finishedParse;
         scheduler.acceptRequest(
                 createContext(connection, kind, BarrierKeys.computeNamespaceHash(request), format, wireBytes),

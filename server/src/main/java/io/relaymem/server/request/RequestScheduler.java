@@ -6,6 +6,7 @@ import io.relaymem.api.RecallRequest;
 import io.relaymem.api.Request;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.WriteRequest;
+import io.relaymem.api.parse.RequestErrors;
 import io.relaymem.api.parse.RequestKind;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.WriteOutcome;
@@ -75,6 +76,15 @@ public final class RequestScheduler {
     /** Returns why a request must be refused, or null. It needs only the namespace, so the rest need not be parsed. */
     public @Nullable RequestException findRefusal(ClientSession session, RequestKind kind, byte[] namespace) {
         return replica.isLoaded() ? admission.findRefusal(session, kind, namespace, nowNanos) : Refusals.LOADING;
+    }
+
+    /** Throws if the log entry of {@code request} needs a higher cluster version than this node has applied. */
+    public void requireClusterVersion(Request request) {
+        String feature = request instanceof WriteRequest write ? write.findVersion2Feature() : null;
+        if (feature != null) {
+            RequestErrors.requireClusterVersion(
+                    replica.getEngine().getSettings().clusterVersion(), 2, feature);
+        }
     }
 
     /**

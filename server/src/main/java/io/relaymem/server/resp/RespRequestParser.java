@@ -27,6 +27,7 @@ final class RespRequestParser {
         FULL(Field.WITH_VECTOR),
         VALUES(Field.VECTOR),
         META(Field.METADATA),
+        METAPATCH(Field.METADATA_PATCH),
         TTL(Field.TTL_MS),
         IFVERSION(Field.IF_VERSION),
         MININDEX(Field.MIN_INDEX),
@@ -102,7 +103,8 @@ final class RespRequestParser {
             case K, LIMIT, TTL, IFVERSION, MININDEX, CREATEDAT, UPDATEDAT, EXPIRESAT ->
                 builder.setInteger(field, arguments.parseLong(valueIndex, field.getJsonName()));
             case MINSCORE -> builder.setMinScore(arguments.parseDouble(valueIndex, field.getJsonName()));
-            case META, FILTER -> JsonRequestParser.parseField(field, arguments.copyBytes(valueIndex), builder);
+            case META, METAPATCH, FILTER ->
+                JsonRequestParser.parseField(field, arguments.copyBytes(valueIndex), builder);
             case VECTOR -> parseVectorBytes(arguments, valueIndex, builder);
             case VALUES -> {
                 parseVectorValues(arguments, valueIndex, builder);
