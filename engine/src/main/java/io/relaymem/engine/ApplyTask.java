@@ -5,6 +5,7 @@ import io.relaymem.engine.store.MemoryStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The work of one log entry in one partition. The submitting thread creates it, the partition's writer runs it, and the
@@ -36,6 +37,9 @@ abstract class ApplyTask extends TaskQueue.Node {
     long digestChange;
 
     boolean isCollected;
+
+    /** The link of the finished tasks, see {@link ApplyProgress}. */
+    @Nullable ApplyTask nextFinished;
 
     ApplyTask(int partition, long index, long timestampMs) {
         this.partition = partition;

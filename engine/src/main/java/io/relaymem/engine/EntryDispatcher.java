@@ -9,7 +9,6 @@ import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.MemoryStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -152,8 +151,10 @@ final class EntryDispatcher {
             progress.setLatestRequestTimeMs(latestRequestTimeMs);
             progress.publishIndex(submittedIndex);
         }
-        for (List<ApplyTask> finishedTasks; (finishedTasks = progress.pollFinishedTasks()) != null; ) {
-            finishedTasks.forEach(this::collectTask);
+        for (ApplyTask task = progress.pollFinishedTasks(), next; task != null; task = next) {
+            next = task.nextFinished;
+            task.nextFinished = null;
+            collectTask(task);
         }
         while (!pendingTasks.isEmpty() && pendingTasks.element().isCollected) {
             sampler.addTask(pendingTasks.remove());

@@ -6,7 +6,6 @@ import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.RequestIdTable;
 import io.relaymem.engine.store.WritePrefetch;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -42,6 +41,11 @@ final class PartitionApplier {
     /** By the position of a slot in the partition, the index of its last expiry that overtook queued tasks. */
     private final AtomicLongArray overtakingIndexes =
             new AtomicLongArray(HashSlots.SLOT_COUNT / EngineState.PARTITION_COUNT);
+
+    // The tasks that the current call of runTasks has finished.
+    private @Nullable ApplyTask firstFinished;
+    private @Nullable ApplyTask lastFinished;
+    private int finishedCount;
 
     private long highestIndex;
 
@@ -148,14 +152,13 @@ final class PartitionApplier {
 
     /** Runs the prepared tasks for about {@code budgetBytes}, and returns the cost. The caller is the writer. */
     int runTasks(int budgetBytes) {
-        List<ApplyTask> finishedTasks = new ArrayList<>();
         releaseSnapshotPages(partition);
         WriteTask unfinished = longTask;
         // A long task leaves the caller's budget to the others.
         int costBytes = unfinished == null ? 0 : 1;
         if (unfinished != null) {
             if (runStep(unfinished, budgetBytes)) {
-                finishedTasks.add(unfinished);
+                addFinishedTask(unfinished);
                 longTask = null;
             }
             memories.publishChanges();
@@ -163,7 +166,7 @@ final class PartitionApplier {
         for (ApplyTask task; costBytes <= budgetBytes && (task = tasks.peekTask()) != null && canStart(task); ) {
             freeMemoryForTask(task);
             if (runStep(task, budgetBytes)) {
-                finishedTasks.add(task);
+                addFinishedTask(task);
             } else {
                 longTask = (WriteTask) task;
             }
@@ -178,10 +181,20 @@ final class PartitionApplier {
             expireReadySlots(queuedExpiries.remove());
         }
         memories.signalGarbage();
-        if (!finishedTasks.isEmpty()) {
-            progress.addFinishedTasks(finishedTasks);
+        if (firstFinished != null && lastFinished != null) {
+            progress.addFinishedTasks(firstFinished, lastFinished, finishedCount);
+            firstFinished = null;
+            lastFinished = null;
+            finishedCount = 0;
         }
         return costBytes;
+    }
+
+    private void addFinishedTask(ApplyTask task) {
+        task.nextFinished = lastFinished;
+        firstFinished = firstFinished == null ? task : firstFinished;
+        lastFinished = task;
+        finishedCount++;
     }
 
     /** An expiry changes no request id, so it may overtake the writes of other slots. Its task stays queued for the other slots. */
