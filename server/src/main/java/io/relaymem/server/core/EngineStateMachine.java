@@ -30,6 +30,14 @@ public final class EngineStateMachine implements StateMachine {
     private final int maxInlineBytes;
     private int firstPartition;
 
+    /** With the nodes' trap limits, creating a capturing lambda is a native call. See journal/apply-in-runs.md. */
+    private record ResultAdapter(Consumer<WriteOutcome.Applied> callback) implements Consumer<ApplyResult> {
+        @Override
+        public void accept(ApplyResult result) {
+            callback.accept(toOutcome(result));
+        }
+    }
+
     EngineStateMachine(MemoryEngine engine, NodePorts ports) {
         this.engine = engine;
         this.clock = ports.clock();
@@ -58,7 +66,7 @@ public final class EngineStateMachine implements StateMachine {
             throw MetadataCodec.createVersionException(
                     buffer.get(offset), Command.FORMAT_VERSION, "the command at index " + index);
         }
-        Consumer<ApplyResult> engineCallback = callback == null ? null : result -> callback.accept(toOutcome(result));
+        Consumer<ApplyResult> engineCallback = callback == null ? null : new ResultAdapter(callback);
         engine.submitWrite(epoch, index, timestampMs, buffer, offset, length, engineCallback);
     }
 
