@@ -10,7 +10,7 @@ import java.util.Queue;
 
 /**
  * One thread's apply steps. A step consists of <i>runs</i>: the thread becomes the writer of as many partitions as hold
- * {@link WritePrefetch#MAX_COMMAND_COUNT} writes, prefetches for all of those together, and then applies them. A small batch
+ * {@link WritePrefetch#MAX_CHANGE_COUNT} writes, prefetches for all of those together, and then applies them. A small batch
  * has one or two writes in each partition, whose cache misses would otherwise not overlap.
  */
 final class ApplyRun {
@@ -19,7 +19,7 @@ final class ApplyRun {
     private final WritePrefetch prefetch = new WritePrefetch();
 
     /** The writes of the current run that are not decoded yet. */
-    private final List<WriteTask> writes = new ArrayList<>(WritePrefetch.MAX_COMMAND_COUNT);
+    private final List<WriteTask> writes = new ArrayList<>(WritePrefetch.MAX_CHANGE_COUNT);
 
     /** The partitions whose permits this thread holds, in the order of their acquisition. */
     private final Queue<PartitionApplier> ownedPartitions = new ArrayDeque<>();
@@ -59,7 +59,7 @@ final class ApplyRun {
         while (applier.tryAcquirePermit()) {
             ownedPartitions.add(applier);
             selectedBytes += applier.selectTasks(writes, budgetBytes - finishedBytes - selectedBytes);
-            if (writes.size() < WritePrefetch.MAX_COMMAND_COUNT
+            if (writes.size() < WritePrefetch.MAX_CHANGE_COUNT
                     && finishedBytes + selectedBytes < budgetBytes
                     && !applier.hasLongTask()) {
                 return;

@@ -39,7 +39,8 @@ abstract class ApplyTask extends TaskQueue.Node {
     boolean isCollected;
 
     /** The link of the finished tasks, see {@link ApplyProgress}. */
-    @Nullable ApplyTask nextFinished;
+    @Nullable
+    ApplyTask nextFinished;
 
     ApplyTask(int partition, long index, long timestampMs) {
         this.partition = partition;

@@ -107,7 +107,7 @@ final class PartitionApplier {
             return task.getCostBytes();
         }
         int costBytes = 0;
-        while (task != null && costBytes < budgetBytes && writes.size() < WritePrefetch.MAX_COMMAND_COUNT) {
+        while (task != null && costBytes < budgetBytes && writes.size() < WritePrefetch.MAX_CHANGE_COUNT) {
             if (task instanceof WriteTask write && !write.isPrepared()) {
                 writes.add(write);
             }

@@ -191,7 +191,7 @@ final class Transaction {
 
     private WriteStatus stageMutation(Mutation mutation, boolean isFirst) {
         StagedMemory memory = isFirst
-                ? stageMemory(0, prepared.getFirstId(), prepared.getFirstIdHash())
+                ? stageMemory(0, prepared.getId(), prepared.getIdHash())
                 : findOrStageMemory(MemoryBody.decodeId(mutation.body()));
         if (mutation.kind() == Mutation.Kind.UPDATE && memory.version == 0) {
             return WriteStatus.NOT_FOUND;

@@ -77,8 +77,8 @@ final class WriteTask extends ApplyTask {
         Command command = Command.decode(encodedCommand, slot, state.getDimension());
         isDecoded = true;
         if (command != null) {
-            preparedCommand = new PreparedCommand(state, state.getStores().get(partition), command, timestampMs);
-            prefetch.addCommand(preparedCommand);
+            preparedCommand = PreparedCommand.of(state, command, timestampMs);
+            prefetch.addChange(preparedCommand);
         }
     }
 

@@ -22,7 +22,7 @@ final class ParallelMemoryLoader implements MemoryLoader {
     ParallelMemoryLoader(EngineState target, int workerCount) {
         this.workers = IntStream.range(0, workerCount)
                 .mapToObj(index ->
-                        new Worker(new SerialMemoryLoader(target, partition -> partition % workerCount == index)))
+                        new Worker(new PrefetchingMemoryLoader(target, partition -> partition % workerCount == index)))
                 .toList();
         this.current = workers.getFirst();
     }
@@ -80,7 +80,10 @@ final class ParallelMemoryLoader implements MemoryLoader {
 
         void submitBatch() {
             FrameQueue batch = batches.getLast();
-            tasks.submitTask(() -> batch.drainFrames(loader::loadFrame));
+            tasks.submitTask(() -> {
+                batch.drainFrames(loader::loadFrame);
+                loader.releaseFrames();
+            });
             tasks.waitForTasks(MAX_PENDING_BATCHES);
             batches.addLast(batches.size() > MAX_PENDING_BATCHES ? batches.removeFirst() : new FrameQueue(BATCH_BYTES));
         }

@@ -43,7 +43,7 @@ public final class SnapshotLoader {
 
         this.planner = planner;
         this.memoryLoader = threadCount == 1
-                ? new SerialMemoryLoader(state, _ -> true)
+                ? new PrefetchingMemoryLoader(state, _ -> true)
                 : new ParallelMemoryLoader(state, threadCount);
         this.requestIdIndexing =
                 Stream.generate(TaskSequence::new).limit(threadCount).toList();
@@ -58,6 +58,7 @@ public final class SnapshotLoader {
         while (source.hasRemaining()) {
             frames.addBytes(source, Math.min(source.remaining(), MAX_CHUNK_BYTES));
             frames.drainFrames(this::applyFrame);
+            memoryLoader.releaseFrames();
         }
     }
 
@@ -117,6 +118,7 @@ public final class SnapshotLoader {
                     indexRequestIds();
                 }
                 memoryPartIds.add(partId);
+                memoryLoader.loadFrame(type, payload);
             }
             case DELETIONS, NAMESPACE, RECORD, EXPIRY -> memoryLoader.loadFrame(type, payload);
             case REQUEST_IDS -> restoreRequestIds(0, payload);

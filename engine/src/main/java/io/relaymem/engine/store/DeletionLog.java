@@ -7,6 +7,8 @@ import static io.relaymem.engine.offheap.NativeMemory.putShort;
 import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.offheap.ByteLog;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntPredicate;
 
 /**
@@ -31,22 +33,34 @@ public final class DeletionLog {
      * two snapshots is absent.
      */
     public static void replayDeletions(ByteBuffer entries, EngineState state, IntPredicate isSelected) {
+        WritePrefetch prefetch = new WritePrefetch();
+        List<MemoryChange> batch = new ArrayList<>();
         while (entries.hasRemaining()) {
             byte[] name = Buffers.readArray(entries, entries.getChar());
             byte[] id = Buffers.readArray(entries, entries.getChar());
             MemoryStore store = state.findStore(name);
-            if (!isSelected.test(store.getPartition())) {
-                continue;
+            if (isSelected.test(store.getPartition())) {
+                batch.add(new MemoryChange(store, name, id, null, MemoryRecord.NO_EXPIRY));
+                prefetch.addChange(batch.getLast());
             }
-            long namespace = store.findNamespace(name);
-            long record = store.findRecord(namespace, id);
-            if (record != NULL) {
-                store.deleteRecord(namespace, record);
-                store.finishChanges(namespace);
-            } else if (namespace != NULL && id.length == 0) {
-                store.deleteNamespace(namespace);
+            if (batch.size() == WritePrefetch.MAX_CHANGE_COUNT || !entries.hasRemaining()) {
+                prefetch.runStages();
+                batch.forEach(DeletionLog::replayDeletion);
+                batch.clear();
             }
-            store.reclaimBytes(Long.MAX_VALUE);
         }
+    }
+
+    private static void replayDeletion(MemoryChange deletion) {
+        MemoryStore store = deletion.getStore();
+        long namespace = deletion.findNamespace();
+        long record = store.findRecord(namespace, deletion.getId(), deletion.getIdHash());
+        if (record != NULL) {
+            store.deleteRecord(namespace, record, deletion.getIdHash());
+            store.finishChanges(namespace);
+        } else if (namespace != NULL && deletion.getId().length == 0) {
+            store.deleteNamespace(namespace);
+        }
+        store.reclaimBytes(Long.MAX_VALUE);
     }
 }

@@ -25,6 +25,7 @@ import io.relaymem.engine.offheap.Prefetcher;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The off-heap layout of one memory. A record is its address. Its image, which is what digests cover and snapshots
@@ -112,6 +113,16 @@ public final class MemoryRecord {
         putShort(record + REFERENCE_COUNT, 1);
         copyFromArray(bytes, start, record + IMAGE, length);
         return record;
+    }
+
+    /** Returns a view of the body in the heap buffer {@code image}, or null if that is malformed. */
+    public static @Nullable UnsafeBuffer findImageBody(ByteBuffer image, int dimension) {
+        int start = image.arrayOffset() + image.position();
+        if (!isWellFormedImage(image.array(), start, image.remaining(), dimension)) {
+            return null;
+        }
+        UnsafeBuffer rest = new UnsafeBuffer(image.array(), start + BODY - IMAGE, image.remaining() - BODY + IMAGE);
+        return new UnsafeBuffer(rest, 0, MemoryBody.decodeLength(rest));
     }
 
     public static long getVersion(long record) {

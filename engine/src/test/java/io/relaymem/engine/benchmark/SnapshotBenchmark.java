@@ -18,7 +18,7 @@ import java.util.List;
 
 /**
  * Measures the CPU time of snapshots of a {@link WriteWorkload}. With {@code -Dmode=write}, it writes a base and some deltas to
- * the new {@code -Ddirectory}. With {@code -Dmode=load}, a fresh JVM loads them. It is a program, not a test.
+ * the new {@code -Ddirectory}. With {@code -Dmode=load}, a fresh JVM loads them, and then again with compiled code. It is a program, not a test.
  */
 final class SnapshotBenchmark {
     private static final Path DIRECTORY = Path.of(System.getProperty("directory"));
@@ -38,7 +38,9 @@ final class SnapshotBenchmark {
         if (System.getProperty("mode").equals("write")) {
             new SnapshotBenchmark().writeSnapshots();
         } else {
-            new SnapshotBenchmark().loadSnapshot();
+            SnapshotBenchmark benchmark = new SnapshotBenchmark();
+            benchmark.loadSnapshot();
+            benchmark.loadSnapshot();
         }
     }
 

@@ -20,6 +20,7 @@ final class WriteWorkload {
     private static final int MAX_TEXT_BYTES = Integer.getInteger("maxTextBytes", 400);
     private static final int TTL_PERCENT = Integer.getInteger("ttlPercent", 0);
     private static final int MAX_TTL_MS = Integer.getInteger("maxTtlMs", 60_000);
+    private static final double ZIPF_EXPONENT = Double.parseDouble(System.getProperty("zipf", "0.99"));
     private static final int TAG_COUNT = 20;
 
     private final SplittableRandom random = new SplittableRandom(1);
@@ -27,7 +28,7 @@ final class WriteWorkload {
     private final BitSet presentKeys = new BitSet();
 
     WriteWorkload() {
-        Arrays.setAll(cumulativeWeights, rank -> Math.pow(rank + 1, -0.99));
+        Arrays.setAll(cumulativeWeights, rank -> Math.pow(rank + 1, -ZIPF_EXPONENT));
         Arrays.parallelPrefix(cumulativeWeights, Double::sum);
     }
 
