@@ -2,7 +2,6 @@ package io.relaymem.bench.check;
 
 import static io.relaymem.bench.spi.Completion.NO_INDEX;
 
-import io.relaymem.api.Limits;
 import io.relaymem.api.Operation;
 import io.relaymem.bench.check.HistoryEntry.Lifetime;
 import io.relaymem.bench.check.HistoryEntry.Observation;
@@ -13,7 +12,6 @@ import io.relaymem.bench.check.HistoryEntry.Write;
 import io.relaymem.bench.check.Violations.Kind;
 import io.relaymem.bench.data.Contents;
 import io.relaymem.bench.data.Dataset;
-import io.relaymem.bench.data.ExpiryTimes;
 import io.relaymem.bench.data.GeneratedRequest;
 import io.relaymem.bench.data.KeySpace;
 import io.relaymem.bench.data.KeyStates;
@@ -23,28 +21,25 @@ import io.relaymem.client.core.RecallReply;
 import io.relaymem.client.core.RecallReply.Field;
 import io.relaymem.client.core.RecallReply.IntegerField;
 import java.lang.foreign.Arena;
-import java.lang.invoke.VarHandle;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
- * Checks every answer of one generator thread as it arrives. A memory that equals its key's acknowledged or in-flight
- * write is fresh. Any older one, and a sample of the lists and searches, is recorded for {@link HistoryChecker}.
+ * Checks every answer of one generator thread: its contents as it arrives, and its revisions through {@link RevisionChecker}. The
+ * writes and a sample of the lists and searches are recorded for {@link HistoryChecker}.
  */
 public final class AnswerChecker {
     private final Workload workload;
     private final KeySpace keys;
     private final Contents contents;
     private final KeyStates states;
-    private final ExpiryTimes expiryTimes;
     private final boolean expiring;
     private final Violations violations;
     private final History history;
     private final int sampleInterval;
-    private final int[] rowKeys = new int[Limits.MAX_RESULT_COUNT];
-    private final int[] rowRevisions = new int[Limits.MAX_RESULT_COUNT];
-    private final long[] rowStates = new long[Limits.MAX_RESULT_COUNT];
+    private final RevisionChecker revisions;
+    private long nextSampleNumber;
     private long answerCount;
     private long rankedAnswerCount;
 
@@ -53,10 +48,10 @@ public final class AnswerChecker {
         keys = dataset.keys();
         contents = dataset.contents();
         states = dataset.states();
-        expiryTimes = dataset.expiryTimes();
         expiring = workload.ttlFraction() > 0;
         this.violations = violations;
         history = new History(arena);
+        revisions = new RevisionChecker(dataset, violations, history);
         sampleInterval = (int) (1 / workload.exactCheckFraction());
     }
 
@@ -110,12 +105,8 @@ public final class AnswerChecker {
     /** {@code sentNanos} is a time at or before the first transmission of {@code recall}. */
     public void checkRecall(GeneratedRequest recall, RecallReply reply, long sentNanos, long answeredNanos) {
         answerCount++;
-        if (!checkHeader(recall, reply) || !checkIds(recall, reply)) {
+        if (!checkHeader(recall, reply)) {
             return;
-        }
-        // A loop of its own lets the cache misses of all rows overlap.
-        for (int row = 0; row < reply.getMemoryCount(); row++) {
-            rowStates[row] = states.getState(rowKeys[row]);
         }
         long requiredTags = switch (recall.kind()) {
             case LIST -> recall.argument();
@@ -123,20 +114,26 @@ public final class AnswerChecker {
             default -> 0;
         };
         for (int row = 0; row < reply.getMemoryCount(); row++) {
-            if (!checkContent(recall, reply, row, requiredTags) || !checkRevision(recall, reply, row, sentNanos)) {
+            if (!checkContent(recall, reply, row, requiredTags)) {
                 return;
             }
         }
-        if (expiring) {
-            recordExpiringRows(reply, sentNanos, answeredNanos);
-        }
-        if (recall.kind() != RequestKind.GET) {
-            if (rankedAnswerCount++ % sampleInterval == 0 && reply.getIndex() != NO_INDEX) {
+        if (recall.kind() != RequestKind.GET && rankedAnswerCount++ == nextSampleNumber) {
+            nextSampleNumber += sampleInterval;
+            if (reply.getIndex() != NO_INDEX) {
                 recordSample(recall, reply, answeredNanos);
             }
-        } else if (reply.getMemoryCount() == 0) {
+        }
+        if (reply.getMemoryCount() > 0) {
+            revisions.addAnswer(recall.namespace(), reply.getIndex(), reply.getMemoryCount(), sentNanos, answeredNanos);
+        } else if (recall.kind() == RequestKind.GET) {
             checkAbsence(recall.getKey(), reply.getIndex(), sentNanos, answeredNanos);
         }
+    }
+
+    /** Completes the checks of the answers so far. It must precede this thread's next write, and the end of a stage. */
+    public void checkQueuedAnswers() {
+        revisions.checkQueuedAnswers();
     }
 
     private boolean checkHeader(GeneratedRequest recall, RecallReply reply) {
@@ -157,24 +154,13 @@ public final class AnswerChecker {
                         Kind.CONTENT, recall, reply.getMemoryCount() + " memories exceed the limit " + limit);
     }
 
-    private boolean checkIds(GeneratedRequest recall, RecallReply reply) {
-        for (int row = 0; row < reply.getMemoryCount(); row++) {
-            int key = keys.parseId(
-                    recall.namespace(),
-                    reply.getBytes(),
-                    reply.getOffset(row, Field.ID),
-                    reply.getLength(row, Field.ID));
-            if (key == KeySpace.NO_KEY || (recall.kind() == RequestKind.GET && key != recall.getKey())) {
-                return reportViolation(Kind.CONTENT, recall, "memory " + row + " has an unexpected id");
-            }
-            rowKeys[row] = key;
-        }
-        return true;
-    }
-
     private boolean checkContent(GeneratedRequest recall, RecallReply reply, int row, long requiredTags) {
         byte[] bytes = reply.getBytes();
-        int key = rowKeys[row];
+        int key =
+                keys.parseId(recall.namespace(), bytes, reply.getOffset(row, Field.ID), reply.getLength(row, Field.ID));
+        if (key == KeySpace.NO_KEY || (recall.kind() == RequestKind.GET && key != recall.getKey())) {
+            return reportViolation(Kind.CONTENT, recall, "memory " + row + " has an unexpected id");
+        }
         int revision =
                 contents.parseRevision(key, bytes, reply.getOffset(row, Field.TEXT), reply.getLength(row, Field.TEXT));
         if (revision == Contents.INVALID) {
@@ -185,7 +171,7 @@ public final class AnswerChecker {
             return reportViolation(
                     Kind.CONTENT, recall, keys.formatKey(key) + " has other tags than written or requested");
         }
-        rowRevisions[row] = revision;
+        revisions.setRow(row, key, revision, reply.getInteger(row, IntegerField.VERSION));
         return true;
     }
 
@@ -200,54 +186,6 @@ public final class AnswerChecker {
         return Long.bitCount(mask) == tagCount ? mask : 0;
     }
 
-    private boolean checkRevision(GeneratedRequest recall, RecallReply reply, int row, long sentNanos) {
-        int key = rowKeys[row];
-        int revision = rowRevisions[row];
-        long version = reply.getInteger(row, IntegerField.VERSION);
-        long state = rowStates[row];
-        int acknowledgedRevision = KeyStates.getRevision(state);
-        if (revision < acknowledgedRevision) {
-            history.appendRead(new SupersededRead(key, revision, true, version, sentNanos));
-            return true;
-        }
-        boolean acknowledged = revision == acknowledgedRevision && KeyStates.isPresent(state);
-        if (!acknowledged && !(revision == acknowledgedRevision + 1 && KeyStates.isRememberInFlight(state))) {
-            return reportViolation(
-                    Kind.UNWRITTEN,
-                    recall,
-                    keys.formatKey(key) + " has revision " + revision
-                            + ", which is neither acknowledged nor in flight");
-        }
-        long acknowledgedIndex = states.getIndex(recall.namespace(), state);
-        boolean versionValid = version <= reply.getIndex()
-                && (acknowledged ? version == acknowledgedIndex : version > acknowledgedIndex);
-        return versionValid
-                || reply.getIndex() == NO_INDEX
-                || reportViolation(
-                        Kind.CONTENT,
-                        recall,
-                        keys.formatKey(key) + " has version " + version + " at index " + reply.getIndex()
-                                + "; its last acknowledged index is " + acknowledgedIndex);
-    }
-
-    /** Records the memories with a TTL, except those that no answer may yet have shown as absent. */
-    private void recordExpiringRows(RecallReply reply, long sentNanos, long answeredNanos) {
-        for (int row = 0; row < reply.getMemoryCount(); row++) {
-            int key = rowKeys[row];
-            int revision = rowRevisions[row];
-            if (contents.computeTtlMs(key, revision) == Operation.NO_TTL) {
-                continue;
-            }
-            // The time is read before the state, which shows whether a later revision may have replaced it.
-            long earliestEndNanos = expiryTimes.getEarliestNanos(key, revision);
-            VarHandle.loadLoadFence();
-            if (ExpiryChecker.mayHaveExpired(earliestEndNanos, answeredNanos)
-                    || revision < KeyStates.getRevision(states.getState(key))) {
-                history.appendObservation(new Observation(key, revision, true, reply.getIndex(), sentNanos));
-            }
-        }
-    }
-
     private void checkAbsence(int key, long index, long sentNanos, long answeredNanos) {
         long state = states.getState(key);
         if (expiring) {
@@ -259,7 +197,7 @@ public final class AnswerChecker {
 
     private void recordSample(GeneratedRequest recall, RecallReply reply, long answeredNanos) {
         List<Row> rows = IntStream.range(0, reply.getMemoryCount())
-                .mapToObj(row -> new Row(rowKeys[row], rowRevisions[row], reply.getScore(row)))
+                .mapToObj(row -> new Row(revisions.getKey(row), revisions.getRevision(row), reply.getScore(row)))
                 .toList();
         history.appendSample(new Sample(
                 keys.getFirstKey(recall.namespace()),

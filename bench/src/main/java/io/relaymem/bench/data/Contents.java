@@ -88,7 +88,7 @@ public final class Contents {
 
     /** Returns the revision of {@code key} that has exactly the given text, or {@link #INVALID}. */
     public int parseRevision(int key, byte[] bytes, int offset, int length) {
-        int revision = length < TEXT_HEADER_BYTES ? INVALID : HexDigits.parseNumber(bytes, offset, TEXT_HEADER_BYTES);
+        int revision = length < TEXT_HEADER_BYTES ? INVALID : HexDigits.parseSixDigits(bytes, offset);
         long hash = computeHash(key, revision);
         int poolOffset = computeTextOffset(hash);
         boolean equal = revision > 0
@@ -107,9 +107,12 @@ public final class Contents {
     public long computeTagMask(int key, int revision) {
         long hash = computeHash(key, revision) * GOLDEN_RATIO;
         long mask = 0;
-        for (int remaining = reduceHash(hash, workload.maxTagsPerMemory()); remaining >= 0; remaining--) {
+        int lastDraw = reduceHash(hash, workload.maxTagsPerMemory());
+        // The loop has a fixed length, because a random one costs a branch misprediction.
+        for (int draw = 0; draw < workload.maxTagsPerMemory(); draw++) {
             hash *= GOLDEN_RATIO;
-            mask |= 1L << reduceHash(hash, tagNames.length);
+            long used = (draw - lastDraw - 1) >>> (Integer.SIZE - 1);
+            mask |= used << reduceHash(hash, tagNames.length);
         }
         return mask;
     }

@@ -87,7 +87,7 @@ public final class KeySpace {
     /** Returns the key of an id, or {@link #NO_KEY} if {@code namespace} has no such id. */
     public int parseId(int namespace, byte[] bytes, int offset, int length) {
         int number = length == 1 + ID_DIGITS && bytes[offset] == ID_PREFIX
-                ? HexDigits.parseNumber(bytes, offset + 1, ID_DIGITS)
+                ? HexDigits.parseSixDigits(bytes, offset + 1)
                 : HexDigits.INVALID;
         return number >= 0 && number < getKeyCount(namespace) ? firstKeys[namespace] + number : NO_KEY;
     }

@@ -44,9 +44,8 @@ public final class KeyStates {
         return (int) (state >> REVISION_SHIFT) & MAX_REVISION;
     }
 
-    /** Returns the index of the write in {@code state}. Its high bits follow from the highest index of its namespace. */
-    public long getIndex(int namespace, long state) {
-        long highestIndex = namespaceIndexes.get(namespace);
+    /** Returns the index of the write in {@code state}. Its high bits follow from {@link #getAcknowledgedIndex}, read after it. */
+    public static long getIndex(long state, long highestIndex) {
         long distance = ((highestIndex - (state >>> INDEX_SHIFT)) << INDEX_SHIFT) >>> INDEX_SHIFT;
         return getRevision(state) == 0 ? 0 : highestIndex - distance;
     }

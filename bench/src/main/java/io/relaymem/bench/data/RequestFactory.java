@@ -11,8 +11,6 @@ import io.relaymem.bench.workload.Workload;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
-import org.apache.commons.rng.sampling.distribution.AliasMethodDiscreteSampler;
-import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
 import org.jspecify.annotations.Nullable;
 
 /** Draws the requests of one generator thread. */
@@ -32,7 +30,7 @@ public final class RequestFactory {
     private final KeyStates states;
     private final ExpiryTimes expiryTimes;
     private final SplittableRandom random;
-    private final DiscreteSampler namespaceSampler;
+    private final KeyDraws draws;
     private final double recallWeight;
 
     public RequestFactory(Dataset dataset, SplittableRandom random) {
@@ -43,7 +41,7 @@ public final class RequestFactory {
         expiryTimes = dataset.expiryTimes();
         this.random = random;
         recallWeight = workload.getWeight() + workload.listWeight() + workload.searchWeight();
-        namespaceSampler = AliasMethodDiscreteSampler.of(random::nextLong, keys.getTrafficWeights());
+        draws = new KeyDraws(dataset, random);
     }
 
     public boolean drawIsWrite() {
@@ -56,21 +54,18 @@ public final class RequestFactory {
             return drawWrite(random.nextDouble() < workload.replaceFraction());
         }
         double choice = random.nextDouble() * recallWeight;
-        int namespace = namespaceSampler.sample();
         if (choice < workload.getWeight()) {
-            return createGet(namespace, drawGetKey(namespace));
+            int namespace = draws.drawNamespaceWithKey();
+            return createGet(namespace, chooseGetKey(namespace, draws.getKey()));
         }
+        int namespace = draws.drawNamespace();
         return choice < workload.getWeight() + workload.listWeight()
                 ? createList(namespace, 1L << random.nextInt(workload.tagCount()))
                 : createSearch(namespace, random.nextLong());
     }
 
-    private int drawKey(int namespace) {
-        return keys.getFirstKey(namespace) + random.nextInt(keys.getKeyCount(namespace));
-    }
-
-    private int drawGetKey(int namespace) {
-        int key = drawKey(namespace);
+    private int chooseGetKey(int namespace, int drawnKey) {
+        int key = drawnKey;
         int scanLength = random.nextDouble() < ANY_KEY_GET_FRACTION ? 0 : GET_SCAN_LENGTH;
         int lastKey = Math.min(key + scanLength, keys.getFirstKey(namespace) + keys.getKeyCount(namespace) - 1);
         while (key < lastKey && !KeyStates.isPresent(states.getState(key))) {
@@ -81,9 +76,9 @@ public final class RequestFactory {
 
     private @Nullable GeneratedRequest drawWrite(boolean replace) {
         for (int namespaceDraw = 0; namespaceDraw < WRITE_NAMESPACE_DRAWS; namespaceDraw++) {
-            int namespace = namespaceSampler.sample();
+            int namespace = draws.drawNamespaceWithKey();
             for (int keyDraw = 0; keyDraw < WRITE_KEY_DRAWS; keyDraw++) {
-                int key = drawKey(namespace);
+                int key = keyDraw == 0 ? draws.getKey() : draws.drawKey(namespace);
                 boolean present = KeyStates.isPresent(states.getState(key));
                 RequestKind kind = present ? (replace ? RequestKind.REPLACE : RequestKind.FORGET) : RequestKind.INSERT;
                 // A namespace with nothing to replace gets an insert on the last draw.

@@ -57,6 +57,7 @@ abstract class Stage {
     private void runIssueTask() {
         issueScheduled = false;
         try {
+            thread.checker().checkQueuedAnswers();
             boolean hasMore = !done.isDone() && issueRequests(System.nanoTime());
             driver.flush();
             if (!hasMore && inFlightCount == 0 && !issueScheduled) {

@@ -18,8 +18,11 @@ class KeyStatesTest {
             states.commitWrite(0, key, firstIndex + 5L * key);
         }
 
-        assertThat(states.getIndex(0, states.getState(0))).isEqualTo(firstIndex);
-        assertThat(states.getIndex(0, states.getState(1))).isEqualTo(firstIndex + 5);
-        assertThat(states.getIndex(0, states.getState(2))).isZero();
+        assertThat(KeyStates.getIndex(states.getState(0), states.getAcknowledgedIndex(0)))
+                .isEqualTo(firstIndex);
+        assertThat(KeyStates.getIndex(states.getState(1), states.getAcknowledgedIndex(0)))
+                .isEqualTo(firstIndex + 5);
+        assertThat(KeyStates.getIndex(states.getState(2), states.getAcknowledgedIndex(0)))
+                .isZero();
     }
 }
