@@ -2,9 +2,9 @@ package io.relaymem.bench;
 
 import io.relaymem.bench.relaymem.ClientProtocol;
 import io.relaymem.bench.relaymem.ClusterTarget;
-import io.relaymem.bench.relaymem.EndpointTarget;
 import io.relaymem.bench.relaymem.ExternalBuild;
 import io.relaymem.bench.relaymem.FleetTarget;
+import io.relaymem.bench.relaymem.RemoteTarget;
 import io.relaymem.bench.spi.CpuAssignment;
 import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Workload;
@@ -15,7 +15,6 @@ import io.relaymem.cluster.LocalFleet;
 import io.relaymem.cluster.security.CredentialOptions;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +47,12 @@ public final class BenchCommand implements Callable<Integer> {
             description =
                     "Use the cluster or fleet of the node with this RESP port, without performing the workload's events.")
     private @Nullable InetSocketAddress address;
+
+    @Option(
+            names = "--zone",
+            paramLabel = "ZONE",
+            description = "With --address, the zone of this machine. Default: none.")
+    private @Nullable String zone;
 
     @Option(
             names = "--build",
@@ -83,6 +88,9 @@ public final class BenchCommand implements Callable<Integer> {
             throw new ParameterException(
                     commandLine, "--build and --io-threads cannot be applied to a running cluster");
         }
+        if (zone != null && address == null) {
+            throw new ParameterException(commandLine, "--zone needs --address");
+        }
         return options.run(this::startTarget, startsNodes, commandLine);
     }
 
@@ -104,7 +112,7 @@ public final class BenchCommand implements Callable<Integer> {
                     Objects.requireNonNull(spec).commandLine(),
                     "--address cannot be combined with --dir or --protocol http, and needs --start-at for a workload that has events");
         }
-        return new EndpointTarget(List.of(address), credentials.readCredentials());
+        return new RemoteTarget(address, credentials.readCredentials(), zone);
     }
 
     private Target attachFleet(Path fleetDirectory) {

@@ -73,8 +73,7 @@ class BenchCommandTest {
         assertThat(report.at("/events/0/description").asText())
                 .matches("killed a zone of followers, nodes \\[(1, 4|2, 5)]");
         assertThat(report.at("/network/round_trip/min_ms").asDouble()).isGreaterThanOrEqualTo(1.5);
-        assertThat(report.at("/packets/zones/results_in_client_zone").asDouble())
-                .isGreaterThan(0.5);
+        assertThat(report.at("/results_in_client_zone").asDouble()).isGreaterThan(0.5);
         assertThat(report.at("/packets/zones/client_packets_per_request").asDouble())
                 .isStrictlyBetween(
                         1.0, report.at("/packets/packets_per_request").asDouble());

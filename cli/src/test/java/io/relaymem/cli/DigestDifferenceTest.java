@@ -6,6 +6,8 @@ import static io.relaymem.cli.support.ClusterFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.relaymem.bench.relaymem.RemoteTarget;
+import io.relaymem.bench.spi.ReplicaComparison;
 import io.relaymem.cli.support.FsyncBreakpoint;
 import io.relaymem.cli.support.StateCorruption;
 import io.relaymem.cluster.ClusterOptions;
@@ -42,6 +44,9 @@ class DigestDifferenceTest {
                 LocalFleet.start(directory, 1, options, _ -> {}).getClusters().getFirst();
         StateCorruption.corruptState(cluster, 3);
         assertOneLineError(runCommand("migrate", "check", "--dir", cluster.getDirectory()), "nodes: [3]");
+        assertThat(new RemoteTarget(cluster.getNode(1).getRespAddress(), cluster.getCredentials(), null)
+                        .compareReplicas())
+                .isEqualTo(ReplicaComparison.DIFFERENT);
 
         Polling.waitUntil(
                 "the quarantine of node 3",

@@ -3,6 +3,7 @@ package io.relaymem.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ObjectArrays;
 import io.relaymem.cli.support.JavaClientLoad;
 import io.relaymem.cli.support.ProgramResult;
 import io.relaymem.cluster.FreePorts;
@@ -155,6 +156,32 @@ class ZoneCommandTest {
         runFleet("drain", "--zone=a", "--undo").requireOutput();
 
         assertThat(listClusterValues("zone_warnings")).containsExactly("[]", "[]");
+    }
+
+    @Test
+    void benchByAddressReportsEachClusterItsDigestsAndTheResultsInTheZone() {
+        String[] arguments = {
+            "bench",
+            "--address=" + cluster.getNode(1).formatRespAddress(),
+            "--workload=steady",
+            "--rate=200",
+            "--duration=2",
+            "--json",
+            "--set=warmup_seconds=0",
+            "--set=namespaces=[{\"count\":40,\"memories\":2,\"traffic_weight\":1}]"
+        };
+
+        JsonNode report = Commands.runCommand((Object[]) ObjectArrays.concat(arguments, "--zone=b"))
+                .requireJson();
+
+        assertThat(report.get("clusters").findValuesAsText("name")).containsExactly("c1", "c2");
+        assertThat(report.get("clusters"))
+                .allMatch(summary -> summary.required("recall_count").asInt() > 0);
+        assertThat(report.get("replicas").asText()).isEqualTo("EQUAL");
+        assertThat(report.get("results_in_client_zone").asDouble()).isGreaterThan(0.5);
+        assertThat(Commands.runCommand((Object[]) ObjectArrays.concat(arguments, "--zone=d"))
+                        .errorOutput())
+                .contains("no node is in --zone d");
     }
 
     @Test

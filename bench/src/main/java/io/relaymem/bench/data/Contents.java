@@ -111,7 +111,7 @@ public final class Contents {
         // The loop has a fixed length, because a random one costs a branch misprediction.
         for (int draw = 0; draw < workload.maxTagsPerMemory(); draw++) {
             hash *= GOLDEN_RATIO;
-            long used = (draw - lastDraw - 1) >>> (Integer.SIZE - 1);
+            long used = (draw - 1L - lastDraw) >>> (Long.SIZE - 1);
             mask |= used << reduceHash(hash, tagNames.length);
         }
         return mask;

@@ -83,7 +83,9 @@ abstract class Stage {
         final long scheduledNanos;
         private final long sentNanos;
         RecallPath path = RecallPath.NONE;
-        boolean inClientZone;
+
+        @Nullable
+        Boolean inClientZone;
 
         private Submission(GeneratedRequest request, long scheduledNanos, long sentNanos) {
             this.request = request;

@@ -25,6 +25,7 @@ public final class Measurements {
     private final Map<String, Long> failureCounts = new TreeMap<>();
     private final long[] pathCounts = new long[RecallPath.values().length];
     private final @Nullable ClusterMeasurements clusters;
+    private long zonedResultCount;
     private long inClientZoneCount;
 
     public Measurements(int durationSeconds, @Nullable Sharding sharding) {
@@ -64,14 +65,17 @@ public final class Measurements {
         (write ? writes : recalls).recordSuccess(scheduledNanos, finishedNanos);
     }
 
-    public void recordPath(RecallPath path, boolean inClientZone) {
+    public void recordPath(RecallPath path, @Nullable Boolean inClientZone) {
         pathCounts[path.ordinal()]++;
-        inClientZoneCount += inClientZone ? 1 : 0;
+        if (inClientZone != null) {
+            zonedResultCount++;
+            inClientZoneCount += inClientZone ? 1 : 0;
+        }
     }
 
-    /** Returns the number of recall results that a node of the client's zone produced. */
-    public long getInClientZoneCount() {
-        return inClientZoneCount;
+    /** Returns the fraction of the recall results that a node of the client's zone produced, or null without zones. */
+    public @Nullable Double computeInClientZoneFraction() {
+        return zonedResultCount == 0 ? null : (double) inClientZoneCount / (double) zonedResultCount;
     }
 
     /** Returns null if no recall went through the Java client. */
@@ -100,6 +104,7 @@ public final class Measurements {
             clusters.addMeasurements(Objects.requireNonNull(other.clusters));
         }
         Arrays.setAll(pathCounts, path -> pathCounts[path] + other.pathCounts[path]);
+        zonedResultCount += other.zonedResultCount;
         inClientZoneCount += other.inClientZoneCount;
         other.failureCounts.forEach((cause, count) -> failureCounts.merge(cause, count, Long::sum));
         return this;

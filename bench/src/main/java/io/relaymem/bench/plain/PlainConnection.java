@@ -121,7 +121,9 @@ final class PlainConnection extends PlainSocket implements Protocol.ReplyListene
     @Override
     public void onRecalled(long sequence, RecallReply reply) {
         finishAttempt(call -> {
-            call.completion.setInClientZone(inClientZone);
+            if (driver.zone != null) {
+                call.completion.setInClientZone(inClientZone);
+            }
             call.completion.onRecalled(reply);
         });
     }

@@ -6,12 +6,12 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
 import io.relaymem.api.Credentials;
 import io.relaymem.api.Request;
+import io.relaymem.bench.spi.ClientZone;
 import io.relaymem.bench.spi.Completion;
 import io.relaymem.bench.spi.Driver;
 import io.relaymem.client.ClientOptions;
 import io.relaymem.client.core.Addresses;
 import io.relaymem.client.core.RespProtocol;
-import io.relaymem.cluster.delay.ZoneAddresses;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,16 +32,13 @@ public final class PlainDriver implements Driver {
     final ByteBuf sendBuffer = Unpooled.directBuffer(BUFFER_BYTES);
 
     private final List<InetSocketAddress> nodes;
-    private final @Nullable InetSocketAddress sourceAddress;
+    final @Nullable ClientZone zone;
     private final List<String> redirectTargets;
     private final List<PlainClient> clients = new ArrayList<>();
 
     private PlainDriver(
-            EventLoop loop,
-            List<InetSocketAddress> nodes,
-            Credentials credentials,
-            @Nullable InetSocketAddress sourceAddress) {
-        this.sourceAddress = sourceAddress;
+            EventLoop loop, List<InetSocketAddress> nodes, Credentials credentials, @Nullable ClientZone zone) {
+        this.zone = zone;
         this.loop = (IoEventLoop) loop;
         this.nodes = nodes;
         tlsContext = credentials.tlsContext();
@@ -57,8 +54,8 @@ public final class PlainDriver implements Driver {
             List<InetSocketAddress> nodes,
             Credentials credentials,
             int clientCount,
-            @Nullable InetSocketAddress sourceAddress) {
-        PlainDriver driver = new PlainDriver(loop, nodes, credentials, sourceAddress);
+            @Nullable ClientZone zone) {
+        PlainDriver driver = new PlainDriver(loop, nodes, credentials, zone);
         boolean responsive = true;
         for (int count = 0; count < clientCount; count++) {
             PlainClient client = loop.submit(() -> new PlainClient(driver, nodes.size()))
@@ -78,12 +75,11 @@ public final class PlainDriver implements Driver {
 
     PlainConnection openConnection(PlainClient client, int nodeIndex) {
         InetSocketAddress node = nodes.get(nodeIndex);
-        PlainConnection connection = new PlainConnection(
-                client,
-                node,
-                sourceAddress == null || ZoneAddresses.areInOneZone(sourceAddress.getAddress(), node.getAddress()));
+        PlainConnection connection =
+                new PlainConnection(client, node, zone == null || zone.nodes().contains(node));
         // A refusal can be immediate, so the caller must first be able to queue its attempt.
-        loop.execute(() -> connection.connectTo(loop, node, sourceAddress, CONNECT_TIMEOUT_MS));
+        loop.execute(
+                () -> connection.connectTo(loop, node, zone == null ? null : zone.sourceAddress(), CONNECT_TIMEOUT_MS));
         return connection;
     }
 

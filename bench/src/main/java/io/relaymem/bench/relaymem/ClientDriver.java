@@ -10,6 +10,7 @@ import io.relaymem.api.Credentials;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.Request;
 import io.relaymem.api.WriteResult;
+import io.relaymem.bench.spi.ClientZone;
 import io.relaymem.bench.spi.Completion;
 import io.relaymem.bench.spi.Driver;
 import io.relaymem.bench.spi.DriverOptions;
@@ -21,39 +22,40 @@ import io.relaymem.client.core.ClusterLayout;
 import io.relaymem.client.core.KnownClusters;
 import io.relaymem.client.core.Protocol;
 import io.relaymem.client.core.RecallReply;
-import io.relaymem.cluster.delay.ZoneAddresses;
-import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the generator's requests through the core of the Java client. */
 final class ClientDriver implements Driver {
     private final ClientCore core;
-    private final @Nullable InetSocketAddress sourceAddress;
+    private final @Nullable ClientZone zone;
 
     ClientDriver(
             EventLoop loop,
             List<ClusterLayout> clusters,
             Credentials credentials,
             DriverOptions driverOptions,
+            @Nullable ClientZone zone,
             Function<ClientOptions, Protocol> protocol) {
-        ClientOptions options = createOptions(clusters, credentials, driverOptions);
-        sourceAddress = driverOptions.findSourceAddress();
+        ClientOptions options = createOptions(clusters, credentials, driverOptions, zone);
+        this.zone = zone;
         core = new ClientCore(loop, this::createChannel, protocol.apply(options), clusters, options);
     }
 
     static ClientOptions createOptions(
-            List<ClusterLayout> clusters, Credentials credentials, DriverOptions driverOptions) {
+            List<ClusterLayout> clusters,
+            Credentials credentials,
+            DriverOptions driverOptions,
+            @Nullable ClientZone zone) {
         int nodeCount =
                 clusters.stream().mapToInt(cluster -> cluster.nodes().size()).sum();
         return ClientOptions.DEFAULTS
                 .withConnections(
                         Math.ceilDiv(driverOptions.connectionCount(), nodeCount), driverOptions.pipelineDepth())
                 .withProbes(driverOptions.probes())
-                .withZone(driverOptions.findZone())
+                .withZone(zone == null ? null : zone.name())
                 .withCredentials(credentials);
     }
 
@@ -65,15 +67,15 @@ final class ClientDriver implements Driver {
 
     private Channel createChannel() {
         Channel channel = new EpollSocketChannel();
-        if (sourceAddress != null) {
-            channel.pipeline().addLast(new SourceBinder(sourceAddress));
+        if (zone != null && zone.sourceAddress() != null) {
+            channel.pipeline().addLast(new SourceBinder(zone.sourceAddress()));
         }
         return channel;
     }
 
     @Override
     public void submit(Request request, Completion completion) {
-        core.submitRequest(request, new CompletionCallback(completion, sourceAddress));
+        core.submitRequest(request, new CompletionCallback(completion, zone));
     }
 
     @Override
@@ -102,7 +104,7 @@ final class ClientDriver implements Driver {
 
     /** Passes the client's outcome to the generator. */
     private record CompletionCallback(
-            Completion completion, @Nullable InetSocketAddress sourceAddress) implements Callback {
+            Completion completion, @Nullable ClientZone zone) implements Callback {
         @Override
         public void onWritten(WriteResult result) {
             completion.onWritten(result.index(), result.count());
@@ -110,10 +112,8 @@ final class ClientDriver implements Driver {
 
         @Override
         public void onRecalled(RecallReply reply) {
-            if (sourceAddress != null) {
-                completion.setInClientZone(ZoneAddresses.areInOneZone(
-                        sourceAddress.getAddress(),
-                        Objects.requireNonNull(reply.getSource()).getAddress()));
+            if (zone != null) {
+                completion.setInClientZone(zone.nodes().contains(reply.getSource()));
             }
             completion.onRecalled(reply);
         }

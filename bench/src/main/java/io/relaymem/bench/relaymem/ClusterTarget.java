@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import io.netty.channel.EventLoop;
 import io.relaymem.api.Limits;
 import io.relaymem.bench.BenchException;
+import io.relaymem.bench.spi.ClientZone;
 import io.relaymem.bench.spi.Driver;
 import io.relaymem.bench.spi.DriverOptions;
 import io.relaymem.bench.spi.ReplicaComparison;
@@ -100,7 +101,7 @@ public final class ClusterTarget implements Target {
             LocalZones.assignZones(
                     List.of(cluster),
                     cluster.getNodeIds().stream()
-                            .map(nodeId -> DriverOptions.formatZone((nodeId - 1) % zoneCount))
+                            .map(nodeId -> ClientZone.formatSimulatedName((nodeId - 1) % zoneCount))
                             .toList(),
                     _ -> {});
         }
@@ -196,6 +197,7 @@ public final class ClusterTarget implements Target {
                 List.of(layout),
                 cluster.getCredentials(),
                 driverOptions,
+                driverOptions.findZone(layout.nodes()),
                 options -> new HttpProtocol(options, decodeMemories));
     }
 

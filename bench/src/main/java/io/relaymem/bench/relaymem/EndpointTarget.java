@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.relaymem.api.Credentials;
 import io.relaymem.bench.BenchException;
 import io.relaymem.bench.plain.PlainDriver;
+import io.relaymem.bench.spi.ClientZone;
 import io.relaymem.bench.spi.Driver;
 import io.relaymem.bench.spi.DriverOptions;
 import io.relaymem.bench.spi.Target;
@@ -20,9 +21,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster or fleet known only by RESP addresses. Its processes may run on other machines. */
-public final class EndpointTarget implements Target {
+public class EndpointTarget implements Target {
     private static final int DELETION_CONCURRENCY = 256;
 
     private final ClientOptions options;
@@ -32,6 +34,19 @@ public final class EndpointTarget implements Target {
 
         options = ClientOptions.DEFAULTS.withCredentials(credentials);
         clusters = Discovery.discoverClusters(addresses, options);
+    }
+
+    final ClientOptions getOptions() {
+        return options;
+    }
+
+    final List<ClusterLayout> getClusters() {
+        return clusters;
+    }
+
+    @Nullable
+    ClientZone findZone(DriverOptions driverOptions) {
+        return driverOptions.findZone(listRemoteNodes());
     }
 
     @Override
@@ -47,7 +62,13 @@ public final class EndpointTarget implements Target {
     @Override
     public Driver openDriver(EventLoop loop, DriverOptions driverOptions) {
 
-        return new ClientDriver(loop, clusters, options.credentials(), driverOptions, RespProtocol::new)
+        return new ClientDriver(
+                        loop,
+                        clusters,
+                        options.credentials(),
+                        driverOptions,
+                        findZone(driverOptions),
+                        RespProtocol::new)
                 .checkIdentities();
     }
 
@@ -57,13 +78,15 @@ public final class EndpointTarget implements Target {
             throw new BenchException("client=plain needs one cluster, but the fleet has " + clusters.size());
         }
         return PlainDriver.connectClients(
-                loop, listRemoteNodes(), options.credentials(), clientCount, driverOptions.findSourceAddress());
+                loop, listRemoteNodes(), options.credentials(), clientCount, findZone(driverOptions));
     }
 
     @Override
     public Driver openApiDriver(EventLoop loop, DriverOptions driverOptions) {
         return new ApiDriver(
-                loop, connectClient(ClientDriver.createOptions(clusters, options.credentials(), driverOptions)));
+                loop,
+                connectClient(ClientDriver.createOptions(
+                        clusters, options.credentials(), driverOptions, findZone(driverOptions))));
     }
 
     @Override

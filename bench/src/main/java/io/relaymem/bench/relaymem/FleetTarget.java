@@ -1,7 +1,6 @@
 package io.relaymem.bench.relaymem;
 
 import io.netty.channel.EventLoop;
-import io.relaymem.api.HashSlots;
 import io.relaymem.bench.BenchException;
 import io.relaymem.bench.spi.BackgroundResult;
 import io.relaymem.bench.spi.Driver;
@@ -20,8 +19,6 @@ import io.relaymem.cluster.fleet.FleetMigration;
 import io.relaymem.cluster.fleet.MigrationPolicy;
 import io.relaymem.cluster.support.ParallelTasks;
 import io.relaymem.consensus.view.Phase;
-import io.relaymem.server.config.FleetCluster;
-import io.relaymem.server.config.FleetMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -104,11 +101,7 @@ public final class FleetTarget implements Target {
 
     @Override
     public Optional<Sharding> findSharding() {
-        FleetMap map = fleet.readMap();
-        short[] clusterIndexBySlot = map.buildSlotTable();
-        return Optional.of(new Sharding(
-                map.clusters().stream().map(FleetCluster::name).toList(),
-                namespace -> clusterIndexBySlot[HashSlots.computeSlot(namespace)]));
+        return Optional.of(Sharding.ofMap(fleet.readMap()));
     }
 
     @Override
@@ -139,12 +132,8 @@ public final class FleetTarget implements Target {
 
     @Override
     public ReplicaComparison compareReplicas() {
-        List<ReplicaComparison> results =
-                applyToMembers(members, member -> member.target().compareReplicas());
-        return Stream.of(ReplicaComparison.DIFFERENT, ReplicaComparison.INCOMPLETE)
-                .filter(results::contains)
-                .findFirst()
-                .orElse(ReplicaComparison.EQUAL);
+        return ReplicaComparison.findWorst(
+                applyToMembers(members, member -> member.target().compareReplicas()));
     }
 
     @Override

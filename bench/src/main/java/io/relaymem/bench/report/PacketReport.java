@@ -11,23 +11,16 @@ import org.jspecify.annotations.Nullable;
  */
 public record PacketReport(
         double packetsPerRequest, @Nullable ZoneFigures zones) {
-    /** {@code resultsInClientZone} is the fraction of the successful recalls that a node of the client's zone answered. */
+    /** The figures that need the addresses of a network with zones. */
     public record ZoneFigures(
-            double clientPacketsPerRequest,
-            double crossZonePacketsPerRequest,
-            double crossZoneBytesPerRequest,
-            double resultsInClientZone) {}
+            double clientPacketsPerRequest, double crossZonePacketsPerRequest, double crossZoneBytesPerRequest) {}
 
-    static PacketReport divideCounts(PacketCounts counts, double requestCount, @Nullable Double resultsInClientZone) {
-        return new PacketReport(
-                (double) counts.totalCount() / requestCount,
-                resultsInClientZone == null
-                        ? null
-                        : new ZoneFigures(
-                                (double) counts.clientCount() / requestCount,
-                                (double) counts.crossZoneCount() / requestCount,
-                                (double) counts.crossZoneBytes() / requestCount,
-                                resultsInClientZone));
+    static PacketReport divideCounts(PacketCounts counts, double requestCount, boolean hasZones) {
+        ZoneFigures zones = new ZoneFigures(
+                (double) counts.clientCount() / requestCount,
+                (double) counts.crossZoneCount() / requestCount,
+                (double) counts.crossZoneBytes() / requestCount);
+        return new PacketReport((double) counts.totalCount() / requestCount, hasZones ? zones : null);
     }
 
     String formatText() {
@@ -37,10 +30,9 @@ public record PacketReport(
                 : total
                         + String.format(
                                 Locale.ROOT,
-                                ", %.2f at the client, %.2f with %,.0f bytes between zones; %.1f%% of the recall results stayed in the client's zone",
+                                ", %.2f at the client, %.2f with %,.0f bytes between zones",
                                 zones.clientPacketsPerRequest,
                                 zones.crossZonePacketsPerRequest,
-                                zones.crossZoneBytesPerRequest,
-                                100 * zones.resultsInClientZone);
+                                zones.crossZoneBytesPerRequest);
     }
 }

@@ -2,7 +2,6 @@ package io.relaymem.bench.report;
 
 import io.relaymem.bench.check.CheckResult;
 import io.relaymem.bench.load.Traffic;
-import io.relaymem.bench.measure.LatencySummary;
 import io.relaymem.bench.measure.Measurements;
 import io.relaymem.bench.measure.ResourceUsage;
 import io.relaymem.bench.measure.RunData;
@@ -57,6 +56,7 @@ public final class ReportBuilder {
                 total,
                 data.roundTrip() == null ? null : NetworkReport.convertLatencies(data.roundTrip(), total),
                 summarizePackets(total),
+                measurements.computeInClientZoneFraction(),
                 measurements.summarizePaths(),
                 measurements.getFailureCounts(),
                 summarizeEvents(),
@@ -78,14 +78,10 @@ public final class ReportBuilder {
         if (counts.totalCount() == 0) {
             return null;
         }
-        LatencySummary recalls = total.recalls();
-        long resultCount = recalls == null ? 0 : recalls.count() - recalls.failedCount() - recalls.unsentCount();
         return PacketReport.divideCounts(
                 counts,
                 (double) total.goodput() * durationSeconds,
-                setup.workload().getZoneCount() == 0
-                        ? null
-                        : (double) measurements.getInClientZoneCount() / Math.max(1, resultCount));
+                setup.workload().getZoneCount() > 0);
     }
 
     private boolean isWithinLimits() {

@@ -61,6 +61,10 @@ public final class ReportFormatter {
         if (report.packets() != null) {
             lines.add(report.packets().formatText());
         }
+        if (report.resultsInClientZone() != null) {
+            lines.add(String.format(
+                    Locale.ROOT, "Recalls answered in the client's zone: %.1f%%", 100 * report.resultsInClientZone()));
+        }
         if (report.recallPaths() != null) {
             lines.add(report.recallPaths().formatText());
         }

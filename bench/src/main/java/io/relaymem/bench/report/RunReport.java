@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param withinLimits the run was correct and met both latency limits
  * @param network null on loopback without a delay
  * @param packets null unless the network is delayed
+ * @param resultsInClientZone the fraction of the recall results that came from the client's zone; null if it has none
  * @param recallPaths null unless recalls went through the Java client
  * @param failures the number of failed requests by cause
  * @param clusters empty unless the target is a fleet
@@ -32,6 +33,7 @@ public record RunReport(
         IntervalReport total,
         @Nullable NetworkReport network,
         @Nullable PacketReport packets,
+        @Nullable Double resultsInClientZone,
         @Nullable RecallPaths recallPaths,
         Map<String, Long> failures,
         List<EventReport> events,

@@ -14,7 +14,7 @@ public interface Completion {
     /** {@code reply} is read only during the call. */
     void onRecalled(RecallReply reply);
 
-    /** In a network with zones, precedes {@link #onRecalled} and tells where its result was produced. */
+    /** If the client has a zone, precedes {@link #onRecalled} and tells where its result was produced. */
     default void setInClientZone(boolean inClientZone) {}
 
     /** A write that may have been applied must fail with {@code OUTCOME_UNKNOWN}; it is submitted again later. */

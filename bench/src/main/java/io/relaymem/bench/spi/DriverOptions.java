@@ -1,7 +1,7 @@
 package io.relaymem.bench.spi;
 
-import io.relaymem.cluster.delay.ZoneAddresses;
 import java.net.InetSocketAddress;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,17 +19,8 @@ public record DriverOptions(int connectionCount, int pipelineDepth, boolean prob
         this(connectionCount, pipelineDepth, probes, NO_ZONE);
     }
 
-    /** Returns the name that the nodes give the zone {@code zoneIndex}. */
-    public static String formatZone(int zoneIndex) {
-        return Character.toString('a' + zoneIndex);
-    }
-
-    public @Nullable String findZone() {
-        return zoneIndex == NO_ZONE ? null : formatZone(zoneIndex);
-    }
-
-    /** Returns the address to which the driver binds its sockets, or null for any. */
-    public @Nullable InetSocketAddress findSourceAddress() {
-        return zoneIndex == NO_ZONE ? null : new InetSocketAddress(ZoneAddresses.getClientAddress(zoneIndex), 0);
+    /** Returns null for {@link #NO_ZONE}. */
+    public @Nullable ClientZone findZone(List<InetSocketAddress> allNodes) {
+        return zoneIndex == NO_ZONE ? null : ClientZone.ofSimulatedZone(zoneIndex, allNodes);
     }
 }

@@ -1,5 +1,8 @@
 package io.relaymem.bench.spi;
 
+import io.relaymem.api.HashSlots;
+import io.relaymem.server.config.FleetCluster;
+import io.relaymem.server.config.FleetMap;
 import java.util.List;
 import java.util.function.ToIntFunction;
 
@@ -8,4 +11,11 @@ import java.util.function.ToIntFunction;
  *
  * @param clusterIndexFunction maps a namespace to the index of its cluster in {@code clusterNames}
  */
-public record Sharding(List<String> clusterNames, ToIntFunction<byte[]> clusterIndexFunction) {}
+public record Sharding(List<String> clusterNames, ToIntFunction<byte[]> clusterIndexFunction) {
+    public static Sharding ofMap(FleetMap map) {
+        short[] clusterIndexBySlot = map.buildSlotTable();
+        return new Sharding(
+                map.clusters().stream().map(FleetCluster::name).toList(),
+                namespace -> clusterIndexBySlot[HashSlots.computeSlot(namespace)]);
+    }
+}
