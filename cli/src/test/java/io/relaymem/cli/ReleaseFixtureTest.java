@@ -57,6 +57,11 @@ class ReleaseFixtureTest {
         // The state must also survive its conversion to the current formats.
         new MemoryRequests(LocalCluster.open(fixture.getDirectory())).rememberText("new", "after the upgrade");
         runOnCluster("migrate", "handoff");
+        assertThat(runOnCluster("cluster", "finalize-upgrade")).contains("Raising the cluster version");
+        // This start replays the released entries and then the change of the version.
+        runOnCluster("cluster", "down");
+        runOnCluster("cluster", "up");
+        assertReleasedState(release, expected);
         Commands.runCommand("compact", "--dir", fixture.getDirectory()).requireOutput();
         runOnCluster("cluster", "down");
         installTokensFileBeforeRevocation(expected);
