@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
  * node, and deviate from that only as far as their measured latency justifies. See journal/sparse-clients.md.
  */
 final class RecallPlanner {
-    /** Probes save at most the round trip to the nearest node. That must be this long, and a third of the latency. */
+    /** Probes save at most the round trip to the nearest node. That must be this long, and a quarter of the latency. */
     private static final long MIN_PROBE_GAIN_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
-    private static final int MAX_PROBE_ROUND_TRIPS = 3;
+    private static final int MAX_PROBE_ROUND_TRIPS = 4;
 
     /** A node is busy if its median latency exceeds two round trips by this. */
     private static final long BUSY_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
