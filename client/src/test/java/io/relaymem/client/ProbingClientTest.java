@@ -20,6 +20,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -342,13 +343,18 @@ class ProbingClientTest {
     }
 
     @Test
-    void aNamespaceThatIsNeverConfirmedDoesNotStopTheProbesOfOthers() {
+    void aPopularNamespaceIsSpreadOverAllNodes() {
         waitUntilAllNodesAreProbed();
-        nodes.forEach(node -> node.reportedIndex = NEW_INDEX);
-        List<Recall> recalls = recallTogether(Collections.nCopies(5_000, "hot"));
-        assertThat(recalls).allMatch(recall -> recall.index() == BARRIER_INDEX);
+        IntStream.range(0, 300).forEach(_ -> recallIndex("popular"));
+        nodes.forEach(node -> node.server.probeCommands.clear());
+        nodes.forEach(node -> node.server.dataCommands.clear());
 
-        assertThat(IntStream.range(0, 100).mapToObj(_ -> recallIndex("idle"))).contains(OLD_INDEX);
+        recallTogether(Collections.nCopies(10, "popular"));
+
+        assertThat(nodes)
+                .filteredOn(node -> Stream.concat(node.server.probeCommands.stream(), node.server.dataCommands.stream())
+                        .anyMatch(command -> !isProbe(command) && command.contains("popular")))
+                .hasSizeGreaterThan(2);
     }
 
     @ParameterizedTest

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -25,6 +26,9 @@ final class ScriptedNode implements AutoCloseable {
 
     static final String NO_REPLY = "no reply";
     static final String DISCONNECT = "disconnect";
+
+    /** Precedes a reply that waits for {@link #sendDeferredReplies}, while later commands are answered. */
+    static final String DEFERRED = "deferred ";
 
     /** Separates several replies to one command. */
     static final String NEXT_REPLY = "next reply";
@@ -44,6 +48,7 @@ final class ScriptedNode implements AutoCloseable {
     final AtomicInteger handshakeCount = new AtomicInteger();
     final Semaphore discoveries = new Semaphore(0);
 
+    private final Deque<Map.Entry<Socket, String>> deferredReplies = new ConcurrentLinkedDeque<>();
     private final ServerSocket listener;
     private final Deque<Socket> sockets = new ConcurrentLinkedDeque<>();
 
@@ -68,6 +73,16 @@ final class ScriptedNode implements AutoCloseable {
         replies = () -> reply;
     }
 
+    void sendDeferredReplies() {
+        for (var reply = deferredReplies.poll(); reply != null; reply = deferredReplies.poll()) {
+            try {
+                writeReply(reply.getKey(), reply.getValue().getBytes(ISO_8859_1));
+            } catch (IOException _) {
+                // The client has closed the connection.
+            }
+        }
+    }
+
     static String formatBulk(String content) {
         return "$" + content.length() + "\r\n" + content + "\r\n";
     }
@@ -87,6 +102,8 @@ final class ScriptedNode implements AutoCloseable {
                 unordered |= command.contains("UNORDERED");
                 if (reply.equals(DISCONNECT)) {
                     return;
+                } else if (reply.startsWith(DEFERRED)) {
+                    deferredReplies.add(Map.entry(socket, prefix + reply.substring(DEFERRED.length())));
                 } else if (!reply.equals(NO_REPLY)) {
                     writeReply(socket, (prefix + reply.replace(NEXT_REPLY, prefix)).getBytes(ISO_8859_1));
                 }

@@ -1,5 +1,6 @@
 package io.relaymem.client;
 
+import static io.relaymem.client.ScriptedNode.DEFERRED;
 import static io.relaymem.client.ScriptedNode.NO_REPLY;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -64,13 +65,17 @@ class SlowScanTest {
     }
 
     private void completeSlowScan() {
-        scanReplies = () -> {
-            LockSupport.parkNanos(Duration.ofMillis(80).toNanos());
-            return COUNTED;
-        };
-        client.count("large", Query.list());
-        // Each node reads in order, so it has answered any hedge before these.
-        serveOtherUsers(100);
+        scanReplies = () -> DEFERRED + COUNTED;
+        CompletableFuture<Count> scan = client.countAsync("large", Query.list());
+        long endNanos = System.nanoTime() + Duration.ofMillis(300).toNanos();
+        while (System.nanoTime() - endNanos < 0) {
+            serveOtherUsers(20);
+        }
+        scanReplies = () -> COUNTED;
+        while (!scan.isDone()) {
+            nodes.forEach(ScriptedNode::sendDeferredReplies);
+            serveOtherUsers(20);
+        }
         scanReplies = () -> NO_REPLY;
         scanCount.set(0);
     }

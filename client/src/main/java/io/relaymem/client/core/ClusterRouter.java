@@ -274,9 +274,8 @@ final class ClusterRouter {
     }
 
     void onRecallServed(Node node, Attempt attempt) {
-        slowNamespaces.recordAttempt(attempt, /* served= */ true, core.getNowNanos());
-        node.getThroughput().recordRecall();
-        node.getHealth().recordServedRecall();
+        slowNamespaces.recordAttempt(attempt, node, /* served= */ true, core.getNowNanos());
+        node.onRecallServed(attempt);
     }
 
     /** Returns true if the refusal concerns only the slow scans of one namespace. */
@@ -286,7 +285,7 @@ final class ClusterRouter {
             return true;
         }
         boolean isSlowScan = code == ErrorCode.OVERLOADED
-                && slowNamespaces.recordAttempt(attempt, /* served= */ false, core.getNowNanos());
+                && slowNamespaces.recordAttempt(attempt, node, /* served= */ false, core.getNowNanos());
         if (code.isRetryable() && !isSlowScan) {
             recordRefusal(node, attempt.call(), code);
         }

@@ -32,7 +32,7 @@ final class HedgePolicy {
 
     /** Returns the latency above which a scan counts as slow. A recall through the barrier takes two round trips. */
     long getSlowScanNanos() {
-        return Math.max(Math.max(MIN_SLOW_SCAN_NANOS, 4 * roundTripNanos), getDelayNanos());
+        return Math.max(Math.max(MIN_SLOW_SCAN_NANOS, 4 * roundTripNanos), MEDIAN_MULTIPLE * latency.getValue());
     }
 
     boolean tryAcquireToken() {

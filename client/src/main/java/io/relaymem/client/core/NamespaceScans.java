@@ -16,6 +16,8 @@ final class NamespaceScans {
     /** Oldest first. */
     final ArrayDeque<Call> waitingCalls = new ArrayDeque<>();
 
+    boolean inBacklog;
+
     private int inFlightCount;
     private double limit = MAX_LIMIT;
     private long peakLatencyNanos;

@@ -100,6 +100,11 @@ final class NodeHealth {
         exclusionEndNanos = nowNanos + EXCLUSION_NANOS;
     }
 
+    /** Returns whether the node is excluded or in slow start. */
+    boolean isRecovering(long nowNanos) {
+        return exclusionEndNanos - nowNanos > 0 || slowStartEndNanos - nowNanos > 0;
+    }
+
     int getRecentRefusalCount() {
         return recentRefusalCount;
     }

@@ -64,8 +64,8 @@ final class NodeRanking {
             nearestNanos = Math.min(nearestNanos, node.getRoundTripNanos());
         }
         long marginNanos = Math.max(NEAR_MARGIN_NANOS, nearestNanos / 2);
-        Predicate<Node> isNear = node -> Variants.HOME.equals("none")
-                || (byZone ? zones.isInZone(node, zone) : node.getRoundTripNanos() - nearestNanos <= marginNanos);
+        Predicate<Node> isNear =
+                node -> byZone ? zones.isInZone(node, zone) : node.getRoundTripNanos() - nearestNanos <= marginNanos;
         Node primary = selectPrimary(selectIfAny(candidates, isNear), leader);
         List.of(primaryNodes, nearNodes, secondaryNodes, farNodes).forEach(List::clear);
         for (Node node : nodes) {
@@ -90,7 +90,7 @@ final class NodeRanking {
     /** The choice depends on nothing that differs among the clients of a zone. */
     private Node selectPrimary(List<Node> candidates, @Nullable Node leader) {
         // Until the distances are known, the leader's connection serves everything.
-        boolean prefersLeader = (!byZone && nearestNanos == RoundTrip.UNKNOWN) || Variants.HOME.equals("leader");
+        boolean prefersLeader = !byZone && nearestNanos == RoundTrip.UNKNOWN;
         return Collections.min(
                 selectIfAny(candidates, node -> node.equals(leader) == prefersLeader),
                 Comparator.comparing(Node::getName));

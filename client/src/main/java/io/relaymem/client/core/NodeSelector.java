@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the node for one attempt. The recalls of a namespace prefer one node of a group, whose CPU caches then hold its
- * data, unless another node has a third fewer unanswered recalls. All costs are in units of those.
+ * data, unless another node has a third fewer unanswered recalls. Popular namespaces prefer the node with the
+ * fewest. All costs are in units of those.
  */
 final class NodeSelector {
     private static final int AFFINITY_BONUS = 8;
@@ -18,6 +19,7 @@ final class NodeSelector {
     private static final int SILENCE_PENALTY = 1 << 24;
 
     private final List<Node> nodes;
+    private final PopularNamespaces popularNamespaces = new PopularNamespaces();
 
     NodeSelector(List<Node> nodes) {
         this.nodes = nodes;
@@ -35,7 +37,9 @@ final class NodeSelector {
     /** Returns null if {@code call} should wait. If the best node has no connection, it gets one for later calls. */
     @Nullable
     Node selectNode(Call call, List<Node> group, long nowNanos) {
-        int groupIndex = (int) (((call.namespaceHash >>> Integer.SIZE) * group.size()) >>> Integer.SIZE);
+        int groupIndex = group.size() > 1 && Variants.SPREAD && popularNamespaces.recordRecall(call.namespaceHash)
+                ? findLeastLoadedIndex(group, nowNanos)
+                : (int) (((call.namespaceHash >>> Integer.SIZE) * group.size()) >>> Integer.SIZE);
         Node owner = group.get(groupIndex);
         int ownerPenalty = drawFailurePenalty(owner, nowNanos);
         Node preferred = ownerPenalty == 0 ? owner : selectSubstitute(call, group, groupIndex);
@@ -79,6 +83,21 @@ final class NodeSelector {
         }
         // While the healthy nodes are full, a recall waits: a recovering node's refusals would use up the budget.
         return call.write || hasHealthyCapacity || !hasHealthyNode ? best : null;
+    }
+
+    private static int findLeastLoadedIndex(List<Node> group, long nowNanos) {
+        int bestIndex = 0;
+        int lowestLoad = Integer.MAX_VALUE;
+        for (int index = 0; index < group.size(); index++) {
+            Node node = group.get(index);
+            if (node.getRecallLoad() < lowestLoad
+                    && node.isResponsive()
+                    && !node.getHealth().isRecovering(nowNanos)) {
+                bestIndex = index;
+                lowestLoad = node.getRecallLoad();
+            }
+        }
+        return bestIndex;
     }
 
     private static int drawFailurePenalty(Node node, long nowNanos) {

@@ -3,14 +3,18 @@ package io.relaymem.client.core;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Suspends probes while many results fail their confirmation. Queueing on the nodes causes such failures, and each repeated
- * recall adds to the queueing; the barrier executes a recall only once. See journal/probing-clients.md.
+ * Suspends probes while many results fail their confirmation. Queueing causes such failures, and each repeated recall adds
+ * to it; the barrier executes a recall only once. See journal/hot-namespaces.md.
  */
 final class ProbeBackoff {
     static final int WINDOW_SIZE = 2_048;
-    static final long SUSPENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private static final int MAX_FAILURE_PERCENT = 3;
+    /** The first suspension is short, because a brief stall also fails a window. It doubles while the failures last. */
+    static final long MIN_SUSPENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(64);
+
+    static final long MAX_SUSPENSION_NANOS = 32 * MIN_SUSPENSION_NANOS;
+
+    private static final int MAX_FAILURE_PERCENT = Variants.FAILURE_PERCENT;
 
     /** On a slow network, the barrier's second round trip costs more than a few repeats. */
     private static final int MAX_SLOW_NETWORK_FAILURE_PERCENT = 15;
@@ -25,6 +29,7 @@ final class ProbeBackoff {
     private int failureCount;
     private long windowStartNanos;
     private long suspensionEndNanos;
+    private long nextSuspensionNanos = MIN_SUSPENSION_NANOS;
 
     ProbeBackoff(long nowNanos) {
         suspensionEndNanos = nowNanos;
@@ -41,8 +46,10 @@ final class ProbeBackoff {
             int maxPercent = isNetworkSlow ? MAX_SLOW_NETWORK_FAILURE_PERCENT : MAX_FAILURE_PERCENT;
             if (100 * failureCount <= maxPercent * WINDOW_SIZE) {
                 lastSuccessNanos = nowNanos;
+                nextSuspensionNanos = Math.max(MIN_SUSPENSION_NANOS, nextSuspensionNanos - nextSuspensionNanos / 8);
             } else if (!isNetworkSlow || windowStartNanos - lastSuccessNanos >= MIN_SLOW_NETWORK_FAILURE_NANOS) {
-                suspensionEndNanos = nowNanos + SUSPENSION_NANOS;
+                suspensionEndNanos = nowNanos + nextSuspensionNanos;
+                nextSuspensionNanos = Math.min(MAX_SUSPENSION_NANOS, 2 * nextSuspensionNanos);
             }
             windowStartNanos = nowNanos;
             resultCount = 0;

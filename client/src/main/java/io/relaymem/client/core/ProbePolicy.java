@@ -22,7 +22,6 @@ final class ProbePolicy {
 
     private final List<Node> nodes;
     private final ProbeBackoff backoff;
-    private final HotNamespaces hotNamespaces = new HotNamespaces();
     private final MovingMedian probeLatency = new MovingMedian(0, MEDIAN_STEP_DIVISOR);
     private final MovingMedian leaderRecallLatency = new MovingMedian(0, MEDIAN_STEP_DIVISOR);
 
@@ -74,22 +73,15 @@ final class ProbePolicy {
         return majorityReachable;
     }
 
-    boolean isSuspended(Call call, long nowNanos) {
-        return Variants.SUSPEND
-                ? backoff.isSuspended(nowNanos)
-                : hotNamespaces.isSuspended(call.namespaceHash, nowNanos);
+    boolean isSuspended(long nowNanos) {
+        return backoff.isSuspended(nowNanos);
     }
 
-    void recordConfirmation(Call call, boolean confirmed, long nowNanos) {
-        if (Variants.SUSPEND) {
-            backoff.recordResult(confirmed, isNetworkSlow(), nowNanos);
-        } else if (call.path == RecallPath.CONFIRMED && !isNetworkSlow()) {
-            // On a slow network, the barrier's second round trip costs more than the repeats.
-            hotNamespaces.recordResult(call.namespaceHash, confirmed, nowNanos);
-        }
+    void recordConfirmation(boolean confirmed, long nowNanos) {
+        backoff.recordResult(confirmed, isNetworkSlow(), nowNanos);
     }
 
-    boolean isNetworkSlow() {
+    private boolean isNetworkSlow() {
         return roundTripNanos >= SLOW_NETWORK_NANOS;
     }
 
@@ -117,7 +109,7 @@ final class ProbePolicy {
                 && isRateHigh
                 && leader != null
                 && leader.getProximity().isNear()
-                && !isSuspended(call, nowNanos)
+                && !isSuspended(nowNanos)
                 && call.lastNode == null
                 && nowNanos - leaderExclusionEndNanos >= 0
                 && leaderRecallLatency.getValue() - probeLatency.getValue() < MAX_LEADER_DELAY_NANOS
@@ -130,7 +122,7 @@ final class ProbePolicy {
      * the fastest others up to a majority. {@code recallNode} serves all recalls of the round, and reports with them.
      */
     void selectTargets(List<Node> targets, @Nullable Node recallNode, long timeoutNanos, long nowNanos) {
-        boolean probesAll = (Variants.PROBE_ALL && isNetworkSlow()) || probeAllEndNanos - nowNanos > 0;
+        boolean probesAll = probeAllEndNanos - nowNanos > 0;
         int timelyCount = recallNode == null ? 0 : 1;
         for (Node node : nodes) {
             if (isCandidate(node, recallNode) && (probesAll || node.hasOutput() || node.equals(leader))) {

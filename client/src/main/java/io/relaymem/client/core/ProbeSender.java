@@ -41,7 +41,7 @@ final class ProbeSender {
             return new Attempt(call, nowNanos, outdated.round(), outdated.namespaceIndex());
         }
         if (!policy.isMajorityReachable()
-                || policy.isSuspended(call, nowNanos)
+                || policy.isSuspended(nowNanos)
                 || !node.getReporter().isUsable()) {
             call.path = RecallPath.BARRIER;
             return new Attempt(call, nowNanos);

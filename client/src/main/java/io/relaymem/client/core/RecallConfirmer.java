@@ -74,7 +74,7 @@ final class RecallConfirmer {
             return true;
         }
         if (round.confirmsResult(reply, attempt, quorum)) {
-            policy.recordConfirmation(attempt.call(), /* confirmed= */ true, core.getNowNanos());
+            policy.recordConfirmation(/* confirmed= */ true, core.getNowNanos());
             deliverResult(attempt, node, reply);
             return true;
         }
@@ -102,15 +102,12 @@ final class RecallConfirmer {
         if (call.isSuperseded(node)) {
             return;
         }
-        if (hasSufficientReports || Variants.SUSPEND) {
-            policy.recordConfirmation(call, /* confirmed= */ false, core.getNowNanos());
-        }
-        boolean keepsReports = hasSufficientReports && !Variants.OLD_REPEAT;
-        boolean repeats = ++call.repeatCount <= (keepsReports ? MAX_REPEAT_COUNT : 1)
+        policy.recordConfirmation(/* confirmed= */ false, core.getNowNanos());
+        boolean repeats = ++call.repeatCount <= (hasSufficientReports ? MAX_REPEAT_COUNT : 1)
                 && call.path.usesProbes()
                 && policy.findUsableLeader() != null;
         call.path = repeats ? RecallPath.REPEATED : RecallPath.BARRIER;
-        call.outdatedAttempt = repeats && keepsReports ? attempt : null;
+        call.outdatedAttempt = repeats && hasSufficientReports ? attempt : null;
         core.repeatRecall(call);
     }
 

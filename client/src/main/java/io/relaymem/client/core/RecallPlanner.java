@@ -62,7 +62,7 @@ final class RecallPlanner {
 
     /** Connects to the nodes that probes or a high rate need. Any other is connected when a request selects it. */
     void requireConnections(@Nullable Node leader, long nowNanos) {
-        if (isRateHigh() || Variants.PROBE_ALL) {
+        if (isRateHigh()) {
             ranking.requireConnections(nodes.size(), nowNanos);
         } else if (mayUseProbes()) {
             if (leader != null) {
@@ -77,7 +77,7 @@ final class RecallPlanner {
         if (farSplit.drawAlternative() && !ranking.getFarNodes().isEmpty()) {
             return ranking.getFarNodes();
         }
-        if (isRateHigh() || Variants.HOME.equals("none") || Variants.HOME.equals("near")) {
+        if (isRateHigh()) {
             return ranking.getNearNodes();
         }
         return secondarySplit.drawAlternative() && !ranking.getSecondaryNodes().isEmpty()

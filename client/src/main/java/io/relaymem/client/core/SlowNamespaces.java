@@ -1,7 +1,7 @@
 package io.relaymem.client.core;
 
 import io.relaymem.api.ErrorCode;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,7 +23,7 @@ final class SlowNamespaces {
     private final @Nullable NamespaceScans[] slots = new NamespaceScans[SLOT_COUNT];
 
     /** The namespaces that have waiting calls, in the order of their turns. */
-    private final List<NamespaceScans> backlog = new ArrayList<>();
+    private final ArrayDeque<NamespaceScans> backlog = new ArrayDeque<>();
 
     private final HedgePolicy hedgePolicy;
     private final List<Node> nodes;
@@ -82,8 +82,9 @@ final class SlowNamespaces {
         if (scans == null) {
             return false;
         }
-        if (scans.waitingCalls.isEmpty() && !backlog.contains(scans)) {
-            backlog.add(scans);
+        if (!scans.inBacklog) {
+            backlog.addLast(scans);
+            scans.inBacklog = true;
         }
         scans.waitingCalls.addLast(call);
         if (call.lastRefusal == null && !scans.isIdleOnNodes()) {
@@ -121,7 +122,8 @@ final class SlowNamespaces {
                 }
             }
             backlog.removeFirst();
-            if (!scans.waitingCalls.isEmpty()) {
+            scans.inBacklog = !scans.waitingCalls.isEmpty();
+            if (scans.inBacklog) {
                 backlog.addLast(scans);
                 blockedCount = started ? 0 : blockedCount + 1;
             }
@@ -147,13 +149,14 @@ final class SlowNamespaces {
      * Records an attempt that ended with a result, or else with {@code OVERLOADED}. Returns true if it was a slow scan,
      * which says nothing about its node.
      */
-    boolean recordAttempt(Attempt attempt, boolean served, long nowNanos) {
+    boolean recordAttempt(Attempt attempt, Node node, boolean served, long nowNanos) {
         Call call = attempt.call();
         if (!call.scan) {
             return false;
         }
         NamespaceScans scans = findScans(call.namespaceHash);
-        if (scans == null && nowNanos - attempt.sentNanos() > hedgePolicy.getSlowScanNanos()) {
+        // The latency alone would also select the scans that waited in the queue of a busy node.
+        if (scans == null && node.getOvertakingNanos(attempt) > hedgePolicy.getSlowScanNanos()) {
             scans = tryAddScans(call.namespaceHash, attempt.sentNanos());
         }
         if (scans == null) {

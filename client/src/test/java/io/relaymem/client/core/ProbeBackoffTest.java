@@ -2,6 +2,7 @@ package io.relaymem.client.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -9,7 +10,7 @@ class ProbeBackoffTest {
     @ParameterizedTest
     @CsvSource({
         "50, false, 5, false",
-        "20, false, 1, true",
+        "10, false, 1, true",
         "20, true, 5, false",
         "5, true, 4, false",
         "5, true, 5, true"
@@ -24,9 +25,25 @@ class ProbeBackoffTest {
             backoff.recordResult(index % failurePeriod != 0, isNetworkSlow, nowNanos);
         }
 
-        assertThat(backoff.isSuspended(nowNanos + ProbeBackoff.SUSPENSION_NANOS - 1))
+        assertThat(backoff.isSuspended(nowNanos + ProbeBackoff.MIN_SUSPENSION_NANOS - 1))
                 .isEqualTo(expected);
-        assertThat(backoff.isSuspended(nowNanos + ProbeBackoff.SUSPENSION_NANOS))
+        assertThat(backoff.isSuspended(nowNanos + ProbeBackoff.MIN_SUSPENSION_NANOS))
                 .isFalse();
+    }
+
+    @Test
+    void theSuspensionDoublesUpToALimitWhileTheFailuresLast() {
+        ProbeBackoff backoff = new ProbeBackoff(0);
+        long nowNanos = 0;
+
+        for (int window = 0; window < 10; window++) {
+            for (int index = 0; index < ProbeBackoff.WINDOW_SIZE; index++) {
+                backoff.recordResult(/* confirmed= */ false, /* isNetworkSlow= */ false, nowNanos);
+            }
+            nowNanos += Math.min(ProbeBackoff.MIN_SUSPENSION_NANOS << window, ProbeBackoff.MAX_SUSPENSION_NANOS);
+
+            assertThat(backoff.isSuspended(nowNanos - 1)).isTrue();
+            assertThat(backoff.isSuspended(nowNanos)).isFalse();
+        }
     }
 }
