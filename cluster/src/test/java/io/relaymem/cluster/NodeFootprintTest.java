@@ -19,7 +19,7 @@ final class NodeFootprintTest {
         "1, 32768, 1, -Xmn64m -Xms160m -Xmx1024m",
         "2, 32768, 2, -Xmn128m -Xms224m -Xmx1024m",
         "3, 32768, 2, -Xmn128m -Xms224m -Xmx1024m",
-        "4, 32768, 3, -Xmn192m -Xms288m -Xmx1024m",
+        "4, 32768, 4, -Xmn256m -Xms352m -Xmx1024m",
         "64, 32768, 8, -Xmn256m -Xms352m -Xmx1024m",
         "64, 2048, 8, -Xmn128m -Xms224m -Xmx1024m",
         "64, 400, 8, -Xmn64m -Xms160m -Xmx256m"
@@ -62,7 +62,7 @@ final class NodeFootprintTest {
         assertThat(NodeCommandLine.buildProcess(options, launch, 1, Path.of("node.json"))
                         .command())
                 .contains("-Drelaymem.cpuShare=5");
-        assertThat(launch.countLoops(options, 1)).isEqualTo(4);
+        assertThat(launch.countLoops(options, 1)).isEqualTo(5);
         assertThat(launch.countLoops(ClusterOptions.builder().ioThreadCount(2).build(), 1))
                 .isEqualTo(2);
     }

@@ -1,12 +1,12 @@
 package io.relaymem.server.config;
 
-/** Chooses the number of event loops of a node whose configuration has none. See journal/one-host-removals.md. */
+/** Chooses the number of event loops of a node whose configuration has none. See journal/loop-balancing.md. */
 public final class LoopSizing {
     /** The system property with a node's share of the CPUs, if it runs on the same CPUs as other nodes. */
     public static final String CPU_SHARE_PROPERTY = "relaymem.cpuShare";
 
-    /** With fewer CPUs, a loop on each one serves a third more requests. */
-    private static final int MIN_CPUS_FOR_SPARE_CPU = 3;
+    /** With three loops, the first would serve no clients under load, so a third adds no capacity for them. */
+    private static final int CPU_COUNT_WITH_SPARE_CPU = 3;
 
     /** Each further loop makes the batches of the others smaller. */
     private static final int MAX_DEFAULT_LOOP_COUNT = 8;
@@ -17,10 +17,8 @@ public final class LoopSizing {
 
     private LoopSizing() {}
 
-    /** Leaves one of {@code cpuCount} CPUs to the WAL, snapshots and the compiler. */
+    /** A loop costs nothing until the load needs it. The replica's loop leaves part of its CPU to the WAL and to snapshots. */
     public static int chooseLoopCount(int cpuCount) {
-        return cpuCount < MIN_CPUS_FOR_SPARE_CPU
-                ? Math.max(1, cpuCount)
-                : Math.min(cpuCount - 1, MAX_DEFAULT_LOOP_COUNT);
+        return cpuCount == CPU_COUNT_WITH_SPARE_CPU ? cpuCount - 1 : Math.clamp(cpuCount, 1, MAX_DEFAULT_LOOP_COUNT);
     }
 }

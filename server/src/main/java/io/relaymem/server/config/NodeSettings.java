@@ -37,6 +37,7 @@ public record NodeSettings(
     /** From this many loops on, clients delay the replica by more than its loop adds in capacity (journal/threads.md). */
     private static final int MIN_THREADS_FOR_DEDICATED_REPLICA = 3;
 
+    private static final int MIN_APPLY_THREAD_COUNT = 2;
     private static final int MAX_APPLY_THREAD_COUNT = 8;
     private static final int MAX_MEMORY_PER_LOG_BYTE = 12;
     private static final long MIN_LOG_BUDGET_BYTES = 4 << 20;
@@ -66,7 +67,9 @@ public record NodeSettings(
 
     /** Returns the number of threads that apply entries. With 0, the replica's loop does (journal/parallel-apply.md). */
     public int countApplyThreads() {
-        return hasDedicatedReplicaLoop() ? Math.min(Math.ceilDiv(countLoops(), 2), MAX_APPLY_THREAD_COUNT) : 0;
+        return hasDedicatedReplicaLoop()
+                ? Math.clamp(countLoops() / 2, MIN_APPLY_THREAD_COUNT, MAX_APPLY_THREAD_COUNT)
+                : 0;
     }
 
     public boolean hasDedicatedReplicaLoop() {
