@@ -33,8 +33,9 @@ public final class ProbedRecall implements RecallGate {
     private final ReportHeader header;
     private final long namespaceHash;
     private final long reportedIndex;
-    private final long committedIndex;
     private final long arrivalNanos;
+    private long committedIndex;
+    private boolean isCommitWaitOver;
     private int remainingProvisionalCount;
     private long appliedIndex;
     private long answeredIndex = -1;
@@ -74,6 +75,11 @@ public final class ProbedRecall implements RecallGate {
     @Override
     public Action poll(long nowNanos) {
         appliedIndex = reports.getAppliedIndex(NamespaceHashes.getSlot(namespaceHash));
+        if (!isCommitWaitOver && appliedIndex < reportedIndex) {
+            // The leader can report a commit that arrived during the wait, which a busy node applies much later.
+            committedIndex = Math.max(committedIndex, Math.min(reportedIndex, view.getCommittedIndex(namespaceHash)));
+            isCommitWaitOver = nowNanos - computeCommitDeadlineNanos() >= 0;
+        }
         provisional = appliedIndex < Math.max(reportedIndex, committedIndex) && nowNanos - getDeadlineNanos() < 0;
         if (!provisional) {
             return Action.ANSWER;
@@ -91,10 +97,14 @@ public final class ProbedRecall implements RecallGate {
 
     @Override
     public long getDeadlineNanos() {
+        return computeCommitDeadlineNanos() + (appliedIndex < committedIndex ? APPLY_TIMEOUT_NANOS : 0);
+    }
+
+    private long computeCommitDeadlineNanos() {
         long commitTimeoutNanos = Math.min(
                 MAX_COMMIT_TIMEOUT_NANOS,
                 view.roundTripNanos() * COMMIT_TIMEOUT_ROUND_TRIP_PERCENT / 100 + COMMIT_TIMEOUT_MARGIN_NANOS);
-        return arrivalNanos + commitTimeoutNanos + (appliedIndex < committedIndex ? APPLY_TIMEOUT_NANOS : 0);
+        return arrivalNanos + commitTimeoutNanos;
     }
 
     @Override

@@ -33,4 +33,28 @@ class ProbedRecallTest {
             assertThat(recall.poll(MILLISECONDS.toNanos(500))).isEqualTo(RecallGate.Action.ANSWER);
         }
     }
+
+    @Test
+    void waitsUntilAWriteThatCommittedDuringTheWaitIsApplied() {
+        LastWriteTable durableWrites = new LastWriteTable(1);
+        LastWriteTable committedWrites = new LastWriteTable(1);
+        durableWrites.raiseGlobalBound(3);
+        ReportView view = new ReportView(1, false, 3, 0, ClientNumbering.INITIAL, durableWrites, committedWrites);
+        try (MemoryEngine engine = new MemoryEngine(EngineOptions.of(2, 1 << 20))) {
+            ProbedRecall recall = new ProbedRecall(
+                    new NodeReports(new UUID(1, 2), 1, 3, () -> view, () -> engine),
+                    new RecallRequest.Get(new byte[] {'n'}, new byte[] {'m'}, RecallRequest.LINEARIZABLE, false),
+                    /* repeats= */ false,
+                    /* nowNanos= */ 0);
+            assertThat(recall.poll(0)).isEqualTo(RecallGate.Action.WAIT);
+
+            committedWrites.raiseGlobalBound(1);
+            assertThat(recall.poll(MILLISECONDS.toNanos(1))).isEqualTo(RecallGate.Action.WAIT);
+
+            // No probe of this recall can see a commit that arrives after the wait.
+            committedWrites.raiseGlobalBound(2);
+            engine.applyControl(1);
+            assertThat(recall.poll(MILLISECONDS.toNanos(2))).isEqualTo(RecallGate.Action.ANSWER);
+        }
+    }
 }
