@@ -3,8 +3,8 @@
   test: scenario.SettingsChangeTest#changeSurvivesElectionsTheHandoffSnapshotsAndRestarts
   edits:
     - in: engine.format.Settings
-      from: "if (isUnconditional) {"
-      to: "if (isUnconditional || proposed.revision == 0) {"
+      from: "isUnconditional ? proposed"
+      to: "isUnconditional || proposed.revision == 0 ? proposed"
 
 - name: settings_revision_ignored
   rule: A change applies only to the revision that it was made for
