@@ -27,7 +27,7 @@ The partitions caused three quarters of the loss. A batch of 16 leaves one or tw
 
 ## Changes
 
-Each row adds to the rows above it.
+Each row adds to the rows above it. The last column's builds ran at the same time on different vCPUs.
 
 | Change | Batch of 60, µs | Batch of 8, µs |
 |---|---|---|

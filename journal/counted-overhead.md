@@ -50,4 +50,5 @@ The plan for those nodes is 192 MiB, 392 for that JVM, and the log. The [expiry 
 - **A smaller namespace.** It takes about 330 bytes: a header of 170, an id table, and a version page with its directory. Inline forms for one memory would save about 100.
   At 10 typical memories in a namespace, that is 2% of the RAM, and every reader would need a second case.
 - Version histories stay uncounted, or a full cluster would refuse to replace a memory by one of the same size.
-- The unused lanes of a vector index, postings and fingerprints cost more than they count. The first two differ between nodes.
+- The unused lanes of a vector index, postings and fingerprints cost more than they count. The first two differ between nodes. With one vector of 1,536 dimensions among
+  32 short texts, the ratio is 5.2.

@@ -36,7 +36,7 @@ Only the last was built.
 
 ## Results
 
-µs for each write, including expiry entries and freeing, on a busy machine with 32 AMD EPYC vCPUs. The builds of a row ran at the same time, and printed equal digests.
+µs for each write, including expiry entries and freeing, on a busy machine with 32 AMD EPYC vCPUs. The builds of a row ran at the same time. The first and the last printed equal digests.
 
 | Workload | 1da26b19 | Runs only | Runs and trees |
 |---|---|---|---|

@@ -27,8 +27,8 @@ snapshots instead of one.
 
 The noise is as large as the effect at these sizes. Larger tables were not measured.
 
-Evicting was 10% of a write in a table that is in its steady state, half of it one miss in the hash table. Evictions now prefetch for 16 ids at a time. The encoder waited for each record's
-lines in over 40% of its time; with a prefetch of 16 records, a base of 1,133 MB took 1.12 s instead of 1.60. Namespaces of 8 memories gained nothing.
+Evicting was 10% of a write in a table that is in its steady state, half of it one miss in the hash table. Evictions now prefetch for 16 ids at a time, which gained 1 to 3% with 700,000 ids. The encoder waited for each record's
+lines in over 40% of its time; with a prefetch of 16 records, a base of 1,133 MB took 1.12 s instead of 1.60, in single runs. Namespaces of 8 memories gained nothing.
 
 ## All nodes rewrote together
 

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** From cluster version 2 on, max-memory bounds the native memory, however small the memories and namespaces are. */
 final class OverheadTest {
@@ -28,6 +29,7 @@ final class OverheadTest {
     /** The overhead that is free, and the schedules of all hash slots. */
     private static final long FIXED_BYTES = 3 << 20;
 
+    private static final long MAX_NATIVE_BYTES = MAX_MEMORY_BYTES * 14 / 10 + FIXED_BYTES;
     private static final long TTL_MS = 3_600_000;
 
     @AutoClose
@@ -60,7 +62,26 @@ final class OverheadTest {
         EngineStatistics full = driver.engine.getStatistics();
         assertThat(full.logicalBytes()).isBetween(MAX_MEMORY_BYTES * 99 / 100, MAX_MEMORY_BYTES);
         assertThat(full.offHeapBytes() - full.requestIdBytes())
-                .isBetween(MAX_MEMORY_BYTES, MAX_MEMORY_BYTES * 14 / 10 + FIXED_BYTES);
+                .isBetween(MAX_MEMORY_BYTES, MAX_NATIVE_BYTES);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A vector index allocates 16 slots at a time", withExceptions = AssertionError.class)
+    void namespacesWithOneLongVectorStayWithinThePlannedFactor() {
+        float[] vector = new float[1_536];
+        vector[0] = 1;
+        Operation[] batch = IntStream.range(0, 32)
+                .mapToObj(id -> Requests.createRemember("m" + id, "tea", id == 0 ? vector : null))
+                .toArray(Operation[]::new);
+        try (EngineDriver node = new EngineDriver(EngineOptions.of(vector.length, MAX_MEMORY_BYTES))) {
+            raiseClusterVersion(node);
+            int namespaceCount = 0;
+            while (node.applyOperations("n" + namespaceCount, batch) == WriteStatus.OK) {
+                namespaceCount++;
+            }
+
+            assertThat(node.engine.getStatistics().offHeapBytes()).isLessThan(MAX_NATIVE_BYTES);
+        }
     }
 
     @Test
