@@ -61,8 +61,7 @@ final class OverheadTest {
 
         EngineStatistics full = driver.engine.getStatistics();
         assertThat(full.logicalBytes()).isBetween(MAX_MEMORY_BYTES * 99 / 100, MAX_MEMORY_BYTES);
-        assertThat(full.offHeapBytes() - full.requestIdBytes())
-                .isBetween(MAX_MEMORY_BYTES, MAX_NATIVE_BYTES);
+        assertThat(full.offHeapBytes() - full.requestIdBytes()).isBetween(MAX_MEMORY_BYTES, MAX_NATIVE_BYTES);
     }
 
     @Test

@@ -153,6 +153,18 @@ public final class NativeMemory {
         return leftLength - rightLength;
     }
 
+    /** Like {@link #compareBytes(long, int, long, int)}, with an array on the right. */
+    public static int compareBytes(long left, int leftLength, byte[] right) {
+        int commonLength = Math.min(leftLength, right.length);
+        for (int i = 0; i < commonLength; i++) {
+            int difference = getUnsignedByte(left + i) - Byte.toUnsignedInt(right[i]);
+            if (difference != 0) {
+                return difference;
+            }
+        }
+        return leftLength - right.length;
+    }
+
     public static long hashBytes(Hasher64 hasher, long address, int length) {
         return hasher.hashBytesToLong(ADDRESS_SPACE, address, length, HASH_ACCESS);
     }

@@ -31,6 +31,9 @@ public sealed class MemoryChange permits PreparedCommand {
     private long namespace;
     private long record;
 
+    /** The last queued node on the path to the name in its {@link NamespaceTree}. */
+    private long treeNode;
+
     /** {@code insertedBody} is a {@link MemoryBody}, or null for a deletion. */
     public MemoryChange(
             MemoryStore memories,
@@ -143,6 +146,29 @@ public sealed class MemoryChange permits PreparedCommand {
             hasChildren |= queueExpiryPaths(header, MemoryRecord.getExpiresAtMs(record), depth, prefetcher);
         }
         return hasChildren;
+    }
+
+    /** Returns whether the change probably creates or drops its namespace, or moves the time at which that expires. */
+    boolean beginNamespaceTreePath() {
+        boolean changesTree = namespace == NULL ? insertedBodyLength > 0 : changesNamespaceExpiry();
+        treeNode =
+                changesTree ? memories.getNamespaces().getTreeByHash(nameHash).getRoot() : NULL;
+        return treeNode != NULL;
+    }
+
+    /** Returns whether the path continues. */
+    boolean queueNamespaceTreeLevel(Prefetcher prefetcher) {
+        treeNode = NamespaceTree.prefetchChild(treeNode, namespaceName, prefetcher);
+        return treeNode != NULL;
+    }
+
+    private boolean changesNamespaceExpiry() {
+        long namespaceExpiryMs = Expiry.getNamespaceExpiryMs(namespace);
+        if (namespaceExpiryMs == MemoryRecord.NO_EXPIRY) {
+            return record != NULL && insertedBodyLength == 0 && Namespace.getMemoryCount(namespace) == 1;
+        }
+        return (insertedBodyLength > 0 && expiresAtMs > namespaceExpiryMs)
+                || (record != NULL && MemoryRecord.getExpiresAtMs(record) == namespaceExpiryMs);
     }
 
     private boolean queueExpiryPaths(long header, long timeMs, int depth, Prefetcher prefetcher) {

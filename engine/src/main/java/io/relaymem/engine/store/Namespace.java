@@ -74,6 +74,14 @@ public final class Namespace {
         prefetcher.addRange(namespace + NAME_HASH, NAME - NAME_HASH + Long.BYTES);
     }
 
+    /** Queues the fields that the {@link NamespaceTree} reads. */
+    static void prefetchTreeFields(long namespace, Prefetcher prefetcher) {
+        prefetcher.addLine(namespace + TREE_LINKS);
+        prefetcher.addLine(namespace + EXPIRY_HEADER);
+        prefetcher.addLine(namespace + NAME_LENGTH);
+        prefetcher.addLine(namespace + NAME + Long.BYTES);
+    }
+
     static int getNameLength(long namespace) {
         return getUnsignedShort(namespace + NAME_LENGTH);
     }

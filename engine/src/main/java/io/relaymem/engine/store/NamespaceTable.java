@@ -80,6 +80,10 @@ public final class NamespaceTable {
         return tables + (long) shardIndex * HashIndex.HEADER_BYTES;
     }
 
+    NamespaceTree getTreeByHash(long nameHash) {
+        return trees[getShardIndex(nameHash)];
+    }
+
     long getTableByHash(long nameHash) {
         return getTable(getShardIndex(nameHash));
     }

@@ -5,6 +5,7 @@ import static io.relaymem.engine.offheap.NativeMemory.compareBytes;
 import static io.relaymem.engine.offheap.NativeMemory.getLong;
 import static io.relaymem.engine.offheap.NativeMemory.putLong;
 
+import io.relaymem.engine.offheap.Prefetcher;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 
@@ -30,6 +31,26 @@ public final class NamespaceTree {
      */
     public void visitNames(byte[] firstName, long expiryTimeMs, Visitor visitor) {
         visitSubtree(root, firstName, expiryTimeMs, visitor);
+    }
+
+    long getRoot() {
+        return root;
+    }
+
+    /** Queues what a change at {@code name} reads after {@code node}, and returns the next node on its path, or null. */
+    static long prefetchChild(long node, byte[] name, Prefetcher prefetcher) {
+        int side = compareBytes(Namespace.getNameAddress(node), Namespace.getNameLength(node), name) > 0 ? LEFT : RIGHT;
+        long child = getChild(node, side);
+        if (child != NULL) {
+            Namespace.prefetchTreeFields(child, prefetcher);
+        }
+        if (Namespace.getExpiryHeader(node) != NULL) {
+            prefetcher.addLine(Namespace.getExpiryHeader(node));
+            if (getChild(node, RIGHT - side) != NULL) {
+                prefetcher.addLine(getChild(node, RIGHT - side));
+            }
+        }
+        return child;
     }
 
     void addNamespace(long namespace) {
