@@ -17,6 +17,7 @@ final class ApplyWorkers {
     private final MemoryEngine engine;
     private final Clock clock;
     private final int stepBytes;
+    private final int stepsPerTask;
     private final Executor replicaExecutor;
     private final List<Worker> workers;
     private final AtomicBoolean isPollRequested = new AtomicBoolean();
@@ -27,6 +28,7 @@ final class ApplyWorkers {
         this.clock = clock;
         this.nextGarbageNanos = clock.getMonotonicNanos();
         this.stepBytes = threads.stepBytes();
+        this.stepsPerTask = threads.stepsPerTask();
         this.replicaExecutor = replicaExecutor;
         this.workers = IntStream.range(0, threads.executors().size())
                 .mapToObj(index -> new Worker(threads.executors().get(index), new SplittableRandom(index)))
@@ -92,7 +94,7 @@ final class ApplyWorkers {
 
         @Override
         public void run() {
-            if (engine.runApplyStep(random.nextInt(EngineState.PARTITION_COUNT), stepBytes)) {
+            if (runSteps()) {
                 requestPoll();
             } else if (equals(workers.getFirst()) && engine.freeGarbage()) {
                 executor.execute(this);
@@ -103,9 +105,19 @@ final class ApplyWorkers {
             int runnableCount = engine.countRunnablePartitions();
             if (runnableCount > 0
                     && tryStart()
-                    && runnableCount > 1) { // One step did not suffice, which repays the wake-up of a further worker.
+                    && runnableCount > 1) { // One task did not suffice, which repays the wake-up of a further worker.
                 startIdleWorker();
             }
+        }
+
+        /** Returns whether there was work. */
+        private boolean runSteps() {
+            int firstPartition = random.nextInt(EngineState.PARTITION_COUNT);
+            int stepCount = 0;
+            while (stepCount < stepsPerTask && engine.runApplyStep(firstPartition, stepBytes)) {
+                stepCount++;
+            }
+            return stepCount > 0;
         }
     }
 }
