@@ -35,9 +35,10 @@ final class ApplyWorkers {
                 .toList();
     }
 
-    /** Runs on the replica's thread, after it has submitted entries. */
+    /** Runs on the replica's thread, after it has submitted entries. It wakes no worker for what the active ones soon finish. */
     void startWork() {
-        if (engine.getPendingBytes() > 0 && engine.countRunnablePartitions() > 0) {
+        long activeTaskBytes = (long) countActiveWorkers() * stepsPerTask * stepBytes;
+        if (engine.getPendingBytes() > activeTaskBytes && engine.countRunnablePartitions() > 0) {
             startIdleWorker();
         } else if (engine.getPendingBytes() == 0
                 && engine.hasGarbage()
@@ -48,12 +49,15 @@ final class ApplyWorkers {
     }
 
     boolean areAllIdle() {
+        return countActiveWorkers() == 0;
+    }
+
+    private int countActiveWorkers() {
+        int count = 0;
         for (Worker worker : workers) {
-            if (worker.isActive.get()) {
-                return false;
-            }
+            count += worker.isActive.get() ? 1 : 0;
         }
-        return true;
+        return count;
     }
 
     private void startIdleWorker() {
