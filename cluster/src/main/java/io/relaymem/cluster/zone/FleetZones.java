@@ -29,7 +29,7 @@ import java.util.stream.Collectors;
  */
 public final class FleetZones {
     private static final int CONCURRENCY = 10;
-    private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration FOLLOWER_TIMEOUT = Duration.ofSeconds(3);
 
     private final List<ClusterAdmin> clusters;
