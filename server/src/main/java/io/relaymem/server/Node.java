@@ -231,7 +231,9 @@ public final class Node implements AutoCloseable {
         if (engine.getSubmittedIndex() != reportedSubmittedIndex || engine.getPendingBytes() != reportedPendingBytes) {
             reportedSubmittedIndex = engine.getSubmittedIndex();
             reportedPendingBytes = engine.getPendingBytes();
-            processors.forEach(processor -> processor.onApplied(reportedSubmittedIndex));
+            for (RequestProcessor processor : processors) {
+                processor.onApplied(reportedSubmittedIndex);
+            }
             FailoverWarmupTrigger trigger = failoverWarmup;
             if (trigger != null) {
                 trigger.recordAppliedIndex(

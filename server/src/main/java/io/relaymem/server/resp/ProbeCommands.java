@@ -49,9 +49,22 @@ final class ProbeCommands {
             throw RequestErrors.createTooLarge(PROBE, MAX_NAMESPACE_COUNT, "namespaces");
         }
         ReportView view = reports.getView();
-        return buffer -> {
+        return new ReportEncoder(arguments, readFilter, view, reports.createHeader(view), format);
+    }
+
+    /** Not a lambda, whose creation is a native call under a node's trap limits (journal/failover-warm-up.md). */
+    private record ReportEncoder(
+            RespArguments arguments,
+            Predicate<byte[]> readFilter,
+            ReportView view,
+            ReportHeader header,
+            RespFormat format)
+            implements Consumer<ReplyBuffer> {
+        @Override
+        public void accept(ReplyBuffer buffer) {
             byte[][] arrays = NAMESPACE_ARRAYS.get();
-            beginReport(format.beginReply(buffer), reports.createHeader(view), namespaceCount);
+            int namespaceCount = arguments.getCount() - 1;
+            beginReport(format.beginReply(buffer), header, namespaceCount);
             for (int argumentIndex = 1; argumentIndex <= namespaceCount; argumentIndex++) {
                 long index = ReportHeader.NO_INDEX;
                 if (arguments.getLength(argumentIndex) < arrays.length) {
@@ -63,7 +76,7 @@ final class ProbeCommands {
                 writeIndex(buffer, index);
             }
             buffer.writeLineEnd();
-        };
+        }
     }
 
     /** Removes the prefix of a {@code MEM.PROBED} from {@code arguments}, which leaves a recall command. */

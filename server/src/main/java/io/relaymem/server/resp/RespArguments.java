@@ -5,23 +5,37 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.relaymem.api.parse.RequestErrors;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** The arguments of one command, as ranges of a borrowed buffer. Argument 0 is the command name. */
 final class RespArguments {
     private static final int MAX_TEXT_BYTES = 400;
     private static final int INITIAL_CAPACITY = 32;
+    private static final int MAX_SHORT_DECIMAL_DIGITS = 18;
+
+    /** The content of {@link #buffer}. Each access to a {@link ByteBuf} would read its volatile reference count. */
+    private final UnsafeBuffer view = new UnsafeBuffer();
 
     private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
     private int[] offsets = new int[INITIAL_CAPACITY];
     private int[] lengths = new int[INITIAL_CAPACITY];
     private int count;
 
+    /** {@code source} must not be released or resized until the next reset. */
     void reset(ByteBuf source) {
         buffer = source;
         count = 0;
+        ByteBuffer content = source.internalNioBuffer(0, source.capacity());
+        view.wrap(content, content.position(), content.remaining());
+    }
+
+    /** Returns the bytes of the borrowed buffer, at its own indexes. */
+    UnsafeBuffer getView() {
+        return view;
     }
 
     /** Drops the references that a large command left, so that an idle connection stays small. */
@@ -75,7 +89,7 @@ final class RespArguments {
 
     /** Fills and returns {@code bytes}, which must have the argument's length. */
     byte[] copyBytes(int index, byte[] bytes) {
-        buffer.getBytes(offsets[index], bytes);
+        view.getBytes(offsets[index], bytes);
         return bytes;
     }
 
@@ -95,7 +109,7 @@ final class RespArguments {
         }
         // Backwards, because all data commands share a prefix.
         for (int position = keyword.length() - 1; position >= 0; position--) {
-            int value = buffer.getByte(offsets[index] + position);
+            int value = view.getByte(offsets[index] + position);
             if ((value >= 'a' && value <= 'z' ? value - 'a' + 'A' : value) != keyword.charAt(position)) {
                 return false;
             }
@@ -104,8 +118,9 @@ final class RespArguments {
     }
 
     long parseLong(int index, String field) {
+        long value = parseShortDecimal(index);
         try {
-            return Long.parseLong(getNumberText(index));
+            return value >= 0 ? value : Long.parseLong(getNumberText(index));
         } catch (NumberFormatException e) {
             throw RequestErrors.createMismatch(field, "a 64-bit integer", quoteText(index));
         }
@@ -130,11 +145,26 @@ final class RespArguments {
     /** Returns the little-endian float32 values of the argument. */
     float[] copyFloats(int index) {
         float[] values = new float[lengths[index] / Float.BYTES];
-        buffer.nioBuffer(offsets[index], lengths[index])
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .asFloatBuffer()
-                .get(values);
+        for (int component = 0; component < values.length; component++) {
+            values[component] = view.getFloat(offsets[index] + component * Float.BYTES, ByteOrder.LITTLE_ENDIAN);
+        }
         return values;
+    }
+
+    /** Returns -1 unless the argument consists of few digits. Unlike the general parser, it allocates nothing. */
+    private long parseShortDecimal(int index) {
+        if (lengths[index] == 0 || lengths[index] > MAX_SHORT_DECIMAL_DIGITS) {
+            return -1;
+        }
+        long value = 0;
+        for (int position = 0; position < lengths[index]; position++) {
+            int digit = view.getByte(offsets[index] + position) - '0';
+            if (digit < 0 || digit > 9) {
+                return -1;
+            }
+            value = 10 * value + digit;
+        }
+        return value;
     }
 
     /** Excludes what Java's parsers accept beyond decimal numbers, such as {@code 1f} and {@code 0x1p3}. */

@@ -3,6 +3,8 @@ package io.relaymem.server.resp;
 import io.netty.buffer.ByteBuf;
 import io.relaymem.api.Limits;
 import io.relaymem.api.parse.RequestErrors;
+import java.nio.ByteOrder;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Finds the commands in one connection's input. An incomplete command stays in the input and is scanned again, which
@@ -16,6 +18,7 @@ final class RespDecoder {
     private static final long INCOMPLETE_LENGTH = -1;
 
     private final RespArguments arguments = new RespArguments();
+    private final UnsafeBuffer view = arguments.getView();
     private int cursor;
     private long argumentsToDiscard;
     private long bytesToDiscard;
@@ -37,11 +40,12 @@ final class RespDecoder {
 
     /** Consumes the next command. Throws {@link RequestException} if the stream cannot be parsed any further. */
     Result decodeCommand(ByteBuf input) {
+        arguments.reset(input);
         if (!discardOversizedCommand(input) || !input.isReadable()) {
             return Result.INCOMPLETE;
         }
         cursor = input.readerIndex();
-        return input.getByte(cursor) == '*' ? decodeArray(input) : decodeInline(input);
+        return view.getByte(cursor) == '*' ? decodeArray(input) : decodeInline(input);
     }
 
     private Result decodeArray(ByteBuf input) {
@@ -52,7 +56,6 @@ final class RespDecoder {
         if (argumentCount > MAX_ARGUMENT_COUNT) {
             return startDiscarding(input, argumentCount, 0);
         }
-        arguments.reset(input);
         for (long remaining = argumentCount; remaining > 0; remaining--) {
             long length = readLength(input, '$');
             if (length == INCOMPLETE_LENGTH) {
@@ -66,7 +69,7 @@ final class RespDecoder {
             }
             arguments.addRange(cursor, (int) length);
             cursor += (int) length;
-            skipLineEnd(input);
+            skipLineEnd();
         }
         input.readerIndex(cursor);
         return Result.COMMAND;
@@ -87,14 +90,14 @@ final class RespDecoder {
     /** Reads a line that consists of {@code marker} and a non-negative integer. */
     private long readLength(ByteBuf input, char marker) {
         int end = input.writerIndex();
-        if (cursor < end && input.getByte(cursor) != marker) {
+        if (cursor < end && view.getByte(cursor) != marker) {
             throw RequestErrors.createInvalid("protocol error: expected '" + marker + "'");
         }
         long length = 0;
         for (int digitCount = 0; ++cursor + 1 < end; digitCount++) {
-            int value = input.getByte(cursor);
+            int value = view.getByte(cursor);
             if (value == '\r' && digitCount > 0) {
-                skipLineEnd(input);
+                skipLineEnd();
                 return length;
             }
             if (value < '0' || value > '9' || digitCount == MAX_LENGTH_DIGITS) {
@@ -105,8 +108,8 @@ final class RespDecoder {
         return INCOMPLETE_LENGTH;
     }
 
-    private void skipLineEnd(ByteBuf input) {
-        if (input.getShort(cursor) != (('\r' << 8) | '\n')) {
+    private void skipLineEnd() {
+        if (view.getShort(cursor, ByteOrder.BIG_ENDIAN) != (('\r' << 8) | '\n')) {
             throw RequestErrors.createInvalid("protocol error: expected CRLF");
         }
         cursor += 2;
