@@ -88,5 +88,5 @@ replaces a stored one, counts 1, and needs no `Expire` entry.
 
 ## Lists after a mass expiry
 
-A list still visits each expired memory until it is freed (`ResourceLimitTest.listSkipsExpiredMemoriesWithoutVisitingThem`). To skip them, the version index would
-need a tree of latest expiry times that every write maintains. That was not built: the error is retryable and ends with the freeing, whereas a mistake in that tree would omit live memories.
+A list visited each expired memory until it was freed. A tree of latest expiry times in the version index was not built at first: the error was retryable and ended with
+the freeing, whereas a mistake in that tree would omit live memories. One such time for each page [later proved enough](postings.md#expired-memories-in-lists).

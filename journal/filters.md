@@ -54,3 +54,21 @@ The tables have a secret seed on each node, so a position in them cannot be a cu
 selects the lowest names from a full scan: 4.5 to 6.8 ms for 40,000 namespaces, one cluster's share of 3 million users.
 Listing everything is quadratic: about two minutes for a million namespaces in one cluster (extrapolated). An ordered index
 would fix that, at a cost in memory and on the write path.
+
+## Logical operators (96aff941)
+
+Eight of mem0's 14 filter forms had no equivalent, and filtering on the client ends at k = 1,000. The earlier matcher walked the metadata once and
+stopped at the first failed condition, which cannot express `or`, `not` or an absent key. Now one pass records where each path's value starts, and a tree
+of predicates reads those positions. The pass runs only if a cheaper condition has not decided. Operands of `in` are sorted, so 1,024 of them cost 10 comparisons.
+
+- **Empty conditions.** A recall ignores them, but `not` of an ignored condition would select nothing, and an ignored `not` everything. So `{"not":{}}` is refused,
+  like an empty `or`. A forget-all refuses every empty condition at any depth: `{"or":[F,{}]}` and `{"id":{"nin":[]}}` would delete all memories.
+- **The limits on a whole filter do not apply to a logged one.** A forget-all's own `tags` are merged into its filter, which could exceed a limit after the request
+  was accepted, and the entry would then be malformed.
+- **A filter without new operators encodes to the same bytes as before**, so a retry across an upgrade has the same content hash. Any other needs cluster version 2 in a forget-all.
+
+## A patch of the metadata (0d96406b)
+
+`metadata_patch` follows RFC 7396, because clients have libraries that compute such patches. Its cost is that a patch cannot store `null`. The merge works on the stored
+bytes, not on Jackson's tree: the result is replicated state, and must not change with a library's version. A result above 16 KiB is known only when the entry is
+applied, so it is a status that, like `MEMORY_FULL`, is not remembered for its request id. The reference engine merges on a tree, and half of the random updates with metadata are patches.

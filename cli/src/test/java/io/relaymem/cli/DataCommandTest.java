@@ -75,6 +75,16 @@ class DataCommandTest {
     }
 
     @Test
+    void javaClientPatchesMetadataAloneAndInABatch() {
+        client.write("patch", Change.remember("m", "t").withMetadata("{\"a\":1,\"b\":2}"));
+
+        client.write("patch", Change.update("m").withMetadataPatch("{\"c\":3}"));
+        client.write("patch", Change.update("m").withMetadataPatch("{\"a\":null}"), Change.forget("other"));
+
+        assertThat(client.get("patch", "m").orElseThrow().metadata()).isEqualTo("{\"b\":2,\"c\":3}");
+    }
+
+    @Test
     void remembersRecallsAndForgets() {
         runSuccessfully(
                 "remember", "basic", "m1", CONTROL_TEXT, "--tag=a", "--metadata={\"n\":2}", "--vector=[1, 0, 0]");

@@ -18,9 +18,6 @@ final class CandidateSelector {
     /** Refining a slot costs less than the bisection steps that would avoid it. */
     private static final int MAX_REFINED_PER_RESULT = 5;
 
-    /** A score rarely lies further below its bound than this multiple of the bound's margin. */
-    private static final float MARGIN_FACTOR = 1.25f;
-
     private static final int REFINEMENT_BATCH_SIZE = 64;
 
     private final UpperBounds coarseBounds = new UpperBounds(MAX_SLOT_COUNT);
@@ -74,7 +71,10 @@ final class CandidateSelector {
             for (int i = 0; i < batchSize; i++) {
                 entries[i] = range.vectors().getFineEntry(range.namespace(), range.startSlot() + indexes[first + i]);
             }
-            prefetcher.loadRanges(entries, batchSize, range.query().getFineEntryReadBytes());
+            // The hardware prefetches adjacent entries, and that overlaps with the arithmetic.
+            if (2 * count < range.slotCount()) {
+                prefetcher.loadRanges(entries, batchSize, range.query().getFineEntryReadBytes());
+            }
             range.query().computeFineSums(entries, batchSize, sums);
             for (int i = 0; i < batchSize; i++) {
                 refineSlot(range.query(), entries[i], sums[i], indexes[first + i], poolSize + first + i);
@@ -91,6 +91,7 @@ final class CandidateSelector {
         coarseBounds.getValues()[index] = VectorBlock.EXCLUDED;
         poolRecords[poolIndex] = FineCodes.getRecord(entry);
         poolBounds.getValues()[poolIndex] = bound;
-        poolEstimates.getValues()[poolIndex] = bound - MARGIN_FACTOR * FineCodes.computeMargin(entry, column, query);
+        poolEstimates.getValues()[poolIndex] =
+                bound - query.getMarginFactor() * FineCodes.computeMargin(entry, column, query);
     }
 }

@@ -47,6 +47,7 @@ public final class QueryWeights {
 
     private final Projection projection;
     private final int dimension;
+    private final float marginFactor;
     private final int rowCount;
     private final int segmentCount;
     private final MemorySegment segments;
@@ -75,6 +76,8 @@ public final class QueryWeights {
 
     QueryWeights(int dimension) {
         this.dimension = dimension;
+        // The margin is the error's worst case. Its standard deviation is that over the root of the dimension.
+        marginFactor = (float) (1 + 2 / Math.sqrt(dimension));
         projection = new Projection(dimension);
         int groupCount = VectorBlock.getGroupCount(dimension);
         rowCount = (int) Math.ceilDiv(VectorBlock.getCodeBytes(dimension), VECTOR_BYTES);
@@ -151,6 +154,11 @@ public final class QueryWeights {
         if (VectorBlock.isInterleaved(dimension)) {
             arrangeRowWeights();
         }
+    }
+
+    /** A score rarely lies further below its bound than this multiple of {@link FineCodes#computeMargin}. */
+    public float getMarginFactor() {
+        return marginFactor;
     }
 
     float getCoefficient() {

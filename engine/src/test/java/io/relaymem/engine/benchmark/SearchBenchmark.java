@@ -2,6 +2,7 @@ package io.relaymem.engine.benchmark;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sun.management.ThreadMXBean;
 import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.WriteRequest;
@@ -13,6 +14,7 @@ import io.relaymem.engine.MemoryView;
 import io.relaymem.engine.RecallSink;
 import io.relaymem.engine.WriteCodec;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -30,6 +32,7 @@ final class SearchBenchmark implements RecallSink {
     private static final long PHASE_NANOS = Long.getLong("phaseMillis", 1_500) * 1_000_000;
     private static final long WARM_UP_NANOS = 3_000_000_000L;
     private static final int TAG_COUNT = 20;
+    private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final MemoryEngine engine;
@@ -45,13 +48,21 @@ final class SearchBenchmark implements RecallSink {
     static void main(String[] arguments) throws IOException {
         SearchBenchmark benchmark =
                 new SearchBenchmark(Integer.parseInt(arguments[0]), Integer.parseInt(arguments[2]), arguments[3]);
-        printTimes("write", benchmark.loadMemories(Integer.parseInt(arguments[1])));
+        int memoryCount = Integer.parseInt(arguments[1]);
+        printTimes("write", benchmark.loadMemories(memoryCount));
         for (String recall : List.of(arguments).subList(4, arguments.length)) {
             long[] warmUpNanos = benchmark.runPhase(recall, WARM_UP_NANOS);
+            long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
+            long[] nanos = benchmark.runPhase(recall, PHASE_NANOS);
+            allocatedBytes = THREADS.getCurrentThreadAllocatedBytes() - allocatedBytes;
             printTimes(
-                    "%s (first %d us)".formatted(recall, warmUpNanos[0] / 1_000),
-                    benchmark.runPhase(recall, PHASE_NANOS));
+                    "%s (first %d us, %d bytes of heap)"
+                            .formatted(recall, warmUpNanos[0] / 1_000, allocatedBytes / nanos.length),
+                    nanos);
         }
+        long offHeapBytes = benchmark.engine.getStatistics().offHeapBytes();
+        printTimes(
+                "replacement (%d bytes off the heap)".formatted(offHeapBytes), benchmark.loadMemories(memoryCount / 2));
     }
 
     @Override
@@ -74,6 +85,7 @@ final class SearchBenchmark implements RecallSink {
     private long[] loadMemories(int memoryCount) {
         long[] nanos = new long[memoryCount * namespaceCount];
         for (int i = 0; i < nanos.length; i++) {
+            long index = engine.getAppliedIndex() + 1;
             byte[] id = toBytes("m" + i);
             String metadata = "{\"group\":%d,\"serial\":%d,\"status\":\"open\"}".formatted(random.nextInt(1000), i);
             Operation remember = new Operation.Remember(
@@ -84,10 +96,10 @@ final class SearchBenchmark implements RecallSink {
                     toBytes(metadata),
                     Operation.NO_TTL,
                     Operation.ANY_VERSION);
-            byte[] command =
-                    WriteCodec.encode(new WriteRequest(toBytes("n" + i % namespaceCount), id, List.of(remember)));
+            byte[] command = WriteCodec.encode(
+                    new WriteRequest(toBytes("n" + i % namespaceCount), toBytes("r" + index), List.of(remember)));
             long startNanos = System.nanoTime();
-            engine.applyWrite(1, i + 1, 0, ByteBuffer.wrap(command), 0, command.length);
+            engine.applyWrite(1, index, 0, ByteBuffer.wrap(command), 0, command.length);
             nanos[i] = System.nanoTime() - startNanos;
         }
         return nanos;
