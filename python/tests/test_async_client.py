@@ -5,6 +5,8 @@ import gc
 import inspect
 import os
 import signal
+import subprocess
+import sys
 import threading
 import time
 
@@ -224,6 +226,34 @@ def test_failed_bulk_write_reports_each_sent_change(cluster, invalid_change):
     assert len(results) < 2000
 
 
+def test_slow_iterable_is_sent_in_parts_and_its_time_is_not_in_the_timeout(cluster):
+    sent_counts = []
+
+    def generate_changes():
+        for change in create_forgets(4):
+            yield change
+            time.sleep(1.1)
+            sent_counts.append(len(cluster.commands))
+
+    results = run_with_client(cluster, lambda client: client.write_many(generate_changes()), timeout_s=1)
+
+    assert (len(results), len(cluster.commands)) == (4, 4)
+    assert sent_counts[-1] > 0
+
+
+def test_exception_of_an_iterable_follows_the_replies_to_the_sent_changes(cluster):
+    def generate_changes():
+        yield from create_forgets(1001)
+        raise KeyError("source")
+
+    async def send_requests(client):
+        with pytest.raises(KeyError, match="source"):
+            await client.write_many(generate_changes())
+        return len(cluster.commands)
+
+    assert run_with_client(cluster, send_requests) == 1000
+
+
 def test_pipeline_works_in_a_forked_child_and_then_in_its_parent(cluster):
     with Client(cluster.nodes[0].address) as client:
         client.write_many(create_forgets(2))
@@ -243,6 +273,20 @@ def test_pipeline_works_in_a_forked_child_and_then_in_its_parent(cluster):
         client.write_many(create_forgets(2))
 
     assert len(cluster.commands) == 6
+
+
+def test_pipeline_works_in_an_atexit_handler(cluster):
+    program = f"""
+import atexit
+atexit.register(lambda: client.write_many(changes))
+from relaymem import Client, Forget
+client, changes = Client("{cluster.nodes[0].address}"), [("u1", Forget("m1")), ("u1", Forget("m2"))]
+client.write_many(changes)
+"""
+
+    subprocess.run([sys.executable, "-c", program], check=True, timeout=60)
+
+    assert len(cluster.commands) == 4
 
 
 def test_close_ends_the_pipeline_thread_and_its_connections(cluster):

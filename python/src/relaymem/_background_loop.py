@@ -28,7 +28,8 @@ class BackgroundLoop:
                     loop.close()
                     return False
                 self._loop = loop
-                weakref.finalize(self, _stop_loop, loop, os.getpid())
+                # A later atexit handler of the application may still need the loop.
+                weakref.finalize(self, _stop_loop, loop, os.getpid()).atexit = False  # type: ignore[misc]
         return True
 
     def run_coroutine(self, coroutine: Coroutine[Any, Any, T]) -> T:

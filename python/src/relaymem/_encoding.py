@@ -81,7 +81,8 @@ def pack_vector(vector: Any) -> bytes:
     if is_numeric_array(vector):
         return bytes(vector.astype("<f4", copy=False).tobytes())
     check_collection_type("vector", vector)
-    return struct.Struct(f"<{len(vector)}f").pack(*vector)
+    components = vector if type(vector) is list else list(vector)
+    return struct.Struct(f"<{len(components)}f").pack(*components)
 
 
 def _convert_argument(argument: object) -> str | bytes | float:

@@ -14,6 +14,7 @@ from ._plans import Plan, Request, T
 from ._probed_recall import execute_probed_recall
 from ._retries import Call, RetryLoop
 from ._routing import Topology
+from ._shared_connection import AttemptGroup
 from ._transport import request_deadline
 
 
@@ -68,7 +69,7 @@ class Executor:
                 requests = plan.send(replies)
             except StopIteration as stop:
                 return stop.value  # type: ignore[no-any-return]
-            replies = await self._execute_requests_async(requests, topology)
+            replies = await self._execute_requests_async(requests, topology, getattr(requests, "prefetch", None))
 
     def close(self) -> None:
         multiplexers, self._multiplexers = self._multiplexers, {}
@@ -98,13 +99,19 @@ class Executor:
             retries.release_nodes()
         return retries.list_results()[0]
 
-    async def _execute_requests_async(self, requests: list[Request], topology: Topology) -> list[Any]:
+    async def _execute_requests_async(
+        self, requests: list[Request], topology: Topology, prefetch: Callable[[], None] | None = None
+    ) -> list[Any]:
         retries = RetryLoop(requests, topology, self._timeout_s, uses_probes=False)
         loop = asyncio.get_running_loop()
         try:
             while calls := retries.start_round():
                 multiplexer = self._multiplexers.get(loop) or self._create_multiplexer(loop, topology)
-                await multiplexer.submit_attempts(calls, retries.deadline)
+                group = multiplexer.submit_attempts(calls, retries.deadline)
+                if prefetch is not None:
+                    await _prefetch_during_attempts(prefetch, group)
+                    retries.deadline, prefetch = group.deadline, None
+                await group.future
                 if backoff_s := retries.finish_round():
                     await asyncio.sleep(backoff_s)
         finally:
@@ -117,6 +124,24 @@ class Executor:
                 self._multiplexers.pop(old_loop, None)
         multiplexer = self._multiplexers[loop] = Multiplexer(loop, topology)
         return multiplexer
+
+
+async def _prefetch_during_attempts(prefetch: Callable[[], None], group: AttemptGroup) -> None:
+    """`prefetch` runs the application's code, whose time does not count towards the deadline."""
+    try:
+        # The connections send their last commands in the next iteration of the event loop.
+        await asyncio.sleep(0)
+    except asyncio.CancelledError:
+        group.future.cancel()
+        raise
+    start_time = time.monotonic()
+    try:
+        prefetch()
+    except Exception:
+        # A later write of the application must not overtake these attempts.
+        await group.future
+        raise
+    group.deadline += time.monotonic() - start_time
 
 
 def _execute_attempt(call: Call) -> None:

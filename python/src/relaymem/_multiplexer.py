@@ -17,15 +17,15 @@ class Multiplexer:
         self._topology = topology
         self._connections: dict[Node, SharedConnection] = {}
 
-    def submit_attempts(self, calls: list[Call], deadline: float) -> asyncio.Future[None]:
-        """Return a future that is done once each of `calls` has a new `outcome`."""
+    def submit_attempts(self, calls: list[Call], deadline: float) -> AttemptGroup:
+        """Return a group whose future is done once each of `calls` has a new `outcome`."""
         group = AttemptGroup(self._loop.create_future(), len(calls), deadline)
         for call in calls:
             connection = self._connections.get(call.node)
             if connection is None or connection.is_retired:
                 connection = self._open_connection(call.node)
             connection.submit_attempt(call, group)
-        return group.future
+        return group
 
     def close(self) -> None:
         # The loop may be closed.

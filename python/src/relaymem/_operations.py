@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from ._changes import Change, Forget, Metadata, Remember, Tags, Update, Vector
+from ._changes import Change, Forget, Metadata, Tags, Update, Vector
 from ._encoding import encode_batch, encode_change, encode_options
 from ._errors import ErrorCode, RequestError
 from ._filters import Filter
@@ -30,9 +30,10 @@ def remember(
 
     The three times, in milliseconds since the Unix epoch, are stored as given.
     """
-    change = Remember(
-        id,
-        text,
+    request_id = _resolve_request_id(request_id)
+    # Unlike a `Remember`, this copies no collection.
+    options = encode_options(
+        text=text,
         tags=tags,
         vector=vector,
         metadata=metadata,
@@ -42,7 +43,7 @@ def remember(
         updated_at_ms=updated_at_ms,
         expires_at_ms=expires_at_ms,
     )
-    return _write_change(namespace, change, request_id)
+    return _send_write(Request(["MEM.REMEMBER", namespace, id, "REQID", request_id, *options], request_id))
 
 
 def update(

@@ -32,6 +32,14 @@ class Request:
     cluster: Cluster | None = None
 
 
+class PrefetchingStep(list[Request]):
+    """A step during which the asyncio executor calls `prefetch`, so that the client and the nodes work at once."""
+
+    def __init__(self, requests: list[Request], prefetch: Callable[[], None]) -> None:
+        super().__init__(requests)
+        self.prefetch = prefetch
+
+
 Plan: TypeAlias = Generator[list[Request], list[Any], T]
 
 

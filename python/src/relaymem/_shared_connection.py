@@ -22,7 +22,7 @@ from ._resp import ErrorReply, create_reader, pack_command
 from ._retries import Call
 from ._transport import STALL_TIMEOUT_S, enable_reset_on_close, limit_unsent_bytes
 
-_MAX_UNANSWERED_COUNT = 512
+_MAX_UNANSWERED_COUNT = 1024
 """Further attempts wait in the client, where the node's own timeout does not run yet."""
 
 _MAX_REQUEST_BYTES = 4 << 20

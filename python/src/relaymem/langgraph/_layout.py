@@ -9,7 +9,7 @@ from urllib.parse import unquote
 from langgraph.store.base import InvalidNamespaceError, ListNamespacesOp, MatchCondition
 from redis.crc import key_slot
 
-from .._namespaces import NamespaceListing
+from .._namespaces import MAX_PAGE_SIZE, NamespaceListing
 from .._plans import Plan
 from .._routing import Topology
 
@@ -49,12 +49,14 @@ class Layout:
     def decode_name(self, name: str) -> Labels:
         return tuple(map(unquote, name[len(self.prefix) + 1 :].replace("}", "").split(".")[:-1]))
 
-    def create_listing(self, topology: Topology, labels: Sequence[str]) -> NamespaceListing:
+    def create_listing(
+        self, topology: Topology, labels: Sequence[str], page_size: int = MAX_PAGE_SIZE
+    ) -> NamespaceListing:
         """Return a listing of the namespace `labels` and its descendants."""
         name = self.encode_name(labels)
         if len(labels) < self.partition_depth:
-            return NamespaceListing(topology.clusters, name)
-        return NamespaceListing([topology.get_cluster(key_slot(name.encode()))], name)
+            return NamespaceListing(topology.clusters, name, page_size)
+        return NamespaceListing([topology.get_cluster(key_slot(name.encode()))], name, page_size)
 
 
 def list_namespaces(layout: Layout, topology: Topology, operation: ListNamespacesOp) -> Plan[list[Labels]]:
@@ -62,8 +64,13 @@ def list_namespaces(layout: Layout, topology: Topology, operation: ListNamespace
     conditions = operation.match_conditions or ()
     prefixes = [tuple(condition.path) for condition in conditions if condition.match_type == "prefix"]
     prefix = prefixes[0] if prefixes else ()
-    listing = layout.create_listing(topology, prefix[: prefix.index(_WILDCARD)] if _WILDCARD in prefix else prefix)
+    fixed_labels = prefix[: prefix.index(_WILDCARD)] if _WILDCARD in prefix else prefix
     end_index = operation.offset + operation.limit
+    is_each_name_a_result = operation.max_depth is None and all(
+        tuple(path) == fixed_labels and match_type == "prefix" for match_type, path in conditions
+    )
+    page_size = min(end_index, MAX_PAGE_SIZE) if is_each_name_a_result else MAX_PAGE_SIZE
+    listing = layout.create_listing(topology, fixed_labels, page_size)
     namespaces: dict[Labels, None] = {}
     while len(namespaces) < end_index and (names := (yield from listing.fetch_names())):
         for labels in map(layout.decode_name, names):

@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.HashSlots;
 import io.relaymem.cli.clients.ClientWorkload.Acknowledgement;
-import io.relaymem.cli.support.ProgramResult;
 import io.relaymem.client.RelaymemClient;
-import io.relaymem.client.core.Addresses;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalFleet;
@@ -19,7 +17,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients that are given one address of a fleet of two clusters. */
 class ClientFleetTest {
@@ -58,24 +55,6 @@ class ClientFleetTest {
                     .as("%s redirects per write", redirectsPerWrite)
                     .isEqualTo(kind == ClientKind.REDIS_CLI);
         }
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void installedPythonClientPassesItsTestsAndItsReadmeExample(boolean hasHiredis) {
-        ProcessBuilder pytest = new ProcessBuilder(
-                PythonEnvironment.INTERPRETER,
-                "-m",
-                "pytest",
-                "--quiet",
-                "../python/tests",
-                "--ignore=../python/tests/store");
-        pytest.environment().put("RELAYMEM_TEST_WITHOUT_HIREDIS", hasHiredis ? "" : "1");
-        pytest.environment().put("RELAYMEM_TEST_ADDRESS", Addresses.formatAddress(endpoint.getAddress()));
-
-        assertThat(ProgramResult.runProgram(pytest).requireOutput())
-                .contains(" passed")
-                .doesNotContain("skipped");
     }
 
     private static int computeClusterIndex(Acknowledgement write) {

@@ -7,7 +7,8 @@ enum ClientKind {
     LETTUCE,
     REDIS_PY,
     IOREDIS,
-    RELAYMEM_PYTHON;
+    RELAYMEM_PYTHON,
+    RELAYMEM_ASYNCIO;
 
     CommandClient connect(Endpoint endpoint) {
         return switch (this) {
@@ -17,6 +18,8 @@ enum ClientKind {
             case REDIS_PY -> new ScriptClient(PythonEnvironment.INTERPRETER, "redis_py_client.py", endpoint);
             case IOREDIS -> new ScriptClient("node", "ioredis-client.mjs", endpoint);
             case RELAYMEM_PYTHON -> new ScriptClient(PythonEnvironment.INTERPRETER, "relaymem_client.py", endpoint);
+            case RELAYMEM_ASYNCIO ->
+                new ScriptClient(PythonEnvironment.INTERPRETER, "relaymem_async_client.py", endpoint);
         };
     }
 }

@@ -8,6 +8,7 @@ import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalFleet;
 import java.nio.file.Path;
+import java.util.Map;
 
 /** A fleet of two clusters for test suites in other languages, which may kill one node of each. */
 final class ScriptFleet implements AutoCloseable {
@@ -23,6 +24,10 @@ final class ScriptFleet implements AutoCloseable {
 
     /** Returns the output of a {@code command} that must succeed. Its environment names the first node and all processes. */
     String runSuite(String... command) {
+        return runSuite(Map.of(), command);
+    }
+
+    String runSuite(Map<String, String> environment, String... command) {
         ObjectNode processIdsByPort = JsonNodeFactory.instance.objectNode();
         fleet.getClusters().stream()
                 .flatMap(cluster -> cluster.getNodes().stream())
@@ -31,6 +36,7 @@ final class ScriptFleet implements AutoCloseable {
                         .put(String.valueOf(node.httpPort()), node.pid()));
         ClusterNode seed = fleet.getClusters().getFirst().getNode(1);
         ProcessBuilder suite = new ProcessBuilder(command);
+        suite.environment().putAll(environment);
         suite.environment().put("RELAYMEM_TEST_ADDRESS", seed.formatRespAddress());
         suite.environment().put("RELAYMEM_TEST_HTTP_ADDRESS", seed.formatHttpAddress());
         suite.environment().put("RELAYMEM_TEST_PROCESS_IDS", processIdsByPort.toString());
