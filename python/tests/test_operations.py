@@ -261,3 +261,12 @@ def test_logical_operators_select_memories(client, namespace, where, expected_id
     client.write_batch(namespace, [Remember(f"m{n}", "", metadata={"n": n, "list": [n]}) for n in range(4)])
 
     assert list_ids(client.list_memories(namespace, where=where)) == expected_ids
+
+
+def test_metadata_patch_is_merged_in_a_write_and_in_a_batch(client, namespace):
+    client.remember(namespace, "m1", "", metadata={"kept": 1, "removed": 2})
+
+    client.update(namespace, "m1", metadata_patch={"removed": None, "nested": {"a": 1}})
+    client.write_batch(namespace, [Update("m1", metadata_patch={"nested": {"b": 2}})])
+
+    assert client.get(namespace, "m1").metadata == {"kept": 1, "nested": {"a": 1, "b": 2}}

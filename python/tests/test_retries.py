@@ -99,6 +99,7 @@ def test_write_to_an_unresponsive_leader_is_repeated_elsewhere(cluster):
     ("first_reply", "last_code", "expected_code"),
     [
         (NO_QUORUM, "MEMORY_FULL", "MEMORY_FULL"),
+        (NO_QUORUM, "UPGRADE_REQUIRED", "UPGRADE_REQUIRED"),
         (DISCONNECT, "MEMORY_FULL", "OUTCOME_UNKNOWN"),
         (encode_error("CLUSTERDOWN OUTCOME_UNKNOWN no result"), "MEMORY_FULL", "OUTCOME_UNKNOWN"),
         (DISCONNECT, "VERSION_MISMATCH", "VERSION_MISMATCH"),

@@ -41,9 +41,10 @@ class _Content:
             elif isinstance(value, Iterable) and not isinstance(value, (str, *refused_types)):
                 with suppress(TypeError):
                     fields[name] = list(value)
-        if fields["metadata"] is not None:
-            with suppress(RecursionError):
-                fields["metadata"] = _copy_json(fields["metadata"])
+        for name in "metadata", "metadata_patch":
+            if fields.get(name) is not None:
+                with suppress(RecursionError):
+                    fields[name] = _copy_json(fields[name])
 
 
 @dataclass(frozen=True)
@@ -73,6 +74,7 @@ class Update(_Content):
     tags: Tags | None = None
     vector: Vector | None = None
     metadata: Metadata | None = None
+    metadata_patch: Metadata | None = None
     ttl_ms: int | None = None
     if_version: int | None = None
     updated_at_ms: int | None = None

@@ -18,6 +18,7 @@ _KEYWORDS = {
     "text": "TEXT",
     "vector": "VECTOR",
     "metadata": "META",
+    "metadata_patch": "METAPATCH",
     "ttl_ms": "TTL",
     "if_version": "IFVERSION",
     "created_at_ms": "CREATEDAT",
@@ -120,7 +121,7 @@ def _encode_value(name: str, value: Any) -> Any:
         return pack_vector(value)
     if name in _INTEGER_FIELDS:
         return _convert_integer(value)
-    if name in ("metadata", "where"):
+    if name in ("metadata", "metadata_patch", "where"):
         return format_json(value)
     return float(value) if name == "min_score" else value
 

@@ -54,18 +54,23 @@ def update(
     tags: Tags | None = None,
     vector: Vector | None = None,
     metadata: Metadata | None = None,
+    metadata_patch: Metadata | None = None,
     ttl_ms: int | None = None,
     if_version: int | None = None,
     updated_at_ms: int | None = None,
     request_id: str | None = None,
 ) -> Plan[WriteResult]:
-    """Replace the fields that are not None, or fail with `NOT_FOUND`. Empty `tags` remove all tags."""
+    """Replace the fields that are not None, or fail with `NOT_FOUND`. Empty `tags` remove all tags.
+
+    `metadata_patch` is merged into the stored metadata, and its None values remove keys.
+    """
     change = Update(
         id,
         text=text,
         tags=tags,
         vector=vector,
         metadata=metadata,
+        metadata_patch=metadata_patch,
         ttl_ms=ttl_ms,
         if_version=if_version,
         updated_at_ms=updated_at_ms,
