@@ -23,6 +23,7 @@ const SAMPLES = {
   tags: [["a"], createTags(64), createTags(65), [""], "a"],
   vector: [vector, [], ["1"], "1"],
   metadata: [{ a: [null] }, [], "a"],
+  metadata_patch: [{ a: null }, [], "a"],
   ttl_ms: [600_000, 1, 0, 1.5],
   if_version: [0, -1, "1"],
   created_at_ms: [TIME_MS, 0, -1, 2 ** 48 - 1, 2 ** 48],
@@ -131,10 +132,13 @@ test("the other endpoints answer as described", async () => {
     if (get) {
       assert.equal((await sendRequest(path)).error, undefined);
     } else if (post.tags[0] === "operator") {
-      assert.match((await sendRequest(path, { unknown_field: 1 })).error.message, /unknown field/);
-      // No parameter is an array, so each is refused for its type, and no command runs.
+      assert.match((await sendRequest(path, { unknown_field: 1 })).error.message, /unknown (field|key) .unknown_field/);
+      // No parameter is a fraction, so each is refused for its type, and no command runs.
       for (const name of Object.keys(post.requestBody.content["application/json"].schema.properties)) {
-        assert.match((await sendRequest(path, { [name]: [] })).error.message, new RegExp(`^${name} must`));
+        const { error } = await sendRequest(path, { [name]: 0.5 });
+        assert.equal(error.code, "INVALID_ARGUMENT");
+        assert.match(error.message, new RegExp(name));
+        assert.doesNotMatch(error.message, /unknown/);
       }
     }
   }
