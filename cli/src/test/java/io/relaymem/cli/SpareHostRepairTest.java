@@ -13,30 +13,27 @@ import io.relaymem.client.Memory;
 import io.relaymem.client.RelaymemClient;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.support.Polling;
-import io.relaymem.server.Node;
 import io.relaymem.server.config.FleetMap;
-import io.relaymem.server.config.NodeConfigFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** {@code fleet repair} for separate machines, which are loopback addresses with their nodes in this process. */
+/** {@code fleet repair} for separate machines, which are loopback addresses. */
 class SpareHostRepairTest {
     private static final List<String> HOSTS =
             IntStream.rangeClosed(1, 5).mapToObj(number -> "127.0.0." + number).toList();
     private static final String SPARE_HOST = "127.0.0.9";
 
-    private final List<Node> nodes = new ArrayList<>();
-    private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+    private final List<Process> nodes = new ArrayList<>();
     private final int basePort = FreePorts.findBasePort();
 
     @TempDir
@@ -47,9 +44,8 @@ class SpareHostRepairTest {
 
     @AfterEach
     void stopNodes() {
-        nodes.forEach(Node::close);
+        nodes.forEach(process -> process.destroyForcibly().onExit().join());
         nodes.clear();
-        assertThat(fatalErrors).isEmpty();
     }
 
     @Test
@@ -60,10 +56,11 @@ class SpareHostRepairTest {
         }
         stopNodes();
         FileUtils.cleanDirectory(witnessDirectory.toFile());
-        String spareOption = "--spare-hosts=" + Files.writeString(directory.resolve("spare.txt"), SPARE_HOST);
+        String spareOption = "--spare-hosts="
+                + Files.writeString(directory.resolve("spare.txt"), "127.0.0.8 z1\n" + SPARE_HOST + " z5");
 
         HOSTS.subList(0, 3).forEach(this::startNode);
-        waitForStatus("node 3 is recovering");
+        List.of(1, 2, 3).forEach(nodeId -> waitForStatus("node " + nodeId + " is recovering"));
         assertThat(runFleet("repair", spareOption).output()).contains("may hold the only copy");
         startNode(HOSTS.get(3));
         waitForStatus("node 4 is recovering");
@@ -90,6 +87,9 @@ class SpareHostRepairTest {
                         .getNode(5)
                         .host())
                 .isEqualTo(SPARE_HOST);
+        assertThat(getConfigFile(SPARE_HOST).resolveSibling("zones.json"))
+                .content()
+                .contains("z5");
         waitForStatus("0 with problems");
         try (RelaymemClient client = connectClient(SPARE_HOST)) {
             assertThat(client.get("u1", "m1").map(Memory::text)).contains("likes tea");
@@ -97,7 +97,11 @@ class SpareHostRepairTest {
     }
 
     private void startFleet() throws IOException {
-        Path hostsFile = Files.write(directory.resolve("hosts.txt"), HOSTS);
+        Path hostsFile = Files.write(
+                directory.resolve("hosts.txt"),
+                HOSTS.stream()
+                        .map(host -> host + " z" + host.substring(host.length() - 1))
+                        .toList());
         Commands.runCommand(
                         "fleet",
                         "configure",
@@ -146,8 +150,10 @@ class SpareHostRepairTest {
     }
 
     private void startNode(String host) {
-        nodes.add(new Node(NodeConfigFile.readConfig(getConfigFile(host)), fatalErrors::add));
-        nodes.getLast().start();
+        Path configFile = getConfigFile(host);
+        nodes.add(Uncheck.get(new ProcessBuilder(Commands.buildJavaCommand("node", "--config", configFile))
+                .redirectErrorStream(true)
+                .redirectOutput(configFile.resolveSibling("log").toFile())::start));
     }
 
     private Path getConfigFile(String host) {

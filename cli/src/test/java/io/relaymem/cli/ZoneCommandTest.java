@@ -135,6 +135,16 @@ class ZoneCommandTest {
     }
 
     @Test
+    void restartEndsWithBalancedLeaders() {
+        // With the same leader in both clusters, both would also get the same successor.
+        fleet.getClusters().forEach(member -> member.getAdmin(3).transferLeadership(3));
+
+        runFleet("restart", "--wave-size=2").requireOutput();
+
+        assertThat(listClusterValues("leader_zone")).doesNotHaveDuplicates();
+    }
+
+    @Test
     void reportsAZoneThatTheQuorumNeedsAndANodeThatMissedADrain() {
         cluster.stopNode(3);
         Polling.waitUntil(

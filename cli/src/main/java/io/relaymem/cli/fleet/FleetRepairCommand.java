@@ -73,11 +73,7 @@ final class FleetRepairCommand implements Runnable {
             throw new ClusterException(
                     "--command needs --spare-hosts, and both are only for a fleet on separate machines");
         }
-        List<String> spareHosts = spareHostsFile == null
-                ? List.of()
-                : HostsFile.readHosts(spareHostsFile).stream()
-                        .map(HostsFile.Host::name)
-                        .toList();
+        List<HostsFile.Host> spareHosts = spareHostsFile == null ? List.of() : HostsFile.readHosts(spareHostsFile);
         List<ClusterAdmin> clusters = location.listAdmins(credentials);
         output.printProgress("Checking " + clusters.size() + " clusters");
         List<ClusterHealth> healths = FleetRepair.querySettledHealth(clusters);

@@ -7,10 +7,14 @@ import io.relaymem.cluster.LocalFleet;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.fleet.MigrationPolicy;
 import io.relaymem.cluster.security.CredentialOptions;
+import io.relaymem.cluster.support.ParallelTasks;
 import io.relaymem.cluster.upgrade.FleetRollout;
 import io.relaymem.cluster.upgrade.RollingRestart;
+import io.relaymem.cluster.zone.FleetZones;
+import io.relaymem.cluster.zone.ZoneHealth;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -69,5 +73,17 @@ final class FleetRestartCommand implements Runnable {
                 .runSteps(
                         (cluster, progress) -> createRestart.apply(cluster).prepareCluster(progress),
                         (cluster, progress) -> createRestart.apply(cluster).restartNodes(progress));
+        // Every leader has moved, without regard to zones.
+        List<ClusterAdmin> zonedClusters = ParallelTasks.mapAll(
+                        clusters,
+                        ClusterAdmin.QUERY_CONCURRENCY,
+                        cluster -> Optional.of(cluster)
+                                .filter(_ -> new ZoneHealth(cluster.queryHealth())
+                                        .findLeaderZone()
+                                        .isPresent()))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
+        new FleetZones(zonedClusters, output::printProgress).balanceLeaders();
     }
 }

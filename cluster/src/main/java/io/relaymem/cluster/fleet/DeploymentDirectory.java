@@ -11,6 +11,7 @@ import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
 import io.relaymem.server.config.PrivateFiles;
+import io.relaymem.server.zone.ZoneChange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,6 +54,10 @@ public record DeploymentDirectory(Path fleetFile) {
             }
             PrivateFiles.writeText(
                     target.resolve(FleetConfigurator.TOKENS_FILE), Files.readString(security.getTokensFile()));
+            Path zonesFile = source.resolve(ZoneChange.FILE_NAME);
+            if (Files.exists(zonesFile)) {
+                PrivateFiles.writeText(target.resolve(ZoneChange.FILE_NAME), Files.readString(zonesFile));
+            }
             // The configuration is last, because it marks the directory as complete.
             for (Path name : List.of(
                     FleetConfigurator.SECRET_FILE,

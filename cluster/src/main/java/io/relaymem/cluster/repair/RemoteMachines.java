@@ -8,40 +8,43 @@ import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.fleet.ClusterHealth;
 import io.relaymem.cluster.fleet.DeploymentDirectory;
+import io.relaymem.cluster.fleet.HostsFile.Host;
 import io.relaymem.cluster.support.NodeShellCommand;
+import io.relaymem.cluster.zone.ZoneHealth;
 import io.relaymem.server.config.FleetNode;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfigFile;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The machines of a fleet that {@code fleet configure} has described. A spare host replaces one only where that loses no data. */
 public final class RemoteMachines implements Machines {
     private final DeploymentDirectory directory;
-    private final List<String> spareHosts;
-    private final Queue<String> unusedHosts;
+    private final List<String> spareNames;
+    private final List<Host> unusedHosts;
     private final @Nullable NodeShellCommand installCommand;
 
     /** {@code healths} shows which of {@code spareHosts} an earlier run has used. */
     public RemoteMachines(
             Path fleetFile,
             List<ClusterHealth> healths,
-            List<String> spareHosts,
+            List<Host> spareHosts,
             @Nullable NodeShellCommand installCommand) {
-        this.spareHosts = spareHosts;
+        spareNames = spareHosts.stream().map(Host::name).toList();
         this.installCommand = installCommand;
         directory = new DeploymentDirectory(fleetFile);
-        unusedHosts = new ArrayDeque<>(spareHosts);
+        unusedHosts = new ArrayList<>(spareHosts);
         for (ClusterHealth health : healths) {
             for (FleetNode node : health.cluster().nodes()) {
-                unusedHosts.remove(node.host());
-                unusedHosts.remove(
-                        findLatestAddress(health, node.id()).path("host").asText());
+                String latestHost =
+                        findLatestAddress(health, node.id()).path("host").asText();
+                unusedHosts.removeIf(
+                        host -> host.name().equals(node.host()) || host.name().equals(latestHost));
             }
         }
     }
@@ -55,10 +58,12 @@ public final class RemoteMachines implements Machines {
         }
         JsonNode latestAddress = findLatestAddress(health, nodeId);
         String latestHost = latestAddress.path("host").asText();
-        String newHost = spareHosts.contains(latestHost) ? latestHost : unusedHosts.poll();
+        String zone = new ZoneHealth(health).zones().findZone(nodeId);
+        String newHost = spareNames.contains(latestHost) ? latestHost : takeHost(zone);
         if (newHost == null) {
-            return RepairStep.ofOperator(startText
-                    + ", even with an empty disk; or, if that machine is gone, list a new one in --spare-hosts");
+            return RepairStep.ofOperator(
+                    startText + ", even with an empty disk; or, if that machine is gone, list a new one"
+                            + (zone == null ? "" : " of zone " + zone) + " in --spare-hosts");
         }
         Runnable action = () -> {
             announceMachine(
@@ -82,6 +87,15 @@ public final class RemoteMachines implements Machines {
                         .formatted(nodeId, newHost, directory.getHostDirectory(newHost)),
                 action,
                 installCommand != null);
+    }
+
+    /** The node id keeps its zone, so a host that is listed with another zone cannot take it. */
+    private @Nullable String takeHost(@Nullable String zone) {
+        Optional<Host> host = unusedHosts.stream()
+                .filter(spare -> zone == null || spare.zone() == null || zone.equals(spare.zone()))
+                .findFirst();
+        host.ifPresent(unusedHosts::remove);
+        return host.map(Host::name).orElse(null);
     }
 
     /** A second announcement would supersede the files of an earlier run, which may be installed already. */
