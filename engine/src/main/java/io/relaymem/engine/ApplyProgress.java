@@ -1,15 +1,15 @@
 package io.relaymem.engine;
 
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** What the submitting thread and the partitions' writers share. It is thread-safe. */
 final class ApplyProgress {
     private final AtomicLong finishedCount = new AtomicLong();
-
-    /** A stack of the finished tasks that are not collected, linked by {@link ApplyTask#nextFinished}. */
-    private final AtomicReference<@Nullable ApplyTask> lastFinished = new AtomicReference<>();
+    private final Queue<List<ApplyTask>> finishedTasks = new ConcurrentLinkedQueue<>();
 
     /** All tasks of the entries up to this index are in their partitions' queues, or finished. */
     private volatile long publishedIndex;
@@ -48,24 +48,18 @@ final class ApplyProgress {
         return task.index <= publishedIndex && task.requiredFinishedCount <= finishedCount.get();
     }
 
-    /** Adds {@code count} tasks, which are linked from {@code last} back to {@code first}. */
-    void addFinishedTasks(ApplyTask first, ApplyTask last, int count) {
+    /** Lets the tasks that wait for these run. */
+    void addFinishedCount(int count) {
         finishedCount.addAndGet(count);
-        do {
-            first.nextFinished = lastFinished.get();
-        } while (!lastFinished.compareAndSet(first.nextFinished, last));
     }
 
-    /** Removes all finished tasks, and returns the first. They are linked in the order of their addition. */
+    /** Passes finished tasks to the submitting thread. */
+    void addFinishedTasks(List<ApplyTask> tasks) {
+        finishedTasks.add(tasks);
+    }
+
     @Nullable
-    ApplyTask pollFinishedTasks() {
-        ApplyTask first = null;
-        for (ApplyTask task = lastFinished.get() == null ? null : lastFinished.getAndSet(null); task != null; ) {
-            ApplyTask earlier = task.nextFinished;
-            task.nextFinished = first;
-            first = task;
-            task = earlier;
-        }
-        return first;
+    List<ApplyTask> pollFinishedTasks() {
+        return finishedTasks.poll();
     }
 }

@@ -5,7 +5,6 @@ import io.relaymem.engine.store.MemoryStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The work of one log entry in one partition. The submitting thread creates it, the partition's writer runs it, and the
@@ -38,10 +37,6 @@ abstract class ApplyTask extends TaskQueue.Node {
 
     boolean isCollected;
 
-    /** The link of the finished tasks, see {@link ApplyProgress}. */
-    @Nullable
-    ApplyTask nextFinished;
-
     ApplyTask(int partition, long index, long timestampMs) {
         this.partition = partition;
         this.index = index;
@@ -57,6 +52,11 @@ abstract class ApplyTask extends TaskQueue.Node {
     /** Returns false for a write until {@link WriteTask#prepare}, which precedes its other uses by the writer. */
     boolean isPrepared() {
         return true;
+    }
+
+    /** Reads the cache lines of a finished task that collecting it will read, and returns a meaningless value. */
+    long loadResult() {
+        return index + addedResultCount;
     }
 
     int getCommandLength() {

@@ -9,6 +9,7 @@ import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.MemoryStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -41,6 +42,10 @@ final class EntryDispatcher {
 
     /** The {@link #taskCount} that includes the last serial task. */
     private long serialTaskCount;
+
+    /** Keeps the JIT compiler from removing the loads of finished tasks. */
+    @SuppressWarnings("UnusedVariable")
+    private long loadedSum;
 
     private long pendingBytes;
     private long bytesSinceSweep;
@@ -151,10 +156,14 @@ final class EntryDispatcher {
             progress.setLatestRequestTimeMs(latestRequestTimeMs);
             progress.publishIndex(submittedIndex);
         }
-        for (ApplyTask task = progress.pollFinishedTasks(), next; task != null; task = next) {
-            next = task.nextFinished;
-            task.nextFinished = null;
-            collectTask(task);
+        for (List<ApplyTask> finishedTasks; (finishedTasks = progress.pollFinishedTasks()) != null; ) {
+            // Another core may have written the tasks. In a short loop, their cache misses overlap.
+            for (int i = 0; i < finishedTasks.size(); i++) {
+                loadedSum += finishedTasks.get(i).loadResult();
+            }
+            for (int i = 0; i < finishedTasks.size(); i++) {
+                collectTask(finishedTasks.get(i));
+            }
         }
         while (!pendingTasks.isEmpty() && pendingTasks.element().isCollected) {
             sampler.addTask(pendingTasks.remove());

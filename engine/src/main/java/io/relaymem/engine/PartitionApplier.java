@@ -42,11 +42,6 @@ final class PartitionApplier {
     private final AtomicLongArray overtakingIndexes =
             new AtomicLongArray(HashSlots.SLOT_COUNT / EngineState.PARTITION_COUNT);
 
-    // The tasks that the current call of runTasks has finished.
-    private @Nullable ApplyTask firstFinished;
-    private @Nullable ApplyTask lastFinished;
-    private int finishedCount;
-
     private long highestIndex;
 
     PartitionApplier(EngineState state, MemoryStore memories, SnapshotPlanner snapshots, ApplyProgress progress) {
@@ -150,15 +145,16 @@ final class PartitionApplier {
         return writerPermit.availablePermits() > 0 && !writerPermit.hasQueuedThreads();
     }
 
-    /** Runs the prepared tasks for about {@code budgetBytes}, and returns the cost. The caller is the writer. */
-    int runTasks(int budgetBytes) {
+    /** Runs the prepared tasks for about {@code budgetBytes}, adds the finished ones to {@code finishedTasks}, and returns the cost. The caller is the writer. */
+    int runTasks(int budgetBytes, List<ApplyTask> finishedTasks) {
+        int previousCount = finishedTasks.size();
         releaseSnapshotPages(partition);
         WriteTask unfinished = longTask;
         // A long task leaves the caller's budget to the others.
         int costBytes = unfinished == null ? 0 : 1;
         if (unfinished != null) {
             if (runStep(unfinished, budgetBytes)) {
-                addFinishedTask(unfinished);
+                finishedTasks.add(unfinished);
                 longTask = null;
             }
             memories.publishChanges();
@@ -166,7 +162,7 @@ final class PartitionApplier {
         for (ApplyTask task; costBytes <= budgetBytes && (task = tasks.peekTask()) != null && canStart(task); ) {
             freeMemoryForTask(task);
             if (runStep(task, budgetBytes)) {
-                addFinishedTask(task);
+                finishedTasks.add(task);
             } else {
                 longTask = (WriteTask) task;
             }
@@ -181,20 +177,8 @@ final class PartitionApplier {
             expireReadySlots(queuedExpiries.remove());
         }
         memories.signalGarbage();
-        if (firstFinished != null && lastFinished != null) {
-            progress.addFinishedTasks(firstFinished, lastFinished, finishedCount);
-            firstFinished = null;
-            lastFinished = null;
-            finishedCount = 0;
-        }
+        progress.addFinishedCount(finishedTasks.size() - previousCount);
         return costBytes;
-    }
-
-    private void addFinishedTask(ApplyTask task) {
-        task.nextFinished = lastFinished;
-        firstFinished = firstFinished == null ? task : firstFinished;
-        lastFinished = task;
-        finishedCount++;
     }
 
     /** An expiry changes no request id, so it may overtake the writes of other slots. Its task stays queued for the other slots. */

@@ -53,7 +53,7 @@ final class Partitions {
 
     /** See {@link MemoryEngine#runApplyStep}. */
     boolean runTasks(int firstPartition, int budgetBytes) {
-        return ApplyRun.getForCurrentThread().runStep(state, appliers, firstPartition, budgetBytes);
+        return ApplyRun.getForCurrentThread().runStep(this, firstPartition, budgetBytes);
     }
 
     /** See {@link MemoryEngine#freeGarbage}. */

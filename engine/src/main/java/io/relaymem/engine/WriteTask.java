@@ -87,6 +87,11 @@ final class WriteTask extends ApplyTask {
         return isDecoded;
     }
 
+    @Override
+    long loadResult() {
+        return super.loadResult() + Objects.requireNonNull(result).index();
+    }
+
     /** Passes the result of the finished task to its callback. */
     void deliverResult() {
         if (callback != null) {
