@@ -81,9 +81,25 @@ Scattered vectors therefore need explicit loads first, and adjacent ones must no
   elsewhere: under a node's JVM options, `computeBounds` allocated 5 KB a search in most starts (fixed by 966666c7). It showed as 15% of a profile, and
   was first blamed on a square root. `SearchBenchmark` now prints the heap bytes of a recall.
 - **That fewer operations would speed up the 64-dimension search.** They did not: about half of it waits for memory, and the first pass is now 1 µs of 13.
-- **That C2 would vectorize the quantizer's simple loops.** Encoding takes 0.27 µs at 64 dimensions and 3.7 µs at 1,024; without SuperWord, 0.30 and 6.3.
+- **That C2 would vectorize the quantizer's simple loops.** At first it vectorized almost none; see [the quantizer](#the-quantizer).
   The Vector API is not used there, because a restart would load its snapshot with uncompiled kernels.
 - A separate kernel that only broadcast 33 weights took 17 µs until it was compiled, so scalar stores replaced it.
+
+## The quantizer
+
+It was a tenth of applying a write of 64 dimensions. Each loop was timed alone under a node's JVM options, in ns for 64 and for 1,024 components.
+
+| Loop | First version | Now | Change |
+|---|---|---|---|
+| Subtract the axis | 34, 548 | 14, 95 | The limit is the minimum of all arrays' lengths. With trap limits of 0, C2 cannot move a range check out of the loop by a predicate. |
+| Largest magnitude | 50, 805 | 17 to 27, 251 | A float maximum, not an integer one of the bits, which `floatToRawIntBits` kept scalar |
+| Convert to fixed point | 30, 340 | 13, 48 | A cast to `int`, with that limit |
+| Sum the squared errors | 54, 869 | 15 to 23, 52 | `int[]` instead of `short[]` |
+| Three dot products | 47, 757 | The same | C2 does not reorder floating-point sums |
+| A whole vector | 267, 3,700 | 196, 1,960 | |
+
+Fusing the loops was slower than their sum. A namespace of 32 memories with one vector of 1,536 dimensions took five times its logical size, for
+16 slots and the axis. The index now also waits until the namespace is as large as 12 vectors.
 
 ## What stands in the way
 

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** From cluster version 2 on, max-memory bounds the native memory, however small the memories and namespaces are. */
 final class OverheadTest {
@@ -65,7 +64,6 @@ final class OverheadTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A vector index allocates 16 slots at a time", withExceptions = AssertionError.class)
     void namespacesWithOneLongVectorStayWithinThePlannedFactor() {
         float[] vector = new float[1_536];
         vector[0] = 1;

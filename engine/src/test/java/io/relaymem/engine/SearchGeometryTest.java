@@ -4,6 +4,7 @@ import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.WriteRequest;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -41,6 +42,25 @@ final class SearchGeometryTest {
                 if (step % 20 == 0) {
                     RecallRequest search = Requests.createSearch(
                             "n", nextVector(dimension, clusterCount, spread), random.nextInt(1, 30));
+                    ReferenceRecalls.checkResult(reference.copyNamespaces(), search, driver.recall(search));
+                }
+            }
+        }
+    }
+
+    /** Such a namespace gets its vector index only after many more than 32 memories. */
+    @Test
+    void matchesReferenceWhenFewMemoriesHaveALongVector() {
+        EngineOptions options = EngineDriver.createOptions(1536);
+        ReferenceEngine reference = new ReferenceEngine(options);
+        try (EngineDriver driver = new EngineDriver(options)) {
+            for (int id = 0; id < ID_COUNT; id++) {
+                float[] vector = id % 40 == 0 ? nextVector(1536, 2, 0.5) : null;
+                WriteRequest write = Requests.createWrite("n", "r" + id, Requests.createRemember("m" + id, "", vector));
+                reference.applyWrite(EngineDriver.EPOCH, driver.getNextIndex(), driver.nowMs, write);
+                driver.applyWrite(write);
+                if (id % 20 == 0) {
+                    RecallRequest search = Requests.createSearch("n", nextVector(1536, 2, 0.5), 20);
                     ReferenceRecalls.checkResult(reference.copyNamespaces(), search, driver.recall(search));
                 }
             }

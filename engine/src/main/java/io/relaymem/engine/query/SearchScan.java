@@ -68,7 +68,10 @@ public final class SearchScan implements Scan {
     public static double estimateNanos(long namespace, RecallRequest.Search request) {
         double memoryCount = Namespace.getMemoryCount(namespace);
         int dimension = request.vector().length;
-        return (0.1 * dimension + 3) * VectorIndex.getSlotCount(namespace)
+        double scanNanos = VectorIndex.isEnabled(namespace)
+                ? (0.1 * dimension + 3) * VectorIndex.getSlotCount(namespace)
+                : 100 * memoryCount;
+        return scanNanos
                 + 2 * (dimension + 16) * Math.min(request.k(), memoryCount)
                 + RecordFilter.estimateNanos(namespace, request.filter());
     }

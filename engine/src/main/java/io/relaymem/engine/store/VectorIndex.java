@@ -41,6 +41,9 @@ public final class VectorIndex {
     /** Smaller namespaces have no index: a search reads most of their records anyway, and 16 slots take over 1 KB. */
     private static final int MIN_MEMORY_COUNT = 32;
 
+    /** The first 16 slots and the axis are as large as five vectors, so the namespace must be as large as this many. */
+    private static final long MIN_VECTOR_EQUIVALENTS = 12;
+
     private static final int MAX_VACANCY_COUNT = 16;
     private static final int VACANCIES_BYTES = MAX_VACANCY_COUNT * Integer.BYTES;
     private static final int SIGNATURES_BYTES = LANE_COUNT * Integer.BYTES;
@@ -144,7 +147,8 @@ public final class VectorIndex {
     void addRecord(long namespace, long record, int signature) {
         if (isEnabled(namespace)) {
             insertVector(namespace, record, signature);
-        } else if (Namespace.getMemoryCount(namespace) >= MIN_MEMORY_COUNT) {
+        } else if (Namespace.getMemoryCount(namespace) >= MIN_MEMORY_COUNT
+                && Namespace.getLogicalBytes(namespace) >= MIN_VECTOR_EQUIVALENTS * dimension * Float.BYTES) {
             putShort(Namespace.getVectorIndex(namespace) + ENABLED, 1);
             LongArrayList records = new LongArrayList(MIN_MEMORY_COUNT);
             VersionIndex.collectAll(namespace, records);

@@ -55,7 +55,9 @@ final class Projection {
     private void subtractAxis(float[] vector, double vectorFactor, double axisFactor) {
         float[] source = axis;
         float[] target = residual;
-        for (int i = 0; i < source.length; i++) {
+        // With a node's trap limits, the compiler vectorizes only a loop whose limit proves all its indexes valid.
+        int length = Math.min(Math.min(vector.length, source.length), target.length);
+        for (int i = 0; i < length; i++) {
             target[i] = (float) (vector[i] * vectorFactor - source[i] * axisFactor);
         }
     }

@@ -28,8 +28,10 @@ public final class QueryVector {
     public void setVector(float[] vector) {
         original = vector;
         double inverseNorm = 1 / Math.sqrt(Axis.computeSquaredNorm(vector));
-        for (int i = 0; i < vector.length; i++) {
-            components[i] = vector[i] * inverseNorm;
+        double[] normalized = components;
+        int length = Math.min(vector.length, normalized.length);
+        for (int i = 0; i < length; i++) {
+            normalized[i] = vector[i] * inverseNorm;
         }
     }
 

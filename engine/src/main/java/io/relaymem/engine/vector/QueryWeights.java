@@ -106,12 +106,11 @@ public final class QueryWeights {
     /** Writes the product with the interleaved codes of each lane of the first {@code blockCount} blocks. */
     public void computeInterleavedSums(long[] blocks, int blockCount, int[] sums) {
         int count = blockCount * LANE_COUNT / Species.INTS.length();
-        for (int i = 0; i < count; i++) {
-            columns[i] = VectorBlock.getColumn(blocks, i * Species.INTS.length());
-        }
+        // A SIMD vector of 512 bits covers a whole row.
+        long[] addresses = count == blockCount ? blocks : findColumns(blocks, count);
         long weights = rowSegment.address();
         SimdKernels.computeSums(
-                columns,
+                addresses,
                 count,
                 VectorBlock.CODES,
                 /* isInterleaved= */ true,
@@ -182,6 +181,13 @@ public final class QueryWeights {
 
     float getMargin() {
         return margin;
+    }
+
+    private long[] findColumns(long[] blocks, int count) {
+        for (int i = 0; i < count; i++) {
+            columns[i] = VectorBlock.getColumn(blocks, i * Species.INTS.length());
+        }
+        return columns;
     }
 
     private long getSegmentAddress(long segment) {

@@ -27,8 +27,8 @@ public final class VectorQuantizer {
     private static final int COARSE_BIAS = (CODE_OFFSET << FINE_SHIFT) + FINE_BIAS;
     private static final int ZERO = (CODE_OFFSET << COARSE_SHIFT) + COARSE_BIAS;
 
-    /** Adding this to a component rounds it, and leaves its fixed-point form in the low bits of the sum. */
-    private static final float ROUNDING_ADDEND = 0x1p23f + ZERO;
+    /** Adding this to a component makes it positive, so that a cast rounds it to its fixed-point form. */
+    private static final float ROUNDING_ADDEND = ZERO + 0.5f;
 
     /** The conversion to fixed point, with the float32 roundings before it, changes a component by less than this. */
     private static final double MAX_CONVERSION_ERROR = 0.51;
@@ -36,18 +36,19 @@ public final class VectorQuantizer {
     /** Keeps the scale a normal float32 if the residual is zero or nearly so. */
     private static final float MIN_MAGNITUDE = 0x1p-30f;
 
+    private static final int WORD_COUNT = Long.BYTES / Short.BYTES;
     private static final long WORD_CODE_MASK = 0x000F_000F_000F_000FL;
-    private static final long SHORT_ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(short[].class);
+    private static final long INT_ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(int[].class);
 
     private final float[] vector;
-    private final short[] values;
+    private final int[] values;
     private final Projection projection;
     private int coarseSquaredError;
     private int fineSquaredError;
 
     public VectorQuantizer(int dimension) {
         vector = new float[dimension];
-        values = new short[VectorBlock.getGroupCount(dimension) * GROUP_SIZE];
+        values = new int[VectorBlock.getGroupCount(dimension) * GROUP_SIZE];
         projection = new Projection(dimension);
     }
 
@@ -67,16 +68,17 @@ public final class VectorQuantizer {
         FineCodes.putErrorReduction(fineEntry, (float) (coarseBound - computeErrorBound(fineSquaredError, scale)));
     }
 
-    private static void convertToFixedPoint(float[] residual, float multiplier, short[] values) {
-        for (int i = 0; i < values.length; i++) {
-            values[i] = (short) Float.floatToRawIntBits(residual[i] * multiplier + ROUNDING_ADDEND);
+    private static void convertToFixedPoint(float[] residual, float multiplier, int[] values) {
+        int length = Math.min(residual.length, values.length);
+        for (int i = 0; i < length; i++) {
+            values[i] = (int) (residual[i] * multiplier + ROUNDING_ADDEND);
         }
     }
 
-    private void sumSquaredErrors(short[] fixedPointValues) {
+    private void sumSquaredErrors(int[] fixedPointValues) {
         int coarseSquares = 0;
         int fineSquares = 0;
-        for (short value : fixedPointValues) {
+        for (int value : fixedPointValues) {
             int coarseError = (value & ((1 << COARSE_SHIFT) - 1)) - COARSE_BIAS;
             int fineError = (value & ((1 << FINE_SHIFT) - 1)) - FINE_BIAS;
             coarseSquares += coarseError * coarseError;
@@ -93,9 +95,8 @@ public final class VectorQuantizer {
             long coarseCodes = 0;
             long fineCodes = 0;
             for (int position = 0; position < Short.SIZE / CODE_BITS; position++) {
-                long words = UnsafeApi.getLong(
-                        values,
-                        SHORT_ARRAY_OFFSET + (long) group * GROUP_SIZE * Short.BYTES + (long) position * Long.BYTES);
+                int first = group * GROUP_SIZE + position * WORD_COUNT;
+                long words = readWordPair(first) | (readWordPair(first + 2) << Integer.SIZE);
                 coarseCodes |= ((words >>> COARSE_SHIFT) & WORD_CODE_MASK) << (position * CODE_BITS);
                 fineCodes |= ((words >>> FINE_SHIFT) & WORD_CODE_MASK) << (position * CODE_BITS);
             }
@@ -105,17 +106,22 @@ public final class VectorQuantizer {
         }
     }
 
+    /** Returns two adjacent values as 16-bit words. */
+    private long readWordPair(int index) {
+        long pair = UnsafeApi.getLong(values, INT_ARRAY_OFFSET + (long) index * Integer.BYTES);
+        return Integer.toUnsignedLong((int) (pair | (pair >>> Short.SIZE)));
+    }
+
     private double computeErrorBound(int squaredError, double scale) {
         return (Math.sqrt(squaredError) + MAX_CONVERSION_ERROR * Math.sqrt(vector.length)) * scale / (1 << FINE_SHIFT);
     }
 
     private static float findMaxMagnitude(float[] residual) {
-        // Non-negative floats order like their bits, and the integer maximum needs no NaN handling.
-        int maxBits = Float.floatToRawIntBits(MIN_MAGNITUDE);
+        float maxMagnitude = MIN_MAGNITUDE;
         for (float component : residual) {
-            maxBits = Math.max(maxBits, Float.floatToRawIntBits(component) & Integer.MAX_VALUE);
+            maxMagnitude = Math.max(maxMagnitude, Math.abs(component));
         }
-        return Float.intBitsToFloat(maxBits);
+        return maxMagnitude;
     }
 
     /** Returns a bfloat16 value that is greater than the positive {@code value}. */
