@@ -27,6 +27,10 @@ final class SubmissionOrder extends Invariant {
     /** The writes of one node to {@code namespace}, or to all namespaces that are not overtaken if that is null. */
     private record Sequence(SimulatedNode node, @Nullable String namespace) {}
 
+    /** A forwarded write, which is no attempt of that node, can wait for the time too. */
+    private record ForwardTarget(SimulatedNode node, long namespaceHash) {}
+
+    private final Set<ForwardTarget> forwardTargets = new HashSet<>();
     private final Map<Sequence, Integer> lastCommittedIds = new HashMap<>();
     private final Set<String> overtakenNamespaces = new HashSet<>();
     private final Set<Integer> timeWaitingIds = new HashSet<>();
@@ -42,6 +46,8 @@ final class SubmissionOrder extends Invariant {
             cluster.getNode(packet.sender())
                     .getPendingAttempts()
                     .forEach(attempt -> timeWaitingIds.add(attempt.getId()));
+        } else if (packet.message() instanceof Message.Forward forward) {
+            forwardTargets.add(new ForwardTarget(cluster.getNode(packet.receiver()), forward.namespaceHash()));
         }
     }
 
@@ -75,7 +81,9 @@ final class SubmissionOrder extends Invariant {
             overtakenNamespaces.add(namespace);
         }
         checkOrder(new Sequence(attempt.getNode(), namespace), attempt, entry.index());
-        if (!overtakenNamespaces.contains(namespace) && !timeWaitingIds.contains(attempt.getId())) {
+        if (!overtakenNamespaces.contains(namespace)
+                && !timeWaitingIds.contains(attempt.getId())
+                && !forwardTargets.contains(new ForwardTarget(attempt.getNode(), attempt.getNamespaceHash()))) {
             checkOrder(new Sequence(attempt.getNode(), null), attempt, entry.index());
         }
     }
