@@ -4,6 +4,7 @@ import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
+import io.relaymem.consensus.port.Transport;
 import io.relaymem.consensus.request.MaintenanceOutcome;
 import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.request.MigrationStep;
@@ -29,6 +30,7 @@ import io.relaymem.server.config.SettingsChange;
 import io.relaymem.server.core.NodeCore;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.loop.WakeupGrid;
+import io.relaymem.server.peer.EntrySender;
 import io.relaymem.server.peer.PeerListener;
 import io.relaymem.server.peer.PeerTransport;
 import io.relaymem.server.probe.NodeReports;
@@ -76,6 +78,11 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
 
     private final IoLoop loop;
     private final PeerTransport transport;
+
+    /** Null on a node without a CPU to spare. */
+    private final @Nullable EntrySender entrySender;
+
+    private final Transport replicaTransport;
     private final CoreEnvironment environment;
     private final @Nullable TokenStore tokens;
     private final IdleDetector idleDetector = new IdleDetector();
@@ -106,6 +113,9 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
                 new RestoreSourceFile(config.dataDir(), config.clusterId().toString()).readSourceId();
         zoneStore = new ZoneStore(config.dataDir());
         transport = new PeerTransport(config, loop, this);
+        entrySender =
+                config.settings().hasDedicatedReplicaLoop() ? new EntrySender(config, transport, onFatalError) : null;
+        replicaTransport = entrySender == null ? transport : entrySender;
         environment = new CoreEnvironment(config.settings().countApplyThreads(), events, onFatalError);
         probeReports = new NodeReports(
                 config.clusterId(),
@@ -121,6 +131,9 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
 
     void reloadCredentials() {
         transport.reloadCredentials();
+        if (entrySender != null) {
+            entrySender.reloadCredentials();
+        }
     }
 
     void connectPeers() {
@@ -129,7 +142,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
 
     /** Loads the node's data on the calling thread, and then passes the replica to its loop. */
     void loadData() {
-        NodeCore opened = environment.openCore(config, loop, transport);
+        NodeCore opened = environment.openCore(config, loop, replicaTransport);
         loop.execute(() -> {
             opened.getReplica().setAcceptsClients(acceptsClients);
             // Publishes the replica's first view before any other thread can ask for it.
@@ -151,7 +164,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     /** Processes this iteration's input and sends the messages. Returns the nanoseconds until the next call is due. */
     long poll() {
         long waitNanos = isLoaded() ? pollReplica(getReplica()) : Long.MAX_VALUE;
-        transport.flush();
+        replicaTransport.flush();
         return waitNanos;
     }
 
@@ -164,6 +177,9 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
 
     /** Stops the storage threads. All loops must have stopped, and {@code readersStopped} covers the recall workers. */
     void close(boolean readersStopped) {
+        if (entrySender != null) {
+            entrySender.stop();
+        }
         boolean storageStopped = environment.stop();
         NodeCore loaded = core;
         // Freeing the engine's memory under a thread that still runs would crash the JVM.
@@ -355,6 +371,9 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
             if (!previousNodes.contains(node)) {
                 LOGGER.info("Node {} is on a new machine: {}", node.id(), node);
                 transport.replacePeer(node);
+                if (entrySender != null) {
+                    entrySender.replacePeer(node);
+                }
             }
         }
     }

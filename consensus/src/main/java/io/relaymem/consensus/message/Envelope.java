@@ -20,4 +20,9 @@ public record Envelope(
         HistoryEnd historyEnd,
         Message message,
         NodeVersions versions,
-        long erasedIndex) {}
+        long erasedIndex) {
+    public Envelope withMessage(Message value) {
+        return new Envelope(
+                sender, incarnation, generations, diskGenerations, origin, historyEnd, value, versions, erasedIndex);
+    }
+}

@@ -132,18 +132,7 @@ public final class WriteRouter {
                 && position.epoch() == batchEnd.epoch()) {
             PendingWrite write = appended.removeFirst();
             committed.add(write);
-            UpdateBacklog backlog = updates;
-            return result -> {
-                backlog.removeWrite(write);
-                if (state.isQuarantined()) {
-                    write.refuse(Refusal.OUTCOME_UNKNOWN);
-                } else {
-                    if (write.isAnswered) {
-                        abandoned.recordResult(position, result);
-                    }
-                    write.answer(result);
-                }
-            };
+            return new ResultCallback(write, position);
         }
         return abandoned.containsWrite(position) ? result -> abandoned.recordResult(position, result) : null;
     }
@@ -389,5 +378,30 @@ public final class WriteRouter {
         return !deferredNamespaces.isEmpty()
                 && (WriteBarrier.isBarrier(write.submission)
                         || deferredNamespaces.contains(write.submission.getNamespaceHash()));
+    }
+
+    /** A class, because the nodes' JIT options make the creation of each lambda a call into the JVM. */
+    private final class ResultCallback implements Consumer<WriteOutcome.Applied> {
+        private final PendingWrite write;
+        private final Position position;
+        private final UpdateBacklog backlog = updates;
+
+        ResultCallback(PendingWrite write, Position position) {
+            this.write = write;
+            this.position = position;
+        }
+
+        @Override
+        public void accept(WriteOutcome.Applied result) {
+            backlog.removeWrite(write);
+            if (state.isQuarantined()) {
+                write.refuse(Refusal.OUTCOME_UNKNOWN);
+            } else {
+                if (write.isAnswered) {
+                    abandoned.recordResult(position, result);
+                }
+                write.answer(result);
+            }
+        }
     }
 }

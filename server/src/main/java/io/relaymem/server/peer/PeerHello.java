@@ -81,7 +81,7 @@ record PeerHello(
                 input.getInt(),
                 input.getInt(),
                 input.getInt(),
-                input.getInt() == 0 ? TrafficClass.CONTROL : TrafficClass.BULK);
+                TrafficClass.values()[Math.clamp(input.getInt(), 0, TrafficClass.ENTRIES.ordinal())]);
     }
 
     /** Returns the highest cluster version that the sender of the well-formed {@code frame} supports. */

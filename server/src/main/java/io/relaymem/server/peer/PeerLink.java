@@ -46,7 +46,7 @@ final class PeerLink {
     private PeerHello hello;
     private String host;
     private DialTarget target;
-    private @Nullable PeerConnection connection;
+    private volatile @Nullable PeerConnection connection;
     private boolean sentSinceTick;
     private int silentTickCount;
     private int sentRevocationCount;
@@ -61,6 +61,11 @@ final class PeerLink {
         this.host = host;
         this.target = target;
         loop = transport.getLoop();
+    }
+
+    /** Any thread may call this. */
+    boolean isConnected() {
+        return connection != null;
     }
 
     PeerHello getHello() {
@@ -183,7 +188,9 @@ final class PeerLink {
     }
 
     private boolean isDialer() {
-        return hello.sender() > hello.receiver();
+        return hello.trafficClass() == TrafficClass.ENTRIES
+                ? transport.isEntrySender()
+                : hello.sender() > hello.receiver();
     }
 
     private boolean isProbeDue() {

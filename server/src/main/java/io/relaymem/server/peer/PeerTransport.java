@@ -31,6 +31,7 @@ public final class PeerTransport implements Transport {
     private final NodeConfig config;
     private final IoLoop loop;
     private final PeerListener listener;
+    private final boolean isEntrySender;
     private final ClusterSecrets secrets;
     private final @Nullable NodeTls tls;
     private final SecureRandom random = new SecureRandom();
@@ -43,6 +44,12 @@ public final class PeerTransport implements Transport {
     private long nextRejectionLogNanos = MonotonicClock.getNanos();
 
     public PeerTransport(NodeConfig config, IoLoop loop, PeerListener listener) {
+        this(config, loop, listener, /* isEntrySender= */ false);
+    }
+
+    /** The transport of an {@link EntrySender} has only links of the class {@link TrafficClass#ENTRIES}, and dials them. */
+    PeerTransport(NodeConfig config, IoLoop loop, PeerListener listener, boolean isEntrySender) {
+        this.isEntrySender = isEntrySender;
         this.config = config;
         this.loop = loop;
         this.listener = listener;
@@ -60,6 +67,10 @@ public final class PeerTransport implements Transport {
     /** Listens and starts to dial. It blocks, so it must not be called on the loop. */
     public void start() {
         Sockets.bindListener("peers", listenAddress, List.of(loop), this::initializeAcceptedChannel);
+        startDialing();
+    }
+
+    void startDialing() {
         loop.execute(() -> links.forEach(PeerLink::dialIfNeeded));
         loop.scheduleRepeatedly(() -> links.forEach(PeerLink::handleTick), PeerLink.TICK_MS);
     }
@@ -67,7 +78,8 @@ public final class PeerTransport implements Transport {
     @Override
     public void send(int nodeId, Envelope envelope) {
         diskVersion = envelope.versions().diskVersion();
-        getLink(nodeId, TrafficClass.classifyMessage(envelope.message())).sendMessage(envelope);
+        getLink(nodeId, isEntrySender ? TrafficClass.ENTRIES : TrafficClass.classifyMessage(envelope.message()))
+                .sendMessage(envelope);
     }
 
     /** Writes the messages of this iteration, with one system call per connection. */
@@ -80,7 +92,7 @@ public final class PeerTransport implements Transport {
 
     /** Drops the connections to the old machine of a node id, and connects to {@code replacement}. */
     public void replacePeer(NodeAddress replacement) {
-        for (TrafficClass trafficClass : TrafficClass.values()) {
+        for (TrafficClass trafficClass : listTrafficClasses()) {
             getLink(replacement.id(), trafficClass).replacePeer(replacement, createDialTarget(replacement));
         }
     }
@@ -133,6 +145,10 @@ public final class PeerTransport implements Transport {
         pendingHandshakes.removeConnection(connection);
     }
 
+    boolean isEntrySender() {
+        return isEntrySender;
+    }
+
     int getDiskVersion() {
         return diskVersion;
     }
@@ -178,8 +194,12 @@ public final class PeerTransport implements Transport {
         return new DialTarget(loop, address.host(), address.port(), listenAddress.getAddress());
     }
 
+    private List<TrafficClass> listTrafficClasses() {
+        return isEntrySender ? List.of(TrafficClass.ENTRIES) : List.of(TrafficClass.values());
+    }
+
     private void addLinks(NodeAddress peer) {
-        for (TrafficClass trafficClass : TrafficClass.values()) {
+        for (TrafficClass trafficClass : listTrafficClasses()) {
             PeerHello hello = new PeerHello(
                     config.clusterId(),
                     config.nodes().size(),

@@ -13,17 +13,7 @@ public record Packet(int sender, int receiver, Envelope envelope, int checksum) 
     }
 
     public Packet withMessage(Message replacement) {
-        Envelope replaced = new Envelope(
-                envelope.sender(),
-                envelope.incarnation(),
-                envelope.generations(),
-                envelope.diskGenerations(),
-                envelope.origin(),
-                envelope.historyEnd(),
-                replacement,
-                envelope.versions(),
-                envelope.erasedIndex());
-        return withEnvelope(replaced);
+        return withEnvelope(envelope.withMessage(replacement));
     }
 
     public Packet withEnvelope(Envelope replacement) {
