@@ -47,8 +47,8 @@ already spread keeps its grouping, because its author may have paired racks too.
 
 ## What a drain does not do
 
-- It does not wait for clients. Java clients learn of it with their next discovery, up to 30 s later, and a stock client that is pinned to an address
-  never does. Closing their connections would be faster, but fails the requests of clients that do not retry. The nodes keep answering, and
+- It cannot hurry clients, only wait for their requests to end. Java clients learn of it with their next discovery, up to 30 s later, and a stock
+  client that is pinned to an address never does. Closing their connections would be faster, but fails the requests of clients that do not retry. The nodes keep answering, and
   SIGTERM drains them as before.
 - A drained node is left out of `CLUSTER SLOTS` through the mask of unavailable nodes. That mask is ignored when it covers a majority, so draining
   two of three zones moves no stock client.

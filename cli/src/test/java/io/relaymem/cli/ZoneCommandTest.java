@@ -11,11 +11,13 @@ import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.LocalFleet;
 import io.relaymem.cluster.admin.AdminResponse;
 import io.relaymem.cluster.support.Polling;
+import io.relaymem.cluster.zone.IdleNodes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -104,7 +106,15 @@ class ZoneCommandTest {
         cluster.getAdmin(1).transferLeadership(1);
         try (JavaClientLoad load = new JavaClientLoad(cluster)) {
             load.waitForWrites();
-            assertThat(runFleet("drain", "--zone=a").requireOutput()).containsPattern("\na +2 +0 +yes");
+            ProgramResult drain = runFleet("drain", "--zone=a");
+
+            assertThat(drain.requireOutput()).containsPattern("\na +2 +0 +yes");
+            assertThat(drain.errorOutput()).doesNotContain("still answers requests");
+            int leaderId = cluster.waitForLeader(TIMEOUT);
+            assertThat(IdleNodes.waitUntilIdle(
+                            Map.of("drained", cluster.getAdmin(1), "leader", cluster.getAdmin(leaderId)),
+                            Duration.ZERO))
+                    .containsExactly("leader");
             load.waitForWrites();
         }
 

@@ -39,7 +39,9 @@ final class FleetDrainCommand implements Runnable {
         if (undo) {
             zones.undoDrain(zone);
         } else {
-            zones.drainZone(zone);
+            zones.drainZone(zone)
+                    .forEach(node -> output.printWarning(
+                            node + " still answers requests, from clients that keep its address or do not know zones"));
         }
         FleetReport.printHealth(clusters, output);
     }

@@ -12,6 +12,7 @@ import io.relaymem.server.config.FleetNode;
 import io.relaymem.server.zone.ZoneChange;
 import io.relaymem.server.zone.Zones;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,6 +32,9 @@ public final class FleetZones {
     private static final int CONCURRENCY = 10;
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration FOLLOWER_TIMEOUT = Duration.ofSeconds(3);
+
+    /** Clients refresh the topology every 30 s. */
+    private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(40);
 
     private final List<ClusterAdmin> clusters;
     private final Consumer<String> progress;
@@ -65,8 +69,11 @@ public final class FleetZones {
         requireNoFailures();
     }
 
-    /** Returns once no leader is in {@code zone}. Fails if a cluster could not continue without the drained zones. */
-    public void drainZone(String zone) {
+    /**
+     * Waits until no leader is in {@code zone} and its clients have left, and returns the nodes whose clients did not. Fails if
+     * a cluster could not continue without the drained zones.
+     */
+    public List<String> drainZone(String zone) {
         List<Member> members = queryMembers();
         Set<String> drainedZones = collectDrainedZones(members, zone);
         drainedZones.add(zone);
@@ -81,6 +88,16 @@ public final class FleetZones {
         forEachMember(members, member -> sendChange(member, new ZoneChange(null, List.copyOf(drainedZones))));
         forEachMember(members, member -> waitUntilDrained(member.admin, drainedZones));
         requireNoFailures();
+        Map<String, AdminClient> nodesByName = new HashMap<>();
+        for (Member member : members) {
+            member.state.health().statuses().stream()
+                    .map(NodeStatus::node)
+                    .filter(nodeId -> zone.equals(member.state.zones().findZone(nodeId)))
+                    .forEach(nodeId ->
+                            nodesByName.put(member.admin.getName() + " node " + nodeId, member.openNode(nodeId)));
+        }
+        progress.accept("Waiting up to " + CLIENT_TIMEOUT.toSeconds() + " s for the clients to leave zone " + zone);
+        return IdleNodes.waitUntilIdle(nodesByName, CLIENT_TIMEOUT);
     }
 
     /** Lets clients and leaders use {@code zone} again, and balances the leaders. */
