@@ -34,7 +34,12 @@ import picocli.CommandLine.ParameterException;
 public final class BenchOptions {
     private static final long MAX_RATE = 100_000_000;
     private static final int MAX_THREAD_COUNT = 256;
-    private static final long RATE_PER_THREAD = 150_000;
+    private static final long RATE_PER_THREAD = 120_000;
+
+    /** Above this, a thread is saturated, so the CPU that is otherwise left to the collector and the compiler gets one too. */
+    private static final long MAX_RATE_PER_THREAD = 160_000;
+
+    private static final long API_RATE_PER_THREAD = 75_000;
     private static final long PLAIN_CLIENT_RATE_PER_THREAD = 25_000;
     private static final long INDEPENDENT_CLIENT_RATE_PER_THREAD = 2_000;
     private static final int CORES_PER_THREAD = 4;
@@ -201,8 +206,14 @@ public final class BenchOptions {
         }
         double peakRate = rate
                 * workload.bursts().stream().mapToDouble(Workload.Burst::factor).reduce(1, Math::max);
-        long javaRatePerThread = workload.javaClientCount() > 0 ? INDEPENDENT_CLIENT_RATE_PER_THREAD : RATE_PER_THREAD;
-        long ratePerThread = workload.client() == ClientType.PLAIN ? PLAIN_CLIENT_RATE_PER_THREAD : javaRatePerThread;
+        long ratePerThread = switch (workload.client()) {
+            case JAVA -> workload.javaClientCount() > 0 ? INDEPENDENT_CLIENT_RATE_PER_THREAD : RATE_PER_THREAD;
+            case API -> API_RATE_PER_THREAD;
+            case PLAIN -> PLAIN_CLIENT_RATE_PER_THREAD;
+        };
+        if (workload.client() == ClientType.JAVA && peakRate > (double) (maxThreadCount * MAX_RATE_PER_THREAD)) {
+            maxThreadCount = Math.max(maxThreadCount, cpus.generator().getCpuCount());
+        }
         return Math.clamp((long) Math.ceil(peakRate / ratePerThread), 1, maxThreadCount);
     }
 

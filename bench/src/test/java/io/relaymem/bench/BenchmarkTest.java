@@ -121,6 +121,18 @@ class BenchmarkTest {
         assertThat(output.toString()).contains(expectedText);
     }
 
+    @ParameterizedTest
+    @CsvSource({"NONE, 0", "WRONG_VERSION, 1", "LOST_REPLACEMENT, 1"})
+    void checksAnswersThatAreLongerThanABatchOfTheChecker(Defect defect, int expectedStatus) {
+        int status = runBenchmark(
+                new InMemoryTarget(defect, true),
+                "--workload steady --rate 300 --set search_k=1000 --set list_limit=1000 --set write_weight=250"
+                        + " --set namespaces=[{\"count\":1,\"memories\":1100,\"traffic_weight\":1}]");
+
+        assertThat(status).isEqualTo(expectedStatus);
+        assertThat(output.toString()).contains("2,200 ids read back");
+    }
+
     @Test
     void readBackFindsLostWritesThatNoRecallSaw() {
         int status = runBenchmark(new InMemoryTarget(Defect.LOST_FORGET, true), "--workload write-only --rate 500");
