@@ -27,7 +27,8 @@ truncated have valid tags, so `--verify-vectors` embeds all texts again. Outdati
 
 To keep the API's list order, a reindex rewrote every newer memory, under a lock and a saved plan of 559 lines, and [still misplaced one](reindex-changed-the-order.md) after an import. That design is in 1da26b19; 2e4b6aec removed it.
 The agent needs only the order of its own recall. That is now by `updated_at_ms`, which a reindex keeps. Creation time was rejected, because a repeated or edited fact should be the newest.
-The cost is that a partial reindex moves its memories to the front of the API's `list`, and that a recall without a query makes the node scan the namespace once. A list ordered by time inside the nodes would be one request.
+The cost is that a partial reindex moves its memories to the front of the API's `list`, and that a recall without a query makes the node scan the namespace once. On bulk-loaded memories, whose equal times it must all read, it took
+6.9 ms instead of 1.3 among 200, and 19 instead of 2.9 among 200,000 (medians of 100 calls, everything on 2 vCPUs). A list ordered by time inside the nodes would be one request.
 
 **Wrong guess:** that ties could keep the order of the versions. A batch has one time, and reindexing a part of it reordered it. Ties now go by id.
 

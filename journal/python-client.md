@@ -9,6 +9,8 @@
 | `redis.RedisCluster` | Reasoned: its retries hide whether an earlier attempt was sent. Measured: with one fixed socket timeout it needed 2.5 to 2.6 s to leave a paused leader. |
 | redis-py's connection pools under our own routing | Chosen. 0.3 to 0.4 s in the same two runs. |
 
+[Asyncio and pipelines](python-asyncio.md) later replaced the timeout and the formatting of vectors below.
+
 A blocking call owns its connection, so a slow attempt is abandoned instead of hedged. A fixed short timeout would never
 let a long scan finish, so it doubles from 0.3 s to 2.4 s. Abandoned attempts use the retry budget, because the node may
 still execute them.
