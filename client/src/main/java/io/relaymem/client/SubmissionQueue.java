@@ -12,11 +12,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Passes requests from any thread to the I/O thread, in batches. While the core would not send them anyway, the I/O thread
- * sleeps briefly instead of being woken for each. See journal/client-cpu.md.
+ * Passes requests from any thread to the I/O thread, in batches. At a high rate, that thread works at fixed intervals and
+ * sleeps in between, instead of being woken by each request and each packet. See journal/client-cpu.md.
  */
 final class SubmissionQueue {
-    private static final long BATCH_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+    private static final long BATCH_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
 
     /** The kernel prolongs each wait by this time. */
     private static final long TIMER_SLACK_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
@@ -62,9 +62,13 @@ final class SubmissionQueue {
     }
 
     private void drainSubmissions() {
-        waitForLargerBatch();
+        boolean isPaced = Variants.COALESCE && core.expectsMoreRequests(getWaitingCount());
+        if (isPaced) {
+            // The selector's timeouts are whole milliseconds.
+            LockSupport.parkNanos(lastDrainNanos + BATCH_INTERVAL_NANOS - TIMER_SLACK_NANOS - System.nanoTime());
+        }
         synchronized (this) {
-            drainPending = !waiting.isEmpty();
+            drainPending = !closed && (isPaced || !waiting.isEmpty());
             if (!drainPending) {
                 return;
             }
@@ -84,16 +88,8 @@ final class SubmissionQueue {
         }
     }
 
-    private void waitForLargerBatch() {
-        long waitNanos = lastDrainNanos + BATCH_INTERVAL_NANOS - System.nanoTime();
-        if (Variants.COALESCE && waitNanos > TIMER_SLACK_NANOS && wouldBeDeferred()) {
-            // The selector's timeouts are whole milliseconds.
-            LockSupport.parkNanos(waitNanos - TIMER_SLACK_NANOS);
-        }
-    }
-
-    private synchronized boolean wouldBeDeferred() {
-        return !waiting.isEmpty() && core.defersRequests(waiting.size());
+    private synchronized int getWaitingCount() {
+        return waiting.size();
     }
 
     /** Fails the requests for which no drain could be scheduled. */

@@ -28,6 +28,7 @@ class SlowScanTest {
     private final List<ScriptedNode> nodes = new ArrayList<>();
     private final AtomicInteger scanCount = new AtomicInteger();
     private volatile Supplier<String> scanReplies = () -> NO_REPLY;
+    private volatile Duration replyDelay = Duration.ZERO;
     private RelaymemClient client;
 
     @BeforeEach
@@ -53,10 +54,11 @@ class SlowScanTest {
     }
 
     private String createReply(List<String> command) {
-        if (command.get(1).equals("large") && !command.getFirst().equals("MEM.GET")) {
+        if (command.get(1).startsWith("large") && !command.getFirst().equals("MEM.GET")) {
             scanCount.incrementAndGet();
             return scanReplies.get();
         }
+        LockSupport.parkNanos(replyDelay.toNanos());
         return switch (command.getFirst()) {
             case "MEM.COUNT" -> COUNTED;
             case "MEM.FORGET" -> "*3\r\n:2\r\n:7\r\n:1\r\n";
@@ -116,6 +118,33 @@ class SlowScanTest {
 
         assertThat(scan).isNotDone();
         assertThat(scanCount).hasValue(1);
+    }
+
+    @Test
+    void aCountIsHedgedOnlyIfItsNodeDoesNotAnswerAGet() {
+        // This raises the hedge delay to about 12 ms, which a get rarely exceeds.
+        client.close();
+        client = RelaymemClient.connect(nodes.getFirst().getAddress());
+        replyDelay = Duration.ofMillis(4);
+        serveOtherUsers(50);
+        replyDelay = Duration.ZERO;
+        scanReplies = () -> DEFERRED + COUNTED;
+        for (int i = 0; i < 10; i++) {
+            CompletableFuture<Count> scan = client.countAsync("large " + i, Query.list());
+            while (!scan.isDone()) {
+                LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+                nodes.forEach(ScriptedNode::sendDeferredReplies);
+            }
+        }
+        serveOtherUsers(10);
+        // A busy machine can delay some of the gets.
+        assertThat(scanCount.get()).isBetween(10, 15);
+
+        nodes.getFirst().setReply(NO_REPLY);
+
+        for (int i = 0; i < 20; i++) {
+            assertThat(client.count("u" + i, Query.list()).count()).isEqualTo(3);
+        }
     }
 
     @Test

@@ -162,9 +162,9 @@ public final class ClientCore {
         }
     }
 
-    /** Returns whether {@code requestCount} further requests would wait for a larger batch before they are sent. */
-    public boolean defersRequests(int requestCount) {
-        return pacer.defersFlush(pendingCalls.getCount() + requestCount, System.nanoTime());
+    /** Returns whether the rate is so high that {@code requestCount} further requests should wait for a larger batch. */
+    public boolean expectsMoreRequests(int requestCount) {
+        return pacer.expectsMoreRequests(pendingCalls.getCount() + requestCount, System.nanoTime());
     }
 
     /** Fails the pending requests and closes all connections. */

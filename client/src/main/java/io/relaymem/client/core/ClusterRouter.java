@@ -214,6 +214,10 @@ final class ClusterRouter {
         if (call.isSuperseded(slowNode) || (isSlowScan && !slowNode.isSilent())) {
             return;
         }
+        if (call.isExhaustive() && !slowNode.isStalled() && !slowNode.isSilent()) {
+            slowNode.requestLivenessCheck();
+            return;
+        }
         if (!call.write && !overtaken) {
             slowNode.markStalled();
         }

@@ -49,15 +49,18 @@ final class FlushPacer {
         }
     }
 
-    /**
-     * Returns whether the queued requests, which {@code pendingCount} includes, should wait for more. Near the peak, none may
-     * come: a fixed number of callers who each wait for their answer would only be slowed.
-     */
+    /** Returns whether the queued requests, which {@code pendingCount} includes, should wait for more. */
     boolean defersFlush(int pendingCount, long nowNanos) {
-        return isActive()
+        return expectsMoreRequests(pendingCount, nowNanos)
                 && nowNanos - lastFlushNanos < TimeUnit.MICROSECONDS.toNanos(Variants.FLUSH_MICROS)
-                && batchSize < MAX_BATCH_SIZE
-                && pendingCount < 0.75 * peakPendingCount;
+                && batchSize < MAX_BATCH_SIZE;
+    }
+
+    /** Near the peak, none may come: a fixed number of callers who each wait for their answer would only be slowed. */
+    boolean expectsMoreRequests(int pendingCount, long nowNanos) {
+        return isActive()
+                && pendingCount < 0.75 * peakPendingCount
+                && nowNanos - windowStartNanos < 2 * RATE_WINDOW_NANOS;
     }
 
     /** Returns whether the client has enough requests to fill batches. */

@@ -61,7 +61,9 @@ final class Node {
     private long nextConnectNanos;
     private boolean silent;
     private boolean stalled;
+    private boolean livenessCheckRequested;
     private boolean livenessCheckSent;
+    private long livenessCheckNanos;
     private boolean down;
     private boolean needed;
     private long neededSinceNanos;
@@ -152,6 +154,11 @@ final class Node {
     /** Returns true if a recall is overdue, and the node has answered nothing since that was sent. */
     boolean isStalled() {
         return stalled;
+    }
+
+    /** Sends a get at the next timer. If that is overdue too, the node is stalled, and its attempts are hedged again. */
+    void requestLivenessCheck() {
+        livenessCheckRequested = true;
     }
 
     void markStalled() {
@@ -319,6 +326,9 @@ final class Node {
     void runTimers(long nowNanos, long hedgeDelayNanos) {
         openConnections(nowNanos);
         health.decayRefusals(nowNanos);
+        if (!isWaiting()) {
+            return;
+        }
         for (Connection connection : connections) {
             if (connection.isTransferring(nowNanos)) {
                 lastProgressNanos = nowNanos;
@@ -326,11 +336,17 @@ final class Node {
         }
         long silenceNanos = inFlightCount > 0 ? nowNanos - lastProgressNanos : 0;
         long maxSilenceNanos = Math.max(MIN_SILENCE_NANOS, 2 * hedgeDelayNanos);
-        if (silenceNanos > maxSilenceNanos / LIVENESS_CHECK_DELAY_DIVISOR && !livenessCheckSent) {
+        if ((livenessCheckRequested || silenceNanos > maxSilenceNanos / LIVENESS_CHECK_DELAY_DIVISOR)
+                && !livenessCheckSent) {
             sendLivenessCheck(nowNanos);
         }
         boolean becameSilent = !silent && silenceNanos > maxSilenceNanos;
         silent |= becameSilent;
+        if (livenessCheckRequested && nowNanos - livenessCheckNanos > hedgeDelayNanos) {
+            livenessCheckRequested = false;
+            stalled = true;
+            resetHedging();
+        }
         for (Connection connection : connections) {
             if (becameSilent) {
                 connection.resetHedging();
@@ -348,6 +364,7 @@ final class Node {
     /** A long scan looks like a paused node, and would be repeated on every other one. A reply to a get tells them apart. */
     private void sendLivenessCheck(long nowNanos) {
         livenessCheckSent = true;
+        livenessCheckNanos = nowNanos;
         connections.stream()
                 .flatMap(connection -> connection.findOldestCall().flatMap(Call::createLivenessCheck).stream())
                 .findFirst()
@@ -413,6 +430,7 @@ final class Node {
 
     void onReply() {
         lastProgressNanos = core.getNowNanos();
+        livenessCheckRequested = false;
         livenessCheckSent = false;
         stalled = false;
         if (silent) {

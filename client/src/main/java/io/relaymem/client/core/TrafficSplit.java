@@ -14,18 +14,23 @@ final class TrafficSplit {
 
     private static final int OFF = MIN_EXPONENT - 1;
     private static final int FIRST_EXPONENT = -4;
-    private static final int MIN_OFF_SAMPLE_COUNT = 256;
     private static final int MEDIAN_STEP_DIVISOR = 16;
 
     private final int maxExponent;
     private final double maxLatencyRatio;
     private final long minGainNanos;
+
+    /** The number of recalls between the end of a trial and the next. */
+    private final int trialInterval;
+
     private final MovingMedian defaultLatency = new MovingMedian(0, MEDIAN_STEP_DIVISOR);
     private MovingMedian alternativeLatency = new MovingMedian(0, MEDIAN_STEP_DIVISOR);
     private int exponent = OFF;
-    private int offSampleCount = MIN_OFF_SAMPLE_COUNT;
+    private int offSampleCount;
 
-    private TrafficSplit(int maxExponent, double maxLatencyRatio, long minGainNanos) {
+    private TrafficSplit(int maxExponent, double maxLatencyRatio, long minGainNanos, int trialInterval) {
+        this.trialInterval = trialInterval;
+        offSampleCount = trialInterval;
         this.maxExponent = maxExponent;
         this.maxLatencyRatio = maxLatencyRatio;
         this.minGainNanos = minGainNanos;
@@ -33,12 +38,12 @@ final class TrafficSplit {
 
     /** Probes triple the packets, which can slow both paths. So they must be faster by a quarter. */
     static TrafficSplit forProbes() {
-        return new TrafficSplit(8, 0.75, 0);
+        return new TrafficSplit(8, 0.75, 0, 16);
     }
 
     /** Other nodes take up to four fifths of the recalls of the preferred ones. */
     static TrafficSplit forOtherNodes() {
-        return new TrafficSplit(2, 0.9, TimeUnit.MICROSECONDS.toNanos(200));
+        return new TrafficSplit(2, 0.9, TimeUnit.MICROSECONDS.toNanos(200), 256);
     }
 
     boolean isOn() {
@@ -56,7 +61,7 @@ final class TrafficSplit {
 
     /** Starts trying the alternative if it {@code mayGain}, and otherwise stops once it has lost. */
     void updateTrial(boolean mayGain) {
-        if (mayGain && !isOn() && offSampleCount >= MIN_OFF_SAMPLE_COUNT) {
+        if (mayGain && !isOn() && offSampleCount >= trialInterval) {
             exponent = FIRST_EXPONENT;
             alternativeLatency = new MovingMedian(0, MEDIAN_STEP_DIVISOR);
         } else if (!mayGain && exponent == MIN_EXPONENT) {
@@ -75,7 +80,7 @@ final class TrafficSplit {
     void recordLatency(boolean isAlternative, long latencyNanos) {
         (isAlternative ? alternativeLatency : defaultLatency).addSample(latencyNanos);
         if (!isOn()) {
-            offSampleCount = Math.min(offSampleCount + 1, MIN_OFF_SAMPLE_COUNT);
+            offSampleCount = Math.min(offSampleCount + 1, trialInterval);
         } else if (isAlternative && exponent <= 0) {
             compareLatencies(latencyNanos, defaultLatency.getValue());
         } else if (!isAlternative && exponent > 0) {
