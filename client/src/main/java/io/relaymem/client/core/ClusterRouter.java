@@ -104,7 +104,7 @@ final class ClusterRouter {
             return;
         }
         if (hasQueuedCalls()) {
-            ranking.updateRanks(leader, nowNanos);
+            planner.updateRanks(leader, nowNanos);
             planner.requireConnections(leader, nowNanos);
         }
         drainQueue(leaderQueue, call -> selectWriteNode(call, nowNanos), nowNanos);

@@ -44,7 +44,7 @@ final class NodeRanking {
     }
 
     /** Requires at least one node. {@code leader} is the presumed one. */
-    void updateRanks(@Nullable Node leader, long nowNanos) {
+    void updateRanks(@Nullable Node leader, boolean usesRoundTrips, long nowNanos) {
         if (!outdated && nowNanos - nextUpdateNanos < 0) {
             return;
         }
@@ -63,7 +63,7 @@ final class NodeRanking {
             byZone |= zones.isInZone(node, zone);
             nearestNanos = Math.min(nearestNanos, node.getRoundTripNanos());
         }
-        long marginNanos = Math.max(NEAR_MARGIN_NANOS, nearestNanos / 2);
+        long marginNanos = usesRoundTrips ? Math.max(NEAR_MARGIN_NANOS, nearestNanos / 2) : Long.MAX_VALUE;
         Predicate<Node> isNear =
                 node -> byZone ? zones.isInZone(node, zone) : node.getRoundTripNanos() - nearestNanos <= marginNanos;
         Node primary = selectPrimary(selectIfAny(candidates, isNear), leader);

@@ -13,6 +13,7 @@ final class NodeSelector {
     private static final int STALL_PENALTY = 2 * AFFINITY_BONUS;
     private static final int DISTANCE_PENALTY = 1 << 7;
     private static final int SLOW_SCAN_LOAD = 1 << 8;
+    private static final int RECOVERY_PENALTY = 1 << 8;
     private static final int LATE_REPORT_PENALTY = 1 << 8;
     private static final int DRAIN_PENALTY = 1 << 19;
     private static final int PREVIOUS_NODE_PENALTY = 1 << 22;
@@ -90,11 +91,10 @@ final class NodeSelector {
         int lowestLoad = Integer.MAX_VALUE;
         for (int index = 0; index < group.size(); index++) {
             Node node = group.get(index);
-            if (node.getRecallLoad() < lowestLoad
-                    && node.isResponsive()
-                    && !node.getHealth().isRecovering(nowNanos)) {
+            int load = node.getRecallLoad() + (node.getHealth().isRecovering(nowNanos) ? RECOVERY_PENALTY : 0);
+            if (load < lowestLoad && node.isResponsive()) {
                 bestIndex = index;
-                lowestLoad = node.getRecallLoad();
+                lowestLoad = load;
             }
         }
         return bestIndex;

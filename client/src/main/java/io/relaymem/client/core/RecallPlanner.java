@@ -47,9 +47,13 @@ final class RecallPlanner {
 
     void recordRequest(Call call, long nowNanos) {
         rate.recordRequest(nowNanos);
-        if (!call.write && !ranking.isByZone()) {
+        if (!call.write && !ranking.isByZone() && !rate.isVeryHigh(nowNanos)) {
             survey.recordRecall(nowNanos);
         }
+    }
+
+    void updateRanks(@Nullable Node leader, long nowNanos) {
+        ranking.updateRanks(leader, /* usesRoundTrips= */ !rate.isVeryHigh(nowNanos), nowNanos);
     }
 
     boolean isRateHigh() {

@@ -11,6 +11,15 @@ final class RequestRate {
 
     private static final long LOW_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
+    /** This many consecutive windows of under 12 ms make a rate very high: about 10,000 requests per second. */
+    private static final int VERY_HIGH_WINDOW_COUNT = 8;
+
+    private static final long VERY_HIGH_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+    private static final long VERY_HIGH_DURATION_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private int shortWindowCount;
+    private boolean veryHigh;
+    private long lastVeryHighNanos;
     private long windowStartNanos;
     private int requestCount;
     private boolean high;
@@ -21,11 +30,23 @@ final class RequestRate {
             windowStartNanos = nowNanos;
         } else if (nowNanos - windowStartNanos > LOW_WINDOW_NANOS) {
             high = false;
+            shortWindowCount = 0;
             requestCount = 0;
         } else if (requestCount == WINDOW_SIZE) {
             high |= nowNanos - windowStartNanos < HIGH_WINDOW_NANOS;
+            shortWindowCount = nowNanos - windowStartNanos < VERY_HIGH_WINDOW_NANOS ? shortWindowCount + 1 : 0;
+            if (shortWindowCount == VERY_HIGH_WINDOW_COUNT) {
+                shortWindowCount = 0;
+                veryHigh = true;
+                lastVeryHighNanos = nowNanos;
+            }
             requestCount = 0;
         }
+    }
+
+    /** Returns whether the client has recently been so busy that its own delays distort the round trips that it measures. */
+    boolean isVeryHigh(long nowNanos) {
+        return veryHigh && nowNanos - lastVeryHighNanos < VERY_HIGH_DURATION_NANOS;
     }
 
     boolean isHigh() {

@@ -163,7 +163,8 @@ final class SlowNamespaces {
             return false;
         }
         scans.recordScan(served, attempt.sentNanos(), MIN_SCANS_PER_NODE * nodes.size(), nowNanos);
-        if (!isSlow(scans) && scans.isIdle()) {
+        if (!isSlow(scans)) {
+            // Its waiting calls are released together. If that slowed them, the old limit would start the next backlog.
             slots[findSlot(call.namespaceHash)] = null;
         }
         return isSlow(scans);

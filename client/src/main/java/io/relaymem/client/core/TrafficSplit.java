@@ -16,6 +16,9 @@ final class TrafficSplit {
     private static final int FIRST_EXPONENT = -4;
     private static final int MEDIAN_STEP_DIVISOR = 16;
 
+    /** All clients may increase at once. The medians must show the effect before the next increase. */
+    private static final int MIN_SAMPLES_PER_INCREASE = 16;
+
     private final int maxExponent;
     private final double maxLatencyRatio;
     private final long minGainNanos;
@@ -27,6 +30,7 @@ final class TrafficSplit {
     private MovingMedian alternativeLatency = new MovingMedian(0, MEDIAN_STEP_DIVISOR);
     private int exponent = OFF;
     private int offSampleCount;
+    private int samplesSinceIncrease;
 
     private TrafficSplit(int maxExponent, double maxLatencyRatio, long minGainNanos, int trialInterval) {
         this.trialInterval = trialInterval;
@@ -38,7 +42,7 @@ final class TrafficSplit {
 
     /** Probes triple the packets, which can slow both paths. So they must be faster by a quarter. */
     static TrafficSplit forProbes() {
-        return new TrafficSplit(8, 0.75, 0, 16);
+        return new TrafficSplit(8, 0.75, 0, 64);
     }
 
     /** Other nodes take up to four fifths of the recalls of the preferred ones. */
@@ -79,6 +83,7 @@ final class TrafficSplit {
 
     void recordLatency(boolean isAlternative, long latencyNanos) {
         (isAlternative ? alternativeLatency : defaultLatency).addSample(latencyNanos);
+        samplesSinceIncrease = Math.min(samplesSinceIncrease + 1, MIN_SAMPLES_PER_INCREASE);
         if (!isOn()) {
             offSampleCount = Math.min(offSampleCount + 1, trialInterval);
         } else if (isAlternative && exponent <= 0) {
@@ -90,6 +95,11 @@ final class TrafficSplit {
 
     private void compareLatencies(long alternativeNanos, long defaultNanos) {
         boolean isFaster = alternativeNanos + minGainNanos < maxLatencyRatio * defaultNanos;
-        exponent = Math.clamp(exponent + (isFaster ? 1 : -1), MIN_EXPONENT, maxExponent);
+        if (!isFaster) {
+            exponent = Math.max(exponent - 1, MIN_EXPONENT);
+        } else if (samplesSinceIncrease == MIN_SAMPLES_PER_INCREASE) {
+            samplesSinceIncrease = 0;
+            exponent = Math.min(exponent + 1, maxExponent);
+        }
     }
 }

@@ -23,7 +23,10 @@ class RequestRateTest {
         assertThat(isHighAfterOneSecondAt(1_500)).isTrue();
         assertThat(isHighAfterOneSecondAt(600)).isTrue();
         assertThat(isHighAfterOneSecondAt(100)).isFalse();
+        assertThat(rate.isVeryHigh(nowNanos)).isFalse();
         assertThat(isHighAfterOneSecondAt(100_000)).isTrue();
+        assertThat(rate.isVeryHigh(nowNanos)).isTrue();
+        assertThat(rate.isVeryHigh(nowNanos + TimeUnit.SECONDS.toNanos(6))).isFalse();
         assertThat(isHighAfterOneSecondAt(1)).isFalse();
     }
 }
