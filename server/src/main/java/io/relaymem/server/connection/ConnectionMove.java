@@ -10,12 +10,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConnectionMove {
     private static final long PROGRESS_CHECK_INTERVAL_MS = 5;
-    private static final long MAX_DRAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long PROGRESS_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long MAX_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** After a move, both loops measure their loads again. */
     private static final long MIN_RETRY_DELAY_NANOS = 2 * LoopBalancer.WINDOW_NANOS;
 
-    private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** The state of {@link LoopLoadMonitor}. */
     int windowRequestCount;
@@ -33,6 +34,7 @@ final class ConnectionMove {
         final RequestProcessor target;
         final long startNanos;
         int openReplyCount = Integer.MAX_VALUE;
+        long progressNanos;
         boolean isEnded;
 
         Drain(RequestProcessor target, long startNanos) {
@@ -45,9 +47,12 @@ final class ConnectionMove {
                 return;
             }
             long nowNanos = source.scheduler.refreshTime();
-            int previousCount = openReplyCount;
-            openReplyCount = connection.requests.getOpenReplyCount();
-            if ((openReplyCount < previousCount || source.scheduler.hasQueuedRecalls())
+            if (connection.requests.getOpenReplyCount() < openReplyCount) {
+                openReplyCount = connection.requests.getOpenReplyCount();
+                progressNanos = nowNanos;
+            }
+            // On an overloaded loop, which needs the move most, the next reply waits for the whole queue.
+            if (nowNanos - progressNanos < PROGRESS_TIMEOUT_NANOS + 2 * source.scheduler.getQueueDelayNanos()
                     && nowNanos - startNanos < MAX_DRAIN_NANOS) {
                 source.getLoop().scheduleOnce(this::checkProgress, PROGRESS_CHECK_INTERVAL_MS);
             } else {

@@ -22,6 +22,11 @@ final class LoopBalancer {
     /** A move between busy loops must lower the higher load by this much, so that noise causes none. */
     private static final double MIN_GAIN = 0.1;
 
+    /** A loop with this load may have a standing queue, which any loop with less load can shorten. */
+    private static final double SATURATED_LOAD = 0.95;
+
+    private static final double MIN_SATURATED_GAIN = 0.01;
+
     /** A loop that has not measured its load for this long is idle. */
     private static final long MAX_LOAD_AGE_NANOS = 3 * WINDOW_NANOS;
 
@@ -75,7 +80,8 @@ final class LoopBalancer {
             return NO_LOOP;
         }
         double targetLoad = getLoad(targetIndex, nowNanos) + connectionLoad;
-        if (sourceIndex >= firstSpreadIndex && targetLoad > loads[sourceIndex] - MIN_GAIN) {
+        double minGain = loads[sourceIndex] >= SATURATED_LOAD ? MIN_SATURATED_GAIN : MIN_GAIN;
+        if (sourceIndex >= firstSpreadIndex && targetLoad > loads[sourceIndex] - minGain) {
             return NO_LOOP;
         }
         recordMove(sourceIndex, targetIndex, connectionLoad, nowNanos);

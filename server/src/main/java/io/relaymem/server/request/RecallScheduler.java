@@ -19,6 +19,7 @@ final class RecallScheduler {
     private final ArrayDeque<PendingRecall> expiredRecalls = new ArrayDeque<>();
 
     private long lastExpiryScanNanos;
+    private long lastDelayNanos;
 
     RecallScheduler(RequestScheduler scheduler) {
         this.scheduler = scheduler;
@@ -42,6 +43,10 @@ final class RecallScheduler {
 
     boolean hasQueuedRecalls() {
         return !queue.isEmpty() || !expiredRecalls.isEmpty();
+    }
+
+    long getLastDelayNanos() {
+        return lastDelayNanos;
     }
 
     void executeRecalls(long timeSliceNanos) {
@@ -106,8 +111,8 @@ final class RecallScheduler {
     }
 
     private void executeOnLoop(PendingRecall recall, long nowNanos) {
-        long delayNanos = Math.max(nowNanos - recall.queuedNanos, queue.getBacklogDelayNanos(nowNanos));
-        scheduler.admission.recordDelay(recall.kind, delayNanos, nowNanos);
+        lastDelayNanos = Math.max(nowNanos - recall.queuedNanos, queue.getBacklogDelayNanos(nowNanos));
+        scheduler.admission.recordDelay(recall.kind, lastDelayNanos, nowNanos);
         MemoryEngine engine = scheduler.replica.getEngine();
         try {
             if (!BoundedRecall.tryExecuteOnLoop(engine, recall, scheduler.beginReply(), nowNanos)) {

@@ -68,9 +68,9 @@ public final class RequestScheduler {
         return !admission.isEmpty();
     }
 
-    /** Returns whether recalls wait for the loop's time. */
-    public boolean hasQueuedRecalls() {
-        return recalls.hasQueuedRecalls();
+    /** Returns how long the last recall waited for the loop's time, or 0 if none waits now. */
+    public long getQueueDelayNanos() {
+        return recalls.hasQueuedRecalls() ? recalls.getLastDelayNanos() : 0;
     }
 
     /** Returns why a request must be refused, or null. It needs only the namespace, so the rest need not be parsed. */

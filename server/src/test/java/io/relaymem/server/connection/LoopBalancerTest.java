@@ -45,6 +45,14 @@ class LoopBalancerTest {
     }
 
     @Test
+    void onlyASaturatedLoopMovesAConnectionForASmallGain() {
+        assertThat(createBalancer(true, 0.5, 1, 0.7).selectSpreadTarget(1, 0.25, 0))
+                .isEqualTo(2);
+        assertThat(createBalancer(true, 0.5, 0.9, 0.6).selectSpreadTarget(1, 0.25, 0))
+                .isEqualTo(NO_LOOP);
+    }
+
+    @Test
     void keepsAConnectionThatFillsItsLoopAlone() {
         assertThat(createBalancer(true, 0, 1, 0).selectSpreadTarget(1, 1, 0)).isEqualTo(NO_LOOP);
     }
