@@ -42,3 +42,24 @@ The direction is that of the 400 machines, and so is the count without probes (2
 overload the link, and the real machines were only close to that. The default client sends more packets here than there (8.4), probably because
 each of these connections is idle for 55 ms, so every reply gets an acknowledgement of its own. In the collapsed run, 99.6% of the recalls ended
 on the barrier, and the client still sent 11.6 packets per request.
+
+## With zones
+
+The same command without `--build`, with 10 s after a warm-up of 20 s, at 2a1e5c20, where nodes know their zones and a client with a low rate
+takes the barrier of a near node:
+
+| Client | Recall p50, p99, ms | Write p50, ms | Packets per request: in all; at the client | Bytes between zones | Results in the client's zone |
+|---|---|---|---|---|---|
+| Java | 2.29, 6.3 | 4.1 | 11.2; 2.8 | 1,256 | 99.8% |
+| Plain | 2.16, 8.5 | 4.3 | 12.2; 3.1 | 1,307 | 100% |
+
+With 1da26b19, 1,708 bytes per request crossed a zone with probes, and 1,823 without. The packets between nodes are what remains.
+
+## What the workload still distorts
+
+- **TLS handshakes.** Real clients perform theirs side by side, each on its own machine. Here they share the generator's event loops, and
+  stall each other. In a profile of 22 s at 2,000 requests/s with one kill and one restart, on an overloaded machine, handshakes took 3.8 s of the
+  generator's CPU time, and all requests 4.2 s. So the p99 after those events is partly the generator's; `--set tls=false` separates the two.
+  Three quarters of that time are the engine's delegated tasks, which Netty's `SslHandler` can run on an executor. That has not been tried.
+- **Compilation.** At 1,500 requests/s, after 30 s of warm-up on two shared CPUs, the compiler was still 55% of the generator's CPU time. Its CPU per request at low rates
+  says nothing about the client. At 35,000 requests/s on 32 vCPUs it was 54 µs (9188deed).

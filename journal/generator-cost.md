@@ -58,3 +58,21 @@ though that run was overloaded.
 
 CPU per request is not a constant of the generator. A thread that has time left wakes for each reply and sends every 250 µs, so it spends that time
 on system calls; a busy one batches. The figure that decides the highest rate is that of a busy thread.
+
+On 32 idle AMD EPYC vCPUs, `steady` cost the generator 5.8 µs per request at 900,000 requests/s through the barrier, and 6.7 to 7.7 µs with probes
+(c51e7d87, before the changes above). **The 4 µs have not been reached.** Seven threads at 5.5 µs would end at about 1,270,000 requests/s
+(calculated). The generator's own code is now about 1.9 µs of a request; the rest is the client library and the kernel. What could still give 0.3 µs or more (reasoned):
+
+- Checking a reply while it is parsed, instead of building a table of offsets and reading it again.
+- Fewer allocations. The parallel collector's log shows 800 bytes per request, client included.
+- Fewer sends. Each thread writes to five nodes every 250 µs, whatever the rate.
+
+A run at 700,000 requests/s had five threads that were 92% busy beside two idle CPUs. There is now one thread for 120,000 requests/s instead of
+150,000, and the seventh CPU gets one above 960,000. Neither rule has been timed yet.
+
+## The public API
+
+`--set client=api` sends through `RelaymemClient`, and checks the returned records. At 300,000 requests/s with two clients it cost 13.5 µs per
+request and reached 268,000/s (32 vCPUs, 9188deed), so there is now one client for 75,000 requests/s. Part of that cost is the benchmark's: in a
+profile of an overloaded run, turning the records back into bytes took 18% of the time, probably mostly for cache misses on objects that the client's thread had
+made. The client's own copying took 7%.
