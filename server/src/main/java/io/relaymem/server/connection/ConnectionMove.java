@@ -11,6 +11,10 @@ import org.jspecify.annotations.Nullable;
 final class ConnectionMove {
     private static final long PROGRESS_CHECK_INTERVAL_MS = 5;
     private static final long PROGRESS_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** A saturated loop delays its requests anyway, and the writes of an overloaded leader finish in large batches. */
+    private static final long SATURATED_PROGRESS_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private static final long MAX_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** After a move, both loops measure their loads again. */
@@ -32,12 +36,14 @@ final class ConnectionMove {
     private final class Drain {
         final RequestProcessor source = connection.getProcessor();
         final RequestProcessor target;
+        final long progressTimeoutNanos;
         final long startNanos;
         int openReplyCount = Integer.MAX_VALUE;
         long progressNanos;
         boolean isEnded;
 
-        Drain(RequestProcessor target, long startNanos) {
+        Drain(RequestProcessor target, long progressTimeoutNanos, long startNanos) {
+            this.progressTimeoutNanos = progressTimeoutNanos;
             this.target = target;
             this.startNanos = startNanos;
         }
@@ -52,7 +58,7 @@ final class ConnectionMove {
                 progressNanos = nowNanos;
             }
             // On an overloaded loop, which needs the move most, the next reply waits for the whole queue.
-            if (nowNanos - progressNanos < PROGRESS_TIMEOUT_NANOS + 2 * source.scheduler.getQueueDelayNanos()
+            if (nowNanos - progressNanos < progressTimeoutNanos + 2 * source.scheduler.getQueueDelayNanos()
                     && nowNanos - startNanos < MAX_DRAIN_NANOS) {
                 source.getLoop().scheduleOnce(this::checkProgress, PROGRESS_CHECK_INTERVAL_MS);
             } else {
@@ -83,8 +89,8 @@ final class ConnectionMove {
         return drain == null && nowNanos - nextMoveNanos >= 0 && connection.isOpenOnItsLoop();
     }
 
-    void beginMove(RequestProcessor target, long nowNanos) {
-        drain = new Drain(target, nowNanos);
+    void beginMove(RequestProcessor target, boolean isSaturated, long nowNanos) {
+        drain = new Drain(target, isSaturated ? SATURATED_PROGRESS_TIMEOUT_NANOS : PROGRESS_TIMEOUT_NANOS, nowNanos);
         drain.checkProgress();
         connection.scheduleFlush();
     }

@@ -14,16 +14,19 @@ final class LoopBalancer {
     static final int NO_LOOP = -1;
 
     /** Above this load, queueing raises the tail latency. */
-    static final double MAX_LOAD = 0.7;
+    static final double MAX_LOAD = 0.6;
 
     /** Two loops are packed if the sum of their loads is below this. The result is lower, because wake-ups are shared. */
-    private static final double MAX_PACKED_LOAD = 0.55;
+    private static final double MAX_PACKED_LOAD = 0.45;
+
+    /** The same for a dedicated replica's loop, which needs room for the leader's work after an election. */
+    private static final double MAX_PACKED_REPLICA_LOAD = 0.3;
 
     /** A move between busy loops must lower the higher load by this much, so that noise causes none. */
     private static final double MIN_GAIN = 0.1;
 
     /** A loop with this load may have a standing queue, which any loop with less load can shorten. */
-    private static final double SATURATED_LOAD = 0.95;
+    static final double SATURATED_LOAD = 0.95;
 
     private static final double MIN_SATURATED_GAIN = 0.01;
 
@@ -52,7 +55,8 @@ final class LoopBalancer {
     /** Returns the first loop that has room for all the load of {@code sourceIndex}, if it precedes that loop. */
     synchronized int findPackingTarget(int sourceIndex, long nowNanos) {
         for (int targetIndex = 0; targetIndex < sourceIndex; targetIndex++) {
-            if (getLoad(targetIndex, nowNanos) + loads[sourceIndex] < MAX_PACKED_LOAD) {
+            double maxLoad = targetIndex < firstSpreadIndex ? MAX_PACKED_REPLICA_LOAD : MAX_PACKED_LOAD;
+            if (getLoad(targetIndex, nowNanos) + loads[sourceIndex] < maxLoad) {
                 return targetIndex;
             }
         }

@@ -82,7 +82,7 @@ public final class LoopLoadMonitor {
                 activeMoves.stream().mapToLong(move -> move.windowRequestCount).sum();
         double loadPerRequest = load * (loopIndex == 0 ? REPLICA_LOOP_CLIENT_SHARE : 1) / Math.max(1, requestCount);
         if (load > LoopBalancer.MAX_LOAD) {
-            spreadConnections(loadPerRequest, nowNanos);
+            spreadConnections(loadPerRequest, load >= LoopBalancer.SATURATED_LOAD, nowNanos);
         } else if (nowNanos - packableSinceNanos >= PACKING_DELAY_NANOS) {
             packConnections(packingIndex, loadPerRequest, nowNanos);
         }
@@ -90,14 +90,14 @@ public final class LoopLoadMonitor {
         activeMoves.clear();
     }
 
-    private void spreadConnections(double loadPerRequest, long nowNanos) {
+    private void spreadConnections(double loadPerRequest, boolean isSaturated, long nowNanos) {
         activeMoves.sort(Comparator.comparingInt(move -> -move.windowRequestCount));
         for (ConnectionMove move : activeMoves) {
             if (move.canBegin(nowNanos)) {
                 int targetIndex =
                         balancer.selectSpreadTarget(loopIndex, move.windowRequestCount * loadPerRequest, nowNanos);
                 if (targetIndex != LoopBalancer.NO_LOOP) {
-                    move.beginMove(processors.get(targetIndex), nowNanos);
+                    move.beginMove(processors.get(targetIndex), isSaturated, nowNanos);
                 }
             }
         }
@@ -107,7 +107,7 @@ public final class LoopLoadMonitor {
         for (ConnectionMove move : activeMoves) {
             if (move.canBegin(nowNanos) && move.wasActiveBefore(nowNanos - PACKING_DELAY_NANOS)) {
                 balancer.recordMove(loopIndex, targetIndex, move.windowRequestCount * loadPerRequest, nowNanos);
-                move.beginMove(processors.get(targetIndex), nowNanos);
+                move.beginMove(processors.get(targetIndex), /* isSaturated= */ false, nowNanos);
             }
         }
     }

@@ -130,7 +130,7 @@ class ConnectionMoveTest {
                     if (link.channel().eventLoop().inEventLoop()
                             && link.channel().isRegistered()
                             && link.connection().move.canBegin(Long.MAX_VALUE / 2 + MonotonicClock.getNanos())) {
-                        link.connection().move.beginMove(target, MonotonicClock.getNanos());
+                        link.connection().move.beginMove(target, false, MonotonicClock.getNanos());
                     }
                 })
                 .get();

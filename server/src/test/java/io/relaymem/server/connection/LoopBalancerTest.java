@@ -11,7 +11,7 @@ class LoopBalancerTest {
     @Test
     void packsOnTheFirstLoopThatHasRoom() {
         assertThat(createBalancer(true, 0.1, 0.1, 0.1).findPackingTarget(2, 0)).isZero();
-        assertThat(createBalancer(true, 0.6, 0.1, 0.1).findPackingTarget(2, 0)).isEqualTo(1);
+        assertThat(createBalancer(true, 0.25, 0.1, 0.1).findPackingTarget(2, 0)).isEqualTo(1);
         assertThat(createBalancer(true, 0.6, 0.4, 0.4).findPackingTarget(2, 0)).isEqualTo(NO_LOOP);
         assertThat(createBalancer(true, 0.1, 0, 0).findPackingTarget(0, 0)).isEqualTo(NO_LOOP);
     }
