@@ -17,6 +17,7 @@ line, the comparison with earlier pipes, and the checkpoints that outlived 20 im
 **Costs.**
 - A rerun without `--resume` stores a memory that was forgotten after the first run had stored it. That is what any new import does.
 - A pipe needs temporary space for its content, and stores nothing before its end.
+- It is parsed twice, as a file is. 100,000 piped memories with vectors took 8.8 and 8.6 s, against 7.1 and 6.9 s with 1da26b19, alternately, with the command and three nodes on two AMD EPYC vCPUs. A first run on cold nodes took 11.6 s.
 
 **A side effect, found on paper.** At `MEMORY_FULL`, small lines after the rejected one are still stored. Only the resumed window put them back in order, so a plain
 rerun would have changed the list order. The import already forgot those lines again if it had no checkpoint. It now does so whenever it can move the checkpoint to the rejected line.
