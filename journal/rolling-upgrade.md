@@ -45,7 +45,10 @@ and printed each time without an acknowledgement, and a third process timed an f
 | 64e1a84c to 64e1a84c at version 2 | 32, 33, 23, 37, 22 | 50, 33, 23, 37, 22 |
 
 The benchmark's longest gaps over its three whole runs were 63, 68 and 77 ms. The first was at the 50 ms of the last row, when a follower stopped; that run had no fsync timer, so its cause is unknown. The other two coincided with fsyncs of 34 and
-35 ms in the timer, one of them after the last restart had ended. The benchmark's gap is longer than the second client's, because it has only 370 writes a second. `legacy` was not timed.
+35 ms in the timer, one of them after the last restart had ended. The benchmark's gap is longer than the second client's, because it has only 370 writes a second.
+
+One run in `legacy`, with 48b0d8b2 as the new build and 4% steal time: the gap at the lease holder's stop was 32 ms for the release, 33 ms in the upgrade and 35 ms between new builds. The longest gaps were 46, 63 and 35 ms;
+the first two coincided with fsyncs of 40 and 77 ms in the timer, and the benchmark measured the second as 92 ms. All five nodes share that disk with other work, so whether a starting node causes such an fsync is not known. Separate disks would show it.
 
 **Where the 30 ms go.** From the nodes' logs: 5 ms from the resignation to the successor's campaign, 20 to 30 ms for the election, and a few for its first commit. The guess was the election's fsyncs, and it was wrong. On an idle cluster of three, the
 time from resignation to leader was 19 and 17 ms for the first transfers after a restart, and 5 to 6 ms from the fifth. `-Xlog:class+load` shows the JVM linking lambdas and method handles on the replica thread during the first ones. A rolling restart always elects
