@@ -20,6 +20,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.platform.engine.DiscoverySelector;
+import org.junit.platform.engine.TestExecutionResult;
 import org.junit.platform.engine.discovery.ClassNameFilter;
 import org.junit.platform.engine.discovery.DiscoverySelectors;
 import org.junit.platform.engine.discovery.MethodSelector;
@@ -28,6 +29,7 @@ import org.junit.platform.engine.support.descriptor.MethodSource;
 import org.junit.platform.launcher.Launcher;
 import org.junit.platform.launcher.LauncherDiscoveryRequest;
 import org.junit.platform.launcher.TagFilter;
+import org.junit.platform.launcher.TestExecutionListener;
 import org.junit.platform.launcher.TestIdentifier;
 import org.junit.platform.launcher.TestPlan;
 import org.junit.platform.launcher.core.LauncherDiscoveryRequestBuilder;
@@ -119,7 +121,9 @@ public final class TestWorker {
         System.out.println("Running " + name);
         SummaryGeneratingListener listener = new SummaryGeneratingListener();
         launcher.execute(
-                LauncherDiscoveryRequestBuilder.request().selectors(selector).build(), listener);
+                LauncherDiscoveryRequestBuilder.request().selectors(selector).build(),
+                listener,
+                createAbortPrinter(name));
         TestExecutionSummary summary = listener.getSummary();
         StringWriter failures = new StringWriter();
         for (TestExecutionSummary.Failure failure : summary.getFailures()) {
@@ -140,6 +144,20 @@ public final class TestWorker {
                     result.failedCount() > 0 ? "FAILED" : "ok    ", result.elapsedMillis() / 1000, name);
         }
         return summary;
+    }
+
+    /** Prints why an assumption has skipped a test of the unit {@code name}. */
+    private TestExecutionListener createAbortPrinter(String name) {
+        return new TestExecutionListener() {
+            @Override
+            public void executionFinished(TestIdentifier test, TestExecutionResult result) {
+                result.getThrowable()
+                        .filter(_ -> result.getStatus() == TestExecutionResult.Status.ABORTED)
+                        .map(Throwable::getMessage)
+                        .filter(message -> message.startsWith("Assumption failed"))
+                        .ifPresent(message -> progressOutput.printf("skipped       %s: %s%n", name, message));
+            }
+        };
     }
 
     private static boolean hasInvocation(TestExecutionSummary summary) {

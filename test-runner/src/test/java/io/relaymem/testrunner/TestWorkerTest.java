@@ -1,10 +1,12 @@
 package io.relaymem.testrunner;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -27,6 +29,7 @@ import org.junit.platform.launcher.core.LauncherDiscoveryRequestBuilder;
 class TestWorkerTest {
     private static final List<String> CALLS = new CopyOnWriteArrayList<>();
 
+    private final ByteArrayOutputStream progress = new ByteArrayOutputStream();
     private ResultDirectory results;
 
     @BeforeEach
@@ -72,6 +75,13 @@ class TestWorkerTest {
     }
 
     @Test
+    void failedAssumptionPrintsItsReason() throws IOException {
+        runWorkers(1, FailingAssumption.class);
+
+        assertThat(progress.toString(UTF_8)).contains("skipped", "requireHistory", "no history");
+    }
+
+    @Test
     void runWithoutTestsFails() throws IOException {
         assertThat(runWorkers(1).hasPassed()).isFalse();
     }
@@ -86,7 +96,7 @@ class TestWorkerTest {
 
     private void runWorker(Class<?>... testClasses) {
         try {
-            new TestWorker(results, new PrintStream(OutputStream.nullOutputStream()))
+            new TestWorker(results, new PrintStream(progress))
                     .runUnclaimedUnits(LauncherDiscoveryRequestBuilder.request()
                             .selectors(Stream.of(testClasses)
                                     .map(DiscoverySelectors::selectClass)
@@ -134,6 +144,13 @@ class TestWorkerTest {
         @ValueSource(ints = {1, 2, 3})
         void requireOddValue(int value) {
             assertThat(value).as("value %d", value).isOdd();
+        }
+    }
+
+    static class FailingAssumption {
+        @Test
+        void requireHistory() {
+            assumeTrue(CALLS.contains("history"), "no history");
         }
     }
 
