@@ -45,7 +45,12 @@ Three later changes were compared in another series:
 | The tails of the request-id and deletion logs are prefetched; a namespace knows its largest record; a flag replaces the search for discarded pages | 4.18 | 4.11 |
 | An insertion loads only the last descriptor of the version index | 4.13 | 4.15 |
 
-Linking finished tasks instead of listing them then took a batch of 16 from 2.93 to 2.82 µs. Prefetching the tails had gained nothing with one partition, whose tail stays cached.
+Prefetching the tails had gained nothing with one partition, whose tail stays cached.
+
+**Collecting results.** A list and a capturing lambda for each partition's step were 4% of a batch of 16 (2.93 against 2.82 µs), so 2183db7c linked the finished tasks instead. That
+lost once the apply thread was on another core complex, where each link is a dependent miss: collecting took 227 and 252 ns for each write, against 65 on one complex. Now a run
+passes one array, and a short loop first touches all of its tasks. That takes 83 and 134 ns across complexes, and equal time on one thread. Selecting a partition's tasks still follows links, for 5% of an
+apply thread's time.
 
 The cases that runs cannot help did not get worse: single writes take 3.88 against 4.24 µs, and serial writes at `max-memory` 3.33 against 3.60.
 [docs/engine.md](../docs/engine.md#measurements) has the totals.

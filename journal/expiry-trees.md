@@ -49,7 +49,14 @@ In the third row, maintaining the trees is about 6% of the time, expiring 5%, an
 
 ## What remains
 
-With a TTL on every remember, a write costs 1.6 times a plain one. That includes a deletion for most records, which a plain workload counts as a write of its own.
+With a TTL on every remember, a write costs 1.6 times a plain one. That includes a deletion for most records, which a plain workload counts as a write of its own. With TTLs of 1 to 60 s on
+half of them, it costs 1.45 times as much (4.00 against 2.75 µs, on one vCPU at the same time). A change still loads about 20 lines of a root and 11 of a leaf.
 
-When a namespace's last expiry time changes, the listing's treap is updated along one path, without a prefetch. Rounding that time up would skip most updates, but a listing could then not
-prune a million namespaces that expired in the same instant. Creating and dropping a namespace are not prefetched either.
+## Namespaces that come and go
+
+With a million namespaces of one memory, all with a TTL, the trees alone gained little: 14.0 against 15.1 µs. Almost half of the time was in the listing's treap, which a write descends when it creates
+or drops a namespace, or moves its last expiry time. The runs now prefetch that path level by level, which took 10.6 to 8.3 µs.
+
+- The first version did so for every write to a namespace that can expire, and made 37,500 namespaces of 8 slower: 4.18 against 3.96 µs. With an exact condition, they take 3.69 against 3.78.
+- Rounding the treap's times up would skip most updates, but a listing could then not prune a million namespaces that expired in the same instant.
+- Freeing an expired namespace does not prefetch that path yet, and a namespace's first TTL does not prefetch its slot's tree.

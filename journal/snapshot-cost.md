@@ -57,6 +57,8 @@ A fresh JVM on four vCPUs loaded 1,133 MB, two runs each:
 | Alternating | New; 1 | 3.55, 3.72 | 5.5, 5.9 |
 | Alternating | New; 4 | 2.32, 2.02 | 7.4, 6.4 |
 
+Twice that snapshot, in a quieter minute, took 2.17 and 2.09 s against 4.82 and 5.03 for 1da26b19. So a GB takes under 1 s on four cores, without the disk.
+
 **Deltas** cost about 2.5 times as much for each byte as a base, because they miss the cache as writes do. They now use the writes' prefetch. With compiled code, a base and 16 deltas of uniform
 traffic took 2.84 and 3.56 s instead of 3.39 and 4.06. With Zipf traffic the gain was 0 and 7%, and in a fresh JVM none.
 
