@@ -10,12 +10,14 @@ import io.relaymem.api.RecallRequest;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.NamespaceTable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One entry expires any number of memories, and freeing them afterwards is invisible. */
 final class MassExpiryTest {
@@ -57,6 +59,41 @@ final class MassExpiryTest {
         }
         assertThat(driver.engine.getDigest()).isEqualTo(digest);
         assertThat(getMemoryBytes()).isLessThan(loadedBytes / 4);
+    }
+
+    /** The simulator needs that. One engine has freed blocks first, so its addresses have another order. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 300})
+    void deltaAfterFreeingDoesNotDependOnAddresses(int namespaceCount) {
+        List<byte[]> deltas = new ArrayList<>();
+        for (boolean isAscending : List.of(true, false)) {
+            try (EngineDriver node = new EngineDriver(OPTIONS)) {
+                node.applyOperations("{s}kept", createRemember("kept", "x".repeat(60_000), null));
+                for (int number = 0; number < 1_200; number++) {
+                    node.applyOperations(
+                            "{s}n" + number % 600, createRemember("m" + (1_000 + number), TEXT + "12345678", null));
+                }
+                for (int number = 0; number < 600; number += 2) {
+                    node.applyOperations("{s}n" + (isAscending ? number : 598 - number), new Operation.ForgetAll());
+                }
+                node.freeAllGarbage();
+                for (int number = 0; number < 300; number++) {
+                    String namespace = "{s}e" + number % namespaceCount;
+                    node.applyOperations(
+                            namespace, createRemember("kept", "text", null), createExpiring("m" + number, 1));
+                }
+                SnapshotCopy base = new SnapshotCopy(node.engine, null).readAll();
+                node.nowMs++;
+                node.expireDueSlots();
+                node.freeAllGarbage();
+                deltas.add(List.copyOf(new SnapshotCopy(node.engine, base)
+                                .readAll()
+                                .parts
+                                .values())
+                        .getLast());
+            }
+        }
+        assertThat(deltas.getFirst()).hasSizeGreaterThan(200).isEqualTo(deltas.getLast());
     }
 
     @Test

@@ -144,7 +144,7 @@ final class ExpiredRecords {
         prefetcher.loadLines();
         for (int i = 0; i < namespaces.size(); i++) {
             long tree = ExpiryHeader.getTree(Namespace.getExpiryHeader(namespaces.getLong(i)));
-            ExpiryTree.prefetchPath(tree, 0, 0, 0, prefetcher);
+            ExpiryTree.prefetchPath(tree, 0, 0, NULL, /* depth= */ 0, prefetcher);
         }
         prefetcher.loadLines();
         for (int i = 0; i < namespaces.size(); i++) {

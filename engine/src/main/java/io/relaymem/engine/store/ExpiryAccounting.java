@@ -59,9 +59,10 @@ record ExpiryAccounting(Allocator allocator, ExpiryTree trees, SlotSchedule sche
         long header = Namespace.getExpiryHeader(namespace);
         long expiresAtMs = MemoryRecord.getExpiresAtMs(record);
         long tree = ExpiryHeader.getTree(header);
-        Totals totals = ExpiryTree.findTotals(tree, expiresAtMs, previousAddress);
-        tree = trees.addTotals(tree, expiresAtMs, previousAddress, totals.negate());
-        ExpiryHeader.setTree(header, trees.addTotals(tree, expiresAtMs, record, totals));
+        int rank = MemoryRecord.getRank(record);
+        Totals totals = ExpiryTree.findTotals(tree, expiresAtMs, rank, previousAddress);
+        tree = trees.addTotals(tree, expiresAtMs, rank, previousAddress, totals.negate());
+        ExpiryHeader.setTree(header, trees.addTotals(tree, expiresAtMs, rank, record, totals));
     }
 
     /** Follows the last of a series of changes to a namespace that has a header and a memory that has not expired. */
@@ -137,13 +138,21 @@ record ExpiryAccounting(Allocator allocator, ExpiryTree trees, SlotSchedule sche
 
     private void changeRecord(long namespace, long record, long expiresAtMs, Totals change) {
         long header = Namespace.getExpiryHeader(namespace);
-        boolean isDedicated = isDedicated(header);
-        if (!isDedicated) {
-            ExpiryHeader.setTree(header, trees.addTotals(ExpiryHeader.getTree(header), expiresAtMs, record, change));
+        int slot = ExpiryHeader.getSlot(header);
+        int rank = MemoryRecord.getRank(record);
+        if (isDedicated(header)) {
+            schedule.addTotals(slot, ExpiryHeader.getGroup(header), expiresAtMs, rank, record, change);
+        } else {
+            ExpiryHeader.setTree(
+                    header, trees.addTotals(ExpiryHeader.getTree(header), expiresAtMs, rank, record, change));
+            addSharedTotals(slot, namespace, expiresAtMs, change);
         }
-        long item = isDedicated ? record : namespace;
-        schedule.addTotals(ExpiryHeader.getSlot(header), ExpiryHeader.getGroup(header), expiresAtMs, item, change);
         ExpiryHeader.setRecordCount(header, ExpiryHeader.getRecordCount(header) + (int) change.memoryCount());
+    }
+
+    private void addSharedTotals(int slot, long namespace, long timeMs, Totals change) {
+        schedule.addTotals(
+                slot, schedule.getSharedGroup(slot), timeMs, Namespace.getRank(namespace), namespace, change);
     }
 
     private void leaveDedicatedGroup(long header) {
@@ -156,9 +165,8 @@ record ExpiryAccounting(Allocator allocator, ExpiryTree trees, SlotSchedule sche
     private void changeSharedGroup(long namespace, boolean isCancellation) {
         long header = Namespace.getExpiryHeader(namespace);
         int slot = ExpiryHeader.getSlot(header);
-        long group = ExpiryHeader.getGroup(header);
         var _ = ExpiryTree.visitEntriesAfter(ExpiryHeader.getTree(header), Long.MIN_VALUE, (timeMs, _, totals) -> {
-            schedule.addTotals(slot, group, timeMs, namespace, isCancellation ? totals.negate() : totals);
+            addSharedTotals(slot, namespace, timeMs, isCancellation ? totals.negate() : totals);
             return true;
         });
     }
@@ -173,10 +181,10 @@ record ExpiryAccounting(Allocator allocator, ExpiryTree trees, SlotSchedule sche
         int slot = ExpiryHeader.getSlot(header);
         Totals totals = Totals.ofName(namespace);
         if (expiresAtMs != MemoryRecord.NO_EXPIRY) {
-            schedule.addTotals(slot, schedule.getSharedGroup(slot), expiresAtMs, namespace, totals);
+            addSharedTotals(slot, namespace, expiresAtMs, totals);
         }
         if (previousMs != MemoryRecord.NO_EXPIRY) {
-            schedule.addTotals(slot, schedule.getSharedGroup(slot), previousMs, namespace, totals.negate());
+            addSharedTotals(slot, namespace, previousMs, totals.negate());
         }
         ExpiryHeader.setNamespaceExpiryMs(header, expiresAtMs);
     }

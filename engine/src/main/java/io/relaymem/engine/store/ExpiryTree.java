@@ -21,6 +21,9 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  * Operations on off-heap B+ trees that map an expiry time and an <i>item</i>, which is an address, to the {@link Totals} that
  * expire then. A branch's entry holds the sum of its subtree, so the sum up to a time visits one node on each level.
  *
+ * <p>Items of one time are ordered by a <i>rank</i>, which is a hash of their contents. So the order in which they are freed, which a
+ * delta records, does not depend on addresses, and a simulation can be repeated.
+ *
  * <p>A node is an array of entries whose allocation follows its size, so nodes need not merge. A tree or subtree is a
  * <i>reference</i> that holds the node's address, size and kind, and so locates all its cache lines. The empty tree is null.
  * Each change returns the new reference.
@@ -34,18 +37,19 @@ final class ExpiryTree {
     // The key of an entry. In a branch it is a lower bound of the subtree's keys, and the first entry's is ignored.
     private static final int TIME = 0;
     private static final int ITEM = 8;
-    private static final long LAST_ITEM = Long.MAX_VALUE;
+    private static final int RANK = 14;
+    private static final int KEY_BYTES = 18;
 
     // A leaf's entry counts up to 255 memories.
-    private static final int MEMORY_COUNT = 14;
-    private static final int NAMESPACE_COUNT = 15;
-    private static final int DIGEST = 16;
-    private static final int LOGICAL_BYTES = 24;
-    private static final int TAG_COUNT = 28;
-    private static final int LEAF_ENTRY_BYTES = 30;
+    private static final int MEMORY_COUNT = KEY_BYTES;
+    private static final int NAMESPACE_COUNT = MEMORY_COUNT + 1;
+    private static final int DIGEST = NAMESPACE_COUNT + 1;
+    private static final int LOGICAL_BYTES = DIGEST + Long.BYTES;
+    private static final int TAG_COUNT = LOGICAL_BYTES + Integer.BYTES;
+    private static final int LEAF_ENTRY_BYTES = TAG_COUNT + Short.BYTES;
 
-    private static final int CHILD = 16;
-    private static final int SUM = 24;
+    private static final int CHILD = KEY_BYTES;
+    private static final int SUM = CHILD + Long.BYTES;
     private static final int BRANCH_ENTRY_BYTES = SUM + Totals.BYTES;
 
     private final Allocator allocator;
@@ -86,7 +90,7 @@ final class ExpiryTree {
 
     /** Returns the earliest time above {@code timeMs}, or {@link MemoryRecord#NO_EXPIRY}. */
     static long findTimeAfter(long tree, long timeMs) {
-        int index = countEntriesThrough(tree, timeMs, LAST_ITEM);
+        int index = countEntriesThrough(tree, timeMs);
         long foundMs = isBranch(tree) ? findTimeAfter(getChild(tree, index - 1), timeMs) : MemoryRecord.NO_EXPIRY;
         if (foundMs != MemoryRecord.NO_EXPIRY || index == getEntryCount(tree)) {
             return foundMs;
@@ -96,21 +100,23 @@ final class ExpiryTree {
 
     /** Returns the sum of the entries up to and including {@code timeMs}. */
     static Totals sumThrough(long tree, long timeMs) {
-        int count = countEntriesThrough(tree, timeMs, LAST_ITEM);
+        int count = countEntriesThrough(tree, timeMs);
         return isBranch(tree)
                 ? sumEntries(tree, 0, count - 1).plus(sumThrough(getChild(tree, count - 1), timeMs))
                 : sumEntries(tree, 0, count);
     }
 
     /** Returns the totals of an entry that exists. */
-    static Totals findTotals(long tree, long timeMs, long item) {
-        int index = countEntriesThrough(tree, timeMs, item) - 1;
-        return isBranch(tree) ? findTotals(getChild(tree, index), timeMs, item) : sumEntries(tree, index, index + 1);
+    static Totals findTotals(long tree, long timeMs, int rank, long item) {
+        int index = countEntriesThrough(tree, timeMs, rank, item) - 1;
+        return isBranch(tree)
+                ? findTotals(getChild(tree, index), timeMs, rank, item)
+                : sumEntries(tree, index, index + 1);
     }
 
     /** Passes the entries above {@code timeMs} to {@code visitor}, in order. Returns false if that ended the traversal. */
     static boolean visitEntriesAfter(long tree, long timeMs, Visitor visitor) {
-        int count = countEntriesThrough(tree, timeMs, LAST_ITEM);
+        int count = countEntriesThrough(tree, timeMs);
         for (int index = isBranch(tree) ? count - 1 : count; index < getEntryCount(tree); index++) {
             long entry = getEntry(tree, index);
             boolean continues = isBranch(tree)
@@ -125,10 +131,10 @@ final class ExpiryTree {
     }
 
     /** Queues the node at {@code depth} on the path to a key, where the root has depth 0. Returns whether it has children. */
-    static boolean prefetchPath(long tree, long timeMs, long item, int depth, Prefetcher prefetcher) {
+    static boolean prefetchPath(long tree, long timeMs, int rank, long item, int depth, Prefetcher prefetcher) {
         long node = tree;
         for (int level = 0; level < depth && node != NULL; level++) {
-            node = isBranch(node) ? getChild(node, countEntriesThrough(node, timeMs, item) - 1) : NULL;
+            node = isBranch(node) ? getChild(node, countEntriesThrough(node, timeMs, rank, item) - 1) : NULL;
         }
         if (node != NULL) {
             prefetcher.addRange(getAddress(node) - Integer.BYTES, (getEntryCount(node) + 1) * getEntryBytes(node));
@@ -137,14 +143,14 @@ final class ExpiryTree {
     }
 
     /** Adds {@code change} to the entry with the key, which it creates if necessary. An entry that becomes empty is removed. */
-    long addTotals(long tree, long timeMs, long item, Totals change) {
+    long addTotals(long tree, long timeMs, int rank, long item, Totals change) {
         long root = tree;
         if (getEntryCount(root) == MAX_ENTRY_COUNT && change.isPositive()) {
             root = insertEntry(BRANCH_FLAG, 0);
             putLong(getAddress(root) + CHILD, tree);
             sumEntries(tree, 0, MAX_ENTRY_COUNT).writeTo(getAddress(root) + SUM);
         }
-        root = addToSubtree(root, timeMs, item, change);
+        root = addToSubtree(root, timeMs, rank, item, change);
         while (isBranch(root) && getEntryCount(root) == 1) {
             long child = getChild(root, 0);
             allocator.free(getAddress(root));
@@ -164,22 +170,22 @@ final class ExpiryTree {
     }
 
     /** The node has room for another entry if {@code change} is positive. */
-    private long addToSubtree(long subtree, long timeMs, long item, Totals change) {
+    private long addToSubtree(long subtree, long timeMs, int rank, long item, Totals change) {
         if (!isBranch(subtree)) {
-            return addToLeaf(subtree, timeMs, item, change);
+            return addToLeaf(subtree, timeMs, rank, item, change);
         }
         long node = subtree;
-        int index = countEntriesThrough(node, timeMs, item) - 1;
+        int index = countEntriesThrough(node, timeMs, rank, item) - 1;
         if (getEntryCount(getChild(node, index)) == MAX_ENTRY_COUNT && change.isPositive()) {
             node = splitChild(node, index);
-            index = countEntriesThrough(node, timeMs, item) - 1;
+            index = countEntriesThrough(node, timeMs, rank, item) - 1;
         }
         change.addTo(getEntry(node, index) + SUM);
-        return setChild(node, index, addToSubtree(getChild(node, index), timeMs, item, change));
+        return setChild(node, index, addToSubtree(getChild(node, index), timeMs, rank, item, change));
     }
 
-    private long addToLeaf(long leaf, long timeMs, long item, Totals change) {
-        int count = countEntriesThrough(leaf, timeMs, item);
+    private long addToLeaf(long leaf, long timeMs, int rank, long item, Totals change) {
+        int count = countEntriesThrough(leaf, timeMs, rank, item);
         long entry = getEntry(leaf, count - 1);
         if (count > 0 && getLong(entry + TIME) == timeMs && getUnsigned48(entry + ITEM) == item) {
             Totals sum = sumEntries(leaf, count - 1, count).plus(change);
@@ -191,6 +197,7 @@ final class ExpiryTree {
         }
         long node = insertEntry(leaf, count);
         putLong(getEntry(node, count) + TIME, timeMs);
+        putInt(getEntry(node, count) + RANK, rank);
         putUnsigned48(getEntry(node, count) + ITEM, item);
         writeLeafTotals(getEntry(node, count), change);
         return node;
@@ -205,7 +212,7 @@ final class ExpiryTree {
         Totals rightSum = sumEntries(right, 0, half);
         long node = insertEntry(parent, index + 1);
         long entry = getEntry(node, index + 1);
-        copyBytes(getAddress(right), entry, CHILD);
+        copyBytes(getAddress(right), entry, KEY_BYTES);
         putLong(entry + CHILD, right);
         rightSum.writeTo(entry + SUM);
         rightSum.negate().addTo(getEntry(node, index) + SUM);
@@ -236,19 +243,28 @@ final class ExpiryTree {
     }
 
     /** Returns the number of entries whose key is at most the given one. In a branch, that includes the first. */
-    private static int countEntriesThrough(long node, long timeMs, long item) {
+    private static int countEntriesThrough(long node, long timeMs, int rank, long item) {
         int low = isBranch(node) ? 1 : 0;
         for (int high = getEntryCount(node); low < high; ) {
             int middle = (low + high) >>> 1;
             long entry = getEntry(node, middle);
             long entryMs = getLong(entry + TIME);
-            if (entryMs < timeMs || (entryMs == timeMs && getUnsigned48(entry + ITEM) <= item)) {
+            if (entryMs < timeMs || (entryMs == timeMs && isItemAtMost(entry, rank, item))) {
                 low = middle + 1;
             } else {
                 high = middle;
             }
         }
         return low;
+    }
+
+    private static int countEntriesThrough(long node, long timeMs) {
+        return countEntriesThrough(node, timeMs, Integer.MAX_VALUE, Long.MAX_VALUE);
+    }
+
+    private static boolean isItemAtMost(long entry, int rank, long item) {
+        int entryRank = getInt(entry + RANK);
+        return entryRank < rank || (entryRank == rank && getUnsigned48(entry + ITEM) <= item);
     }
 
     private static Totals sumEntries(long node, int startIndex, int endIndex) {

@@ -172,10 +172,13 @@ public sealed class MemoryChange permits PreparedCommand {
     }
 
     private boolean queueExpiryPaths(long header, long timeMs, int depth, Prefetcher prefetcher) {
-        boolean hasChildren = ExpiryTree.prefetchPath(ExpiryHeader.getTree(header), timeMs, record, depth, prefetcher);
+        int rank = record == NULL ? 0 : MemoryRecord.getRank(record);
+        boolean hasChildren =
+                ExpiryTree.prefetchPath(ExpiryHeader.getTree(header), timeMs, rank, record, depth, prefetcher);
         if (!ExpiryAccounting.isDedicated(header)) {
             long sharedTree = ExpiryGroup.getTree(ExpiryHeader.getGroup(header));
-            hasChildren |= ExpiryTree.prefetchPath(sharedTree, timeMs, namespace, depth, prefetcher);
+            hasChildren |= ExpiryTree.prefetchPath(
+                    sharedTree, timeMs, Namespace.getRank(namespace), namespace, depth, prefetcher);
         }
         return hasChildren;
     }

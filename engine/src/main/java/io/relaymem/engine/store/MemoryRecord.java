@@ -310,6 +310,11 @@ public final class MemoryRecord {
         putUnsigned48(record + NAMESPACE, namespace);
     }
 
+    /** Returns the record's rank in an {@link ExpiryTree}. */
+    static int getRank(long record) {
+        return getInt(record + CHECKSUM);
+    }
+
     static int getVectorSlot(long record) {
         return getInt(record + VECTOR_SLOT);
     }

@@ -86,6 +86,11 @@ public final class Namespace {
         return getUnsignedShort(namespace + NAME_LENGTH);
     }
 
+    /** Returns the namespace's rank in an {@link ExpiryTree}. */
+    static int getRank(long namespace) {
+        return (int) getLong(namespace + NAME_HASH);
+    }
+
     static long getDigest(long namespace) {
         return getLong(namespace + DIGEST);
     }

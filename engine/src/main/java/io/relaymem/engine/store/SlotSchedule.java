@@ -149,8 +149,8 @@ final class SlotSchedule {
     }
 
     /** Schedules {@code change} for a time that has not expired. A negative change cancels an earlier one, expired or not. */
-    void addTotals(int slotNumber, long group, long timeMs, long item, Totals change) {
-        ExpiryGroup.setTree(group, trees.addTotals(ExpiryGroup.getTree(group), timeMs, item, change));
+    void addTotals(int slotNumber, long group, long timeMs, int rank, long item, Totals change) {
+        ExpiryGroup.setTree(group, trees.addTotals(ExpiryGroup.getTree(group), timeMs, rank, item, change));
         long nextMs = ExpiryGroup.getNextExpiryMs(group);
         if (change.isPositive() ? timeMs < nextMs : timeMs == nextMs) {
             advanceGroup(slotNumber, group, timeMs - 1);

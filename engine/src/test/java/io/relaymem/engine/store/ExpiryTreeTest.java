@@ -18,14 +18,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class ExpiryTreeTest {
     private static final int MAX_ENTRY_COUNT = 30_000;
 
-    private record Key(long timeMs, long item) {}
+    private record Key(long timeMs, long item) {
+        int getRank() {
+            return (int) (item % 1_000) - 500;
+        }
+    }
 
     @AutoClose
     private final Allocator allocator = new Allocator();
 
     private final ExpiryTree trees = new ExpiryTree(allocator);
-    private final NavigableMap<Key, Totals> expected =
-            new TreeMap<>(Comparator.comparingLong(Key::timeMs).thenComparingLong(Key::item));
+    private final NavigableMap<Key, Totals> expected = new TreeMap<>(
+            Comparator.comparingLong(Key::timeMs).thenComparingInt(Key::getRank).thenComparingLong(Key::item));
     private final SplittableRandom random = new SplittableRandom(1);
     private long tree = NULL;
 
@@ -39,12 +43,13 @@ final class ExpiryTreeTest {
                 tree = trees.addTotals(
                         tree,
                         storedKey.timeMs(),
+                        storedKey.getRank(),
                         storedKey.item(),
                         expected.remove(storedKey).negate());
             } else {
                 Totals totals = new Totals(1, 0, random.nextInt(65), random.nextInt(100_000), random.nextLong());
-                tree = trees.addTotals(tree, key.timeMs(), key.item(), totals);
-                assertThat(ExpiryTree.findTotals(tree, key.timeMs(), key.item()))
+                tree = trees.addTotals(tree, key.timeMs(), key.getRank(), key.item(), totals);
+                assertThat(ExpiryTree.findTotals(tree, key.timeMs(), key.getRank(), key.item()))
                         .isEqualTo(expected.merge(key, totals, Totals::plus));
             }
             if (step % 997 == 0 && !expected.isEmpty()) {
@@ -56,7 +61,7 @@ final class ExpiryTreeTest {
     }
 
     private void checkQueries(long timeMs) {
-        Key limit = new Key(timeMs, Long.MAX_VALUE);
+        Key limit = new Key(timeMs, 999_999_999);
         Key next = expected.higherKey(limit);
         List<Key> visited = new ArrayList<>();
         ExpiryTree.visitEntriesAfter(tree, timeMs, (entryMs, item, _) -> visited.add(new Key(entryMs, item)));
