@@ -20,6 +20,7 @@ import io.relaymem.server.request.RequestScheduler;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link RequestScheduler} on one event loop and its connections. Methods run there unless they say otherwise. */
@@ -47,15 +48,16 @@ public final class RequestProcessor {
     private long parsingStartNanos;
 
     public RequestProcessor(IoLoop loop, RequestGateway replica, ClientBudget budget, RecallWorkers workers) {
+        this(loop, replica, budget, workers, MonotonicClock::getNanos);
+    }
+
+    RequestProcessor(
+            IoLoop loop, RequestGateway replica, ClientBudget budget, RecallWorkers workers, LongSupplier nanoClock) {
         this.loop = loop;
         this.budget = budget;
         probeReports = replica.getProbeReports();
         RequestPorts ports = new RequestPorts(
-                MonotonicClock::getNanos,
-                createExecutor(loop),
-                createExecutor(replica.getLoop()),
-                workers.pool,
-                workers.queue);
+                nanoClock, createExecutor(loop), createExecutor(replica.getLoop()), workers.pool, workers.queue);
         scheduler = new RequestScheduler(replica, budget, ports);
         connections = new ConnectionSet(budget);
         loop.scheduleRepeatedly(connections::checkTimeouts, StallDetector.CHECK_INTERVAL_MS);

@@ -27,6 +27,7 @@ public final class FailoverWarmup {
     /** Keeps the warm-up to about a third of a CPU. */
     private static final Duration PIPELINE_INTERVAL = Duration.ofMillis(5);
 
+    private static final int MAX_STEP_ATTEMPTS = 5;
     private static final Duration STEP_TIMEOUT = Duration.ofSeconds(30);
 
     private final WarmupCluster cluster;
@@ -91,12 +92,22 @@ public final class FailoverWarmup {
     }
 
     private void migrateCluster(MigrationStep step) throws ExecutionException, InterruptedException, TimeoutException {
+        MigrationOutcome outcome = requestMigration(step);
+        // On a busy machine, a step can time out.
+        for (int count = 1; count < MAX_STEP_ATTEMPTS && outcome instanceof MigrationOutcome.Unavailable; count++) {
+            outcome = requestMigration(step);
+        }
+        if (!(outcome instanceof MigrationOutcome.Done)) {
+            throw new IllegalStateException(step + " of the temporary cluster ended with " + outcome);
+        }
+    }
+
+    private MigrationOutcome requestMigration(MigrationStep step)
+            throws ExecutionException, InterruptedException, TimeoutException {
         CompletableFuture<MigrationOutcome> outcome = new CompletableFuture<>();
         server.getLoop()
                 .execute(() -> cluster.getLeader().getReplica().requestPreparedMigration(step, outcome::complete));
-        if (!(waitForResult(outcome) instanceof MigrationOutcome.Done)) {
-            throw new IllegalStateException(step + " of the temporary cluster ended with " + outcome.join());
-        }
+        return waitForResult(outcome);
     }
 
     private static <T> T waitForResult(CompletableFuture<T> result)

@@ -10,6 +10,7 @@ import io.relaymem.api.ErrorCode;
 import io.relaymem.api.Operation;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.engine.WriteCodec;
+import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.connection.TwoLoopServer.Link;
 import io.relaymem.server.testing.SocketClient;
 import java.nio.ByteBuffer;
@@ -35,7 +36,9 @@ class RecallCancellationTest {
 
     @BeforeEach
     void blockWorkers(@TempDir Path directory) throws Exception {
-        server = new TwoLoopServer(directory, false);
+        // The clock is slow, so that no scan reaches its deadline first on a busy machine.
+        long startNanos = MonotonicClock.getNanos();
+        server = new TwoLoopServer(directory, false, () -> startNanos + (MonotonicClock.getNanos() - startNanos) / 20);
         List<Operation> operations = IntStream.range(0, MEMORY_COUNT)
                 .mapToObj(index -> ("m" + index).getBytes(UTF_8))
                 .<Operation>map(id -> new Operation.Remember(

@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.engine.EngineOptions;
 import io.relaymem.engine.MemoryEngine;
+import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.loop.Sockets;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.LongSupplier;
 
 /** A RESP listener with two loops and an engine. It accepts connections on the second loop, and its replica takes only recalls. */
 final class TwoLoopServer implements AutoCloseable {
@@ -48,6 +50,10 @@ final class TwoLoopServer implements AutoCloseable {
     record Link(SocketClient client, Channel channel, ClientConnection connection) {}
 
     TwoLoopServer(Path directory, boolean balancesLoops) {
+        this(directory, balancesLoops, MonotonicClock::getNanos);
+    }
+
+    TwoLoopServer(Path directory, boolean balancesLoops, LongSupplier nanoClock) {
         BufferLeakDetector.beginScope();
         NodeConfig config = TestConfigs.createConfigs(directory, 1, 1_000).getFirst();
         Object replica = Proxy.newProxyInstance(
@@ -65,7 +71,7 @@ final class TwoLoopServer implements AutoCloseable {
                 });
         workers = new RecallWorkers(fatalErrors::add);
         processors = loops.stream()
-                .map(loop -> new RequestProcessor(loop, (ReplicaGateway) replica, budget, workers))
+                .map(loop -> new RequestProcessor(loop, (ReplicaGateway) replica, budget, workers, nanoClock))
                 .toList();
         if (balancesLoops) {
             LoopLoadMonitor.balanceLoops(processors, /* isReplicaLoopDedicated= */ false);
