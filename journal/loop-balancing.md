@@ -1,0 +1,79 @@
+# Which loop serves a connection
+
+## Problem
+
+A connection stayed on the loop that accepted it, and the number of loops was fixed. That failed at both ends. At saturation one loop per node took 11.7 µs a request and
+four took 18 ([recall path](recall-path.md)), so the default was a compromise of three client loops on five CPUs. And a few busy connections could share one loop while another was idle.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Only the client concentrates its requests on one connection | Not enough. Seven client threads then land on three loops by the order of their connects, and stock clients cannot be changed. |
+| One loop for all sockets, which passes recalls to helper threads | Not built. It is the removed overflow thread. Parsing and sending would stay on one thread, which would be full at about 300,000 recalls/s (estimated). |
+| One thread that runs several event loops while they are quiet | Not built. Netty binds an event loop to its thread, and blocking would need nested epoll sets. |
+| Move a connection with its open requests, whose replies the old loop forwards | Not built. Reply order, the limits on unsent bytes and closing would all span two threads. |
+| **Move a connection when it has no open request** (e249ca99) | Chosen. No request has two loops, so the scheduler is unchanged. |
+
+A pipelining client always has open requests, so the node stops reading it. That costs its next requests one write latency on a leader, and less on a follower. The pause must not last through an election
+or a long scan, so it ends after 10 ms without a reply, and the next attempt waits twice as long.
+
+The budget for unfinished requests was divided among the loops. Packed connections would have had a third of it, so the loops now share it.
+
+Netty reports no `channelInactive` for a channel that closes between two loops (read in its source). The move releases such a connection itself.
+
+## Wrong guesses
+
+- **CPU time as the load.** While other processes used the same cores, a packed loop was runnable most of the time but got 31% of a CPU. It looked idle, and recall p50 was 424 ms against 86 ms without
+  packing. The load is now the wall-clock time of the iterations (b215432d).
+- **That packing would save much under load.** It saves wake-ups of client loops, and the replica's loops then iterate more often.
+
+`steady --rate 160000 --node-cpus 0 --io-threads 4`, 10 s, on 12 of 32 AMD EPYC vCPUs of a busy machine, one run each. 90% of the recalls took the barrier. b215432d has the switches, and 62733eb6 removes them.
+
+| Policy | CPU per request, µs | Wake-ups of client loops, replica loops, 1,000/s | Recall p50, p99, ms | Write p99, ms |
+|---|---|---|---|---|
+| No moves (`-Dx.off=true`) | 45.7 | 26, 13 | 2.42, 8.8 | 13.8 |
+| **Moves** | 44.6 | 14, 14 | 2.37, 7.7 | 10.5 |
+| Moves, but never to the replica's loop (`-Dx.first=1`) | 46.9 | 18, 14 | 2.30, 7.8 | 10.7 |
+
+The gain is at low rates, where the replica's loop takes all connections and a request crosses no thread. `steady --rate 3500 --io-threads 4` with 100 memories in each namespace, five nodes on 3 vCPUs of that machine, alternately:
+
+| Policy | CPU per request, µs | Recall p50, ms | Write p50, ms |
+|---|---|---|---|
+| No moves | 473, 449 | 0.62, 0.68 | 3.3 in the first run |
+| **Moves** | 393, 421 | 0.51, 0.66 | 2.0, 2.3 |
+
+## A minimum time between iterations: no gain
+
+A loop slept until 0.4 ms after the start of its last step, so that neither a packet nor a task woke it. The same setup, with a later client that probed 95% of its recalls. This switch was not committed.
+
+| Loops that sleep | CPU per request, µs | Write p50, ms | Steal time, % |
+|---|---|---|---|
+| None, under a profiler | 38.0 | 5.7 | 0.4 |
+| The replica's | 36.1 | 6.0 | 1.0 |
+| All | 38.0 | 7.7 | 2.2 |
+
+A busy loop already iterated only about 2,000 times a second, so there was little to merge. It would also slow a closed-loop client with few requests in flight.
+
+## One loop for each CPU
+
+On 32 idle AMD EPYC vCPUs, c51e7d87 ran `steady` at 700,000 requests/s with all 15 client loops at 79% on average, and the busiest at 95%, while 10 of the nodes' 25 cores were idle. The replica's loop, the apply threads and the WAL
+together used 0.7 of the two cores that each node reserved for them. In `main-job`, the 12 loops that survive the kill could not carry that rate, and latency never recovered.
+
+An unused loop now costs nothing, so from four CPUs on a node has one loop for each (255a0e79). With three CPUs, a third loop would only dedicate the first to the replica.
+
+## A queue that stayed
+
+On those 32 vCPUs, `main-job` at 700,000 requests/s with three client loops had a constant recall p99 of 120 ms, which fell to 5 ms when the restart redistributed the connections. Reading the balancer gave three causes; the run did not log its moves.
+
+| Cause | Change |
+|---|---|
+| A saturated loop measures 100% whatever its demand. With three or four connections on it and 70% on the others, no move gained the required 10%. | A saturated loop moves a connection for any gain (a12acaad). |
+| A move gave up after 200 ms, or after 5 ms without a reply, and then waited up to 30 s. Both are normal under overload. | The limits are 1 s and, on a saturated loop, 200 ms plus twice its queue's delay. The wait is at most 5 s. |
+| Loops were packed up to 55% and spread from 70%, which left little room for a quarter more load and the leader's work. | 45% and 60%, and 30% for the replica's loop. Packing under load had gained only 2% (5fea36ca). |
+
+## What stands in the way
+
+- One connection uses at most one loop, and balance is only as fine as the connections. A client with a high rate must use several.
+- The client loops cost 17 µs a request in that run, and the engine's recalls are 10 of them, mostly cache misses. See [the cost of a recall](recall-cost.md).
+- The thresholds were not tuned.
