@@ -88,3 +88,25 @@ all writes. One run each, on the same machine; the second column of the last two
 | `main-job` of 26 s at 600,000/s: recall p99, write p99 in ms; CPU per request in µs | 5.09, 8.57; 22.9 | 4.61, 8.38; 23.2 |
 | `steady` at 280,000/s: the same | 2.91, 8.06; 33.2 | 1.68, 4.00; 35.6 |
 | `write-only`, saturated, writes/s | 218,000 | 225,000 |
+
+## Between zones
+
+In a fleet the cost is packets, and clients with a low rate now take the barrier of a node in their zone. With 1.5 ms between zones, every round asked all four peers.
+
+`./relaymem bench --workload fleet-share --rate 3500 --duration 10 --node-cpus 0`, with 3,000 namespaces, a warm-up of 12 s and no events, on 12 of 32 AMD EPYC vCPUs of a busy machine.
+No answer was wrong.
+
+| A round of fewer than four recalls asks | Packets per request; between zones | Recall p50, p99 in ms |
+|---|---|---|
+| All, two runs | 11.4; 7.3 | 2.53, 4.29 and 2.56, 4.83 |
+| A majority, and the others 1 ms after the slowest of them was due | 7.7; 3.7 | 2.74, 7.17 |
+| That, with 0.8 ms between overlapping rounds instead of 0.4 | 7.1; 3.3 | 3.22, 6.62 |
+| **A majority, and the others 0.4 ms after any of them was due** | **7.8; 4.2** | **2.67, 5.44** |
+
+A further run of the last row and the following one of the first had 16 and 10% of steal time, and medians of 1,507 and 8.5 ms. In the former, the clients had turned to probes, as they also did with the first row on three cores.
+
+**Decision.** Small rounds ask a majority up to a round trip of 3 ms. That saves a third of all packets and over 40% of those between zones, and costs about 0.1 ms at the median and 1 ms at p99, which
+takes this workload over the limit of 5 ms on this machine. At full size, the machines were busy moving packets, so the packets decide. To undo it, set `MAX_FAST_ROUND_TRIP_NANOS` to 1 ms.
+
+**What stands in the way of 6 packets.** The client needs 2.8. A write needs 12 between the nodes, which is 1.3 a request, and a round 4, shared by about 1.1 recalls. Wider spacing trades the median for
+little, as the third row shows. Not built: sending a commit position only with the next message (up to 0.4, but probes wait for it), and a reply that is also the next request.

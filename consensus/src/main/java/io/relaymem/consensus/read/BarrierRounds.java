@@ -26,7 +26,10 @@ final class BarrierRounds {
         final EndBarrierRound reports;
         final List<ReadSubmission> reads;
         final long startNanos;
-        long retryNanos;
+        /** The nodes that the last requests went to, and when. */
+        int askedMask;
+
+        long askedNanos;
 
         ActiveRound(EndBarrierRound reports, List<ReadSubmission> reads, long startNanos) {
             this.reports = reports;
@@ -113,13 +116,11 @@ final class BarrierRounds {
             }
         }
         for (ActiveRound round : activeRounds) {
-            if (nowNanos - round.retryNanos >= 0) {
-                sendRequests(
-                        round,
-                        ~round.reports.getReporterMask(),
-                        nowNanos + policy.getTimeoutNanos(RoundPolicy.ALL_NODES));
+            if (getRetryDelayNanos(round, nowNanos) <= 0) {
+                sendRequests(round, RoundPolicy.ALL_NODES, nowNanos);
             }
-            delayNanos = Math.min(delayNanos, round.reports.getBarrier() == null ? round.retryNanos - nowNanos : 0);
+            delayNanos =
+                    Math.min(delayNanos, round.reports.getBarrier() == null ? getRetryDelayNanos(round, nowNanos) : 0);
         }
         return delayNanos;
     }
@@ -129,20 +130,25 @@ final class BarrierRounds {
         nextRoundReads = new ArrayList<>(round.reads.size());
         activeRounds.add(round);
         policy.onRoundStarted(nowNanos);
-        int nodeMask = policy.selectNodes(round.reads.size());
-        sendRequests(round, nodeMask, nowNanos + policy.getTimeoutNanos(nodeMask));
+        sendRequests(round, policy.selectNodes(round.reads.size()), nowNanos);
     }
 
-    private void sendRequests(ActiveRound round, int nodeMask, long retryNanos) {
+    private long getRetryDelayNanos(ActiveRound round, long nowNanos) {
+        return round.askedNanos + policy.getTimeoutNanos(round.askedMask, round.reports.getReporterMask()) - nowNanos;
+    }
+
+    private void sendRequests(ActiveRound round, int nodeMask, long nowNanos) {
+        int silentMask = nodeMask & ~round.reports.getReporterMask();
         Message.Barrier request = round.reports.createRequest();
         for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
             if (nodeId == context.getNodeId()) {
                 round.reports.onReply(nodeId, ownReplyFactory.apply(request));
-            } else if ((nodeMask & (1 << nodeId)) != 0) {
+            } else if ((silentMask & (1 << nodeId)) != 0) {
                 context.send(nodeId, request);
             }
         }
-        round.retryNanos = retryNanos;
+        round.askedMask = nodeMask;
+        round.askedNanos = nowNanos;
     }
 
     /** A round was sent after the recalls of all earlier rounds arrived, so its barrier serves them too. */

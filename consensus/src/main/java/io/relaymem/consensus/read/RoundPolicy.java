@@ -16,13 +16,16 @@ final class RoundPolicy {
     /** About twice the CPU time of a round's system calls and wake-ups, so that rounds cannot fill an event loop. */
     private static final long MIN_INTERVAL_NANOS = 400_000;
 
-    /** Above this round trip, a second request after a timeout would cost more time than a loop's usual stall. */
-    private static final long MAX_FAST_ROUND_TRIP_NANOS = 1_000_000;
+    /** Above this round trip, which is that between zones of one region, a second request after a timeout would cost too much time. */
+    private static final long MAX_FAST_ROUND_TRIP_NANOS = 3_000_000;
 
     /** With this many recalls, asking all nodes adds at most one message for each. */
     private static final int MIN_BROADCAST_READ_COUNT = 4;
 
     private static final long MIN_TIMEOUT_MARGIN_NANOS = 1_000_000;
+
+    /** The margin if the round trip exceeds {@link #MIN_TIMEOUT_MARGIN_NANOS}, because the second request takes as long again. */
+    private static final long MIN_DISTANT_MARGIN_NANOS = 400_000;
 
     private final ReplicaState state;
     private final RoundTrips roundTrips;
@@ -57,19 +60,23 @@ final class RoundPolicy {
         return fastestNodeMask | (1 << state.getLayer(state.getEnd().layer()).getLeaderId());
     }
 
-    /** Returns how long to wait for the nodes in {@code nodeMask} before asking all that have not replied. */
-    long getTimeoutNanos(int nodeMask) {
+    /** Returns after how long the first node in {@code nodeMask} but not in {@code reporterMask} is late, so that all that have not replied are asked. */
+    long getTimeoutNanos(int nodeMask, int reporterMask) {
         long heartbeatNanos = state.getContext().getTimeouts().heartbeatNanos();
         if (nodeMask == ALL_NODES) {
             return heartbeatNanos;
         }
-        long timeoutNanos = 0;
+        long minMarginNanos = roundTrips.getMinMajorityNanos() > MIN_TIMEOUT_MARGIN_NANOS
+                ? MIN_DISTANT_MARGIN_NANOS
+                : MIN_TIMEOUT_MARGIN_NANOS;
+        long timeoutNanos = Long.MAX_VALUE;
         for (int nodeId = 1; nodeId <= state.getContext().getNodeCount(); nodeId++) {
-            if ((nodeMask & (1 << nodeId)) != 0) {
-                long marginNanos = Math.max(MIN_TIMEOUT_MARGIN_NANOS, 4 * roundTrips.getVariationNanos(nodeId));
-                timeoutNanos = Math.max(timeoutNanos, roundTrips.getSmoothedNanos(nodeId) + marginNanos);
+            if ((nodeMask & ~reporterMask & (1 << nodeId)) != 0) {
+                long marginNanos = Math.max(minMarginNanos, 4 * roundTrips.getVariationNanos(nodeId));
+                timeoutNanos = Math.min(timeoutNanos, roundTrips.getSmoothedNanos(nodeId) + marginNanos);
             }
         }
-        return Math.min(timeoutNanos, heartbeatNanos);
+        // If all have replied without a barrier, one was discarded, and the others are asked at once.
+        return timeoutNanos == Long.MAX_VALUE ? 0 : Math.min(timeoutNanos, heartbeatNanos);
     }
 }

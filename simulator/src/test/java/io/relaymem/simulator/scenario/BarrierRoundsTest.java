@@ -36,6 +36,17 @@ class BarrierRoundsTest extends Scenario {
     }
 
     @Test
+    void smallRoundAsksOnlyAMajorityBetweenZones() {
+        script.enterRaftPhase(A);
+        OpenLoopLoad load = new OpenLoopLoad(script, 1_500 * MICROSECOND);
+
+        load.runRequests(A, 3_500, 1_000);
+
+        assertThat((double) load.barrierMessageCount / load.recallNanos.size()).isBetween(3.0, 4.5);
+        assertThat(getPercentile(load.recallNanos, 99)).isLessThan(2_500 * MICROSECOND);
+    }
+
+    @Test
     void concurrentRecallsShareRoundsOnAFastNetwork() {
         script.enterRaftPhase(A);
         OpenLoopLoad load = new OpenLoopLoad(script, 0);
