@@ -62,6 +62,23 @@ all of that. A client whose clock is ahead only disables the shortcut. Its gain 
 **Capturing lambdas are native calls.** The first profile had `Unsafe_AllocateInstance` under three lambdas, with 4% of the time. A loop that creates one takes 35 ns with the nodes'
 `-XX:PerMethodTrapLimit=0`, 2.1 ns with a limit of 1, and 1.4 ns with the defaults: C2 then does not use the intrinsic. In a saturated `write-only`, the remaining ones were 1.3% of the nodes' CPU.
 
+## When the apply threads take over
+
+The replica's thread used to apply up to 192 KiB itself, about 1 ms, during which it published no report and answered no barrier. These are single runs of five nodes on 32 idle vCPUs, with c51e7d87.
+None of the three served the offered 900,000 requests/s of `steady`, because one client loop was full.
+
+| Applied on the replica's thread | Requests/s | Recall p50, ms | Repeated recalls | Nodes' µs per request |
+|---|---|---|---|---|
+| Up to 192 KiB | 761,389 | 8.26 | 22% | 19.9 |
+| Up to 48 KiB | 804,374 | 2.14 | 11% | 20.6 |
+| Up to 8 KiB | 811,790 | 2.04 | 8% | 20.7 |
+
+The limit became 32 KiB, about 50 writes: low rates keep their saved wake-ups, which had cost 5 µs a request when [every batch](parallel-apply.md) was handed off. 32 itself was not compared with its neighbors.
+
+Steps of 128 instead of 32 KiB took `write-only` from 230,087 to 248,539 writes/s, but the first of those runs had the profiler. A step also bounds how long a forget by filter holds its lock, so
+an apply thread now runs four steps before it wakes the replica's thread. The replica wakes a further thread only for more than the active ones have taken, and the apply threads have the event loops'
+short time slice. These three changes were not measured by themselves.
+
 ## What failed, and wrong guesses
 
 | Attempt | Result |
@@ -73,6 +90,10 @@ all of that. A client whose clock is ahead only disables the shortcut. Its gain 
 | Wrong guess: cache misses are nearly everything | With 16 namespaces of 100 memories, a write still took 2.4 of 3.7 µs. |
 
 ## What stands in the way
+
+**On a cluster, `write-only` reached 302,407 writes/s, half of the aim**, in one run of 48b0d8b2 with a sender thread for the leader. No thread was full: the two apply threads were 55 and 49% busy, and the
+leader's replica thread 61%. They spent about 3.4 µs on a write, against 1.7 to 2.6 for one apply thread of a lone engine, so two could apply about 590,000/s. The profile has the same shape in both, and the
+cause of the difference was not found. Five engines share the caches and the cores' second threads there, and a partition moves between the two threads. Fixed partitions for each thread were not measured.
 
 The profile is flat. Of a write in a batch of 30:
 

@@ -22,7 +22,7 @@ the measured costs divided by 1.4. It counts as far as it exceeds an eighth of t
 
 ## Results
 
-`OverheadTest` fills 16 MiB. The ratio is native bytes without request ids, and includes up to 0.17 that is fixed: the free MiB and the slots' schedules.
+`OverheadTest` fills 16 MiB. The ratio is native bytes without request ids, and includes up to 0.17 that is fixed: the free MiB and the slots' schedules. An entry of an expiry tree has since grown by 4 bytes.
 
 | Memories in a namespace | Each memory | Memories | Ratio |
 |---|---|---|---|

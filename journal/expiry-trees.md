@@ -24,7 +24,7 @@ Only the last was built.
 
 ## Design
 
-- A leaf's entry has the time, the record's address and its totals, in 30 bytes. A branch's entry has its subtree's sum. 500 records take two levels.
+- A leaf's entry has the time, the record's address and checksum, and its totals, in 34 bytes. A branch's entry has its subtree's sum. 500 records take two levels.
 - A reference holds the node's address and size, so one stage prefetches exactly its lines. A node's allocation follows its size, so nodes never merge.
 - **Expiring removes nothing from a tree.** It advances the group's next expiry, and takes the difference of two prefix sums. The entries before that time are the list of
   what to free, so the heaps are gone, and with them the heap position in each record.
@@ -46,6 +46,11 @@ Only the last was built.
 | The same in 37,500 namespaces of 8 | 9.0 | | 5.73 |
 
 In the third row, maintaining the trees is about 6% of the time, expiring 5%, and freeing 6%. The tree and the batched freeing were not measured apart.
+
+## What went wrong
+
+Records of one millisecond were first ordered by their address. That decided the order of freeing, and so the bytes of a delta's deletions, and `DeterminismTest` failed now and then. Results and
+digests were never affected. The checksum, or the hash of a namespace's name, now precedes the address in the key. The figures here are from before that change.
 
 ## What remains
 
