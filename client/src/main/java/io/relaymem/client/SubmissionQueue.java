@@ -4,7 +4,6 @@ import io.netty.channel.EventLoop;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RequestException;
 import io.relaymem.client.core.ClientCore;
-import io.relaymem.client.core.Variants;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
@@ -62,7 +61,7 @@ final class SubmissionQueue {
     }
 
     private void drainSubmissions() {
-        boolean isPaced = Variants.COALESCE && core.expectsMoreRequests(getWaitingCount());
+        boolean isPaced = core.expectsMoreRequests(getWaitingCount());
         if (isPaced) {
             // The selector's timeouts are whole milliseconds.
             LockSupport.parkNanos(lastDrainNanos + BATCH_INTERVAL_NANOS - TIMER_SLACK_NANOS - System.nanoTime());

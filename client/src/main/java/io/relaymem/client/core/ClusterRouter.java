@@ -82,7 +82,9 @@ final class ClusterRouter {
 
     /** Returns whether nothing waits for a flush, a timer or a reply. */
     boolean isIdle() {
-        return !hasQueuedCalls() && nodes.stream().noneMatch(node -> node.isWaiting() || node.hasOutput());
+        return !hasQueuedCalls()
+                && nodes.stream()
+                        .noneMatch(node -> node.isWaiting() || node.getOutput().hasUnsentBytes());
     }
 
     private boolean hasQueuedCalls() {
@@ -122,9 +124,9 @@ final class ClusterRouter {
         }
         if (leader != null) {
             // The earlier the leader reports, the fewer writes it names that the other nodes' results lack.
-            leader.flushOutput();
+            leader.getOutput().flush();
         }
-        nodes.forEach(Node::flushOutput);
+        nodes.forEach(node -> node.getOutput().flush());
     }
 
     /** Discards whatever an incomplete {@link #flushCalls} or {@link #runTimers} has left unsent. */

@@ -27,7 +27,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     private static final int BUSY_RECALL_COUNT = 256;
 
     private static final long MIN_CANCELLED_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-    private static final int PRELOAD_COUNT = 32;
 
     private final ClientCore core;
     private final Node node;
@@ -45,12 +44,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     private long highestAnsweredSequence;
     private int attemptCount;
     private int recallCount;
-    private long nextPreloadSequence;
-
-    /** Only keeps the compiler from removing the loads of {@link #preloadCalls}. */
-    @SuppressWarnings("UnusedVariable")
-    private int preloadSum;
-
     private boolean ready;
     private String closeReason = "closed";
 
@@ -171,7 +164,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
             if (window.findCommand(sequence) instanceof Attempt attempt) {
                 // A node that has answered nothing later has not started the scan, or is paused.
                 if (attempt.call().finished && sequence < highestAnsweredSequence) {
-                    node.sendCancellation(this, sequence, nowNanos);
+                    node.getOutput().sendCancellation(this, sequence, nowNanos);
                 } else {
                     oldScans.add(sequence);
                 }
@@ -256,9 +249,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
 
     @Override
     public void onRecalled(long sequence, RecallReply reply) {
-        if (sequence >= nextPreloadSequence && Variants.PRELOAD) {
-            preloadCalls(sequence);
-        }
         Attempt attempt = getAttempt(sequence);
         if (reply.hasReport() != (attempt.round() != null)) {
             throw createMismatch(sequence);
@@ -270,21 +260,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
         node.getRouter().getConfirmer().onResult(attempt, node, reply);
     }
 
-    /** Replies arrive roughly in order. This loop overlaps the cache misses on their calls, which are otherwise serial. */
-    private void preloadCalls(long firstSequence) {
-        nextPreloadSequence = Math.min(firstSequence + PRELOAD_COUNT, window.getNextSequence());
-        int sum = 0;
-        for (long sequence = firstSequence; sequence < nextPreloadSequence; sequence++) {
-            if (window.findCommand(sequence) instanceof Attempt attempt) {
-                Call call = attempt.call();
-                sum += call.blockIndex
-                        + (call.supersededNodes == null ? 0 : 1)
-                        + (call.callback instanceof Record ? 0 : 1);
-            }
-        }
-        preloadSum = sum;
-    }
-
     @Override
     public void onReported(long sequence, ReportHeader header, byte[] input, int offset, int length) {
         if (!(window.getCommand(sequence) instanceof ProbeRound round)) {
@@ -292,7 +267,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
         }
         round.requireReportLength(length);
         window.removeCommand(sequence);
-        node.getRouter().getConfirmer().onReport(round, node, header, input, offset, length);
+        node.getRouter().getConfirmer().onReport(round, node, header, input, offset);
     }
 
     @Override
@@ -352,7 +327,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
         node.onAttemptEnded(attempt.call());
         node.onReply();
         if (wasFull) {
-            node.onConnectionAvailable(this);
+            node.getOutput().addConnection(this);
         }
         return attempt;
     }

@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
  * node, which together is more than serving ten requests. See journal/client-cpu.md.
  */
 final class FlushPacer {
+    private static final long FLUSH_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(450);
     private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
     /** 32,000 requests per second. At a lower rate, a wait would collect few more. */
@@ -52,7 +53,7 @@ final class FlushPacer {
     /** Returns whether the queued requests, which {@code pendingCount} includes, should wait for more. */
     boolean defersFlush(int pendingCount, long nowNanos) {
         return expectsMoreRequests(pendingCount, nowNanos)
-                && nowNanos - lastFlushNanos < TimeUnit.MICROSECONDS.toNanos(Variants.FLUSH_MICROS)
+                && nowNanos - lastFlushNanos < FLUSH_INTERVAL_NANOS
                 && batchSize < MAX_BATCH_SIZE;
     }
 

@@ -5,16 +5,11 @@ import io.relaymem.api.ErrorCode;
 import io.relaymem.api.Limits;
 import io.relaymem.api.RecallRequest;
 import java.net.InetSocketAddress;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
-/**
- * The connections to one node and its observed responsiveness. Below full batches, requests use the first connection that is not busy: each
- * further one in use can wake another of the node's event loops, and makes the batches smaller.
- */
+/** The connections to one node and its observed responsiveness. */
 final class Node {
     private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MIN_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -23,9 +18,6 @@ final class Node {
     private static final long CONNECT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private static final int LIVENESS_CHECK_DELAY_DIVISOR = 4;
-
-    /** With the largest request, this bounds {@link #output}, which never shrinks. */
-    private static final int FLUSH_THRESHOLD_BYTES = 1 << 20;
 
     private final ClientCore core;
     private final ClusterRouter router;
@@ -42,15 +34,7 @@ final class Node {
 
     private final RecallThroughput throughput = new RecallThroughput();
     private final List<Connection> connections = new ArrayList<>();
-
-    /** The ready connections that are not full, in the order in which they became so. */
-    private final ArrayDeque<Connection> availableConnections = new ArrayDeque<>();
-
-    private final OutputBuffer output = new OutputBuffer();
-
-    /** The available connection to which the content of {@link #output} belongs; null while that is empty. */
-    private @Nullable Connection outputConnection;
-
+    private final NodeOutput output;
     private int readyCount;
     private int inFlightCount;
     private long lastProgressNanos;
@@ -74,6 +58,7 @@ final class Node {
         this.router = router;
         this.address = address;
         name = Addresses.formatAddress(address);
+        output = new NodeOutput(core, connections);
         health = new NodeHealth(nowNanos);
         reporter = new Reporter(nowNanos);
         recallLimit = new ConcurrencyLimit(nowNanos);
@@ -202,7 +187,7 @@ final class Node {
     }
 
     boolean hasCapacity(Call call) {
-        return !availableConnections.isEmpty() && getLimit(call).hasCapacity();
+        return output.hasAvailableConnection() && getLimit(call).hasCapacity();
     }
 
     /** Requires {@link #hasCapacity}. */
@@ -214,17 +199,18 @@ final class Node {
             call.lastNode = this;
             return;
         }
-        int start = output.getLength();
+        OutputBuffer buffer = output.getBuffer();
+        int start = buffer.getLength();
         if (attempt.round() == null) {
-            core.getProtocol().encodeRequest(call.request, address, output);
+            core.getProtocol().encodeRequest(call.request, address, buffer);
         } else {
             RespEncoder.encodeProbedRecall(
-                    (RecallRequest) call.request, attempt.round().getMode(), output);
+                    (RecallRequest) call.request, attempt.round().getMode(), buffer);
         }
-        int size = output.getLength() - start;
+        int size = buffer.getLength() - start;
         if (size > Limits.MAX_REQUEST_BYTES) {
             // The node would close the connection, which other requests share.
-            output.truncate(start);
+            buffer.truncate(start);
             core.onRefused(
                     call,
                     this,
@@ -235,9 +221,6 @@ final class Node {
                     /* isSlowScan= */ false);
             return;
         }
-        Connection connection = selectOutputConnection();
-        boolean wasBusy = connection.isBusy();
-        connection.addAttempt(attempt);
         if (inFlightCount++ == 0) {
             lastProgressNanos = attempt.sentNanos();
         }
@@ -247,79 +230,17 @@ final class Node {
         }
         call.inFlightCount++;
         call.lastNode = this;
-        if (connection.isFull()
-                || (connection.isBusy() && !wasBusy && availableConnections.size() > 1)
-                || output.getLength() >= FLUSH_THRESHOLD_BYTES) {
-            flushOutput();
-        }
+        output.addAttempt(attempt);
     }
 
-    /** Requires a ready connection. The probe shares the packet of this iteration's requests unless all connections are full. */
+    /** Requires a ready connection. */
     void sendProbe(ProbeRound round, byte[] command, int length) {
         reporter.recordProbe();
-        if (availableConnections.isEmpty()) {
-            Connection connection =
-                    connections.stream().filter(Connection::isReady).findFirst().orElseThrow();
-            connection.addCommand(round);
-            output.appendBytes(command, 0, length);
-            connection.writeBytes(output);
-            discardOutput();
-        } else {
-            selectOutputConnection().addCommand(round);
-            output.appendBytes(command, 0, length);
-        }
+        output.addProbe(round, command, length);
     }
 
-    /** Asks the node to stop the recall {@code sequence} of {@code connection}. */
-    void sendCancellation(Connection connection, long sequence, long nowNanos) {
-        flushOutput();
-        connection.addCommand(new Cancellation(nowNanos));
-        RespEncoder.encodeCommand(output, "CLIENT", "CANCEL", Long.toString(sequence));
-        connection.writeBytes(output);
-        discardOutput();
-    }
-
-    /** Requires an available connection. */
-    private Connection selectOutputConnection() {
-        if (outputConnection == null) {
-            outputConnection = findPreferredConnection();
-        }
-        return outputConnection;
-    }
-
-    /**
-     * Connections take turns if they cannot batch, or are all busy. They also do for full batches, so that the node can
-     * divide this client's load among its loops.
-     */
-    private Connection findPreferredConnection() {
-        boolean takesTurns = core.getOptions().pipelineDepth() == 1 || (core.sendsFullBatches() && !Variants.FILL);
-        for (Connection connection : takesTurns ? availableConnections : connections) {
-            if (connection.isReady() && !connection.isBusy() && !connection.isFull()) {
-                return connection;
-            }
-        }
-        return availableConnections.getFirst();
-    }
-
-    boolean hasOutput() {
-        return outputConnection != null;
-    }
-
-    void flushOutput() {
-        Connection connection = outputConnection;
-        if (connection != null) {
-            availableConnections.remove(connection);
-            connection.writeBytes(output);
-            discardOutput();
-            if (!connection.isFull()) {
-                availableConnections.addLast(connection);
-            }
-        }
-    }
-
-    private void discardOutput() {
-        output.truncate(0);
-        outputConnection = null;
+    NodeOutput getOutput() {
+        return output;
     }
 
     /** Opens missing connections, closes broken ones and hedges overdue attempts. */
@@ -391,8 +312,7 @@ final class Node {
 
     /** Discards the unsent bytes, and closes the connections, whose sequence numbers may already count them. */
     void abortOutput() {
-        discardOutput();
-        availableConnections.clear();
+        output.removeAllConnections();
         closeConnections();
     }
 
@@ -405,18 +325,11 @@ final class Node {
             router.onNodeConnected();
         }
         onReply();
-        onConnectionAvailable(connection);
-    }
-
-    void onConnectionAvailable(Connection connection) {
-        availableConnections.addLast(connection);
+        output.addConnection(connection);
     }
 
     void onConnectionClosed(Connection connection, boolean wasReady) {
-        if (connection.equals(outputConnection)) {
-            discardOutput();
-        }
-        availableConnections.remove(connection);
+        output.removeConnection(connection);
         connections.remove(connection);
         readyCount -= wasReady ? 1 : 0;
         down = readyCount == 0;

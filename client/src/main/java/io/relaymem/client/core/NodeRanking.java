@@ -51,7 +51,7 @@ final class NodeRanking {
         outdated = false;
         nextUpdateNanos = nowNanos + UPDATE_INTERVAL_NANOS;
         Zones zones = core.getZones();
-        String zone = Variants.IGNORE_ZONE ? null : core.getOptions().zone();
+        String zone = core.getOptions().zone();
         List<Node> candidates = selectIfAny(
                 selectIfAny(
                         nodes,

@@ -38,7 +38,7 @@ final class NodeSelector {
     /** Returns null if {@code call} should wait. If the best node has no connection, it gets one for later calls. */
     @Nullable
     Node selectNode(Call call, List<Node> group, long nowNanos) {
-        int groupIndex = group.size() > 1 && Variants.SPREAD && popularNamespaces.recordRecall(call.namespaceHash)
+        int groupIndex = group.size() > 1 && popularNamespaces.recordRecall(call.namespaceHash)
                 ? findLeastLoadedIndex(group, nowNanos)
                 : (int) (((call.namespaceHash >>> Integer.SIZE) * group.size()) >>> Integer.SIZE);
         Node owner = group.get(groupIndex);

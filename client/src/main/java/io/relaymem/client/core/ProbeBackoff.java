@@ -14,7 +14,7 @@ final class ProbeBackoff {
 
     static final long MAX_SUSPENSION_NANOS = 32 * MIN_SUSPENSION_NANOS;
 
-    private static final int MAX_FAILURE_PERCENT = Variants.FAILURE_PERCENT;
+    private static final int MAX_FAILURE_PERCENT = 6;
 
     /** On a slow network, the barrier's second round trip costs more than a few repeats. */
     private static final int MAX_SLOW_NETWORK_FAILURE_PERCENT = 15;

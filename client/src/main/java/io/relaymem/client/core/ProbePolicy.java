@@ -125,7 +125,8 @@ final class ProbePolicy {
         boolean probesAll = probeAllEndNanos - nowNanos > 0;
         int timelyCount = recallNode == null ? 0 : 1;
         for (Node node : nodes) {
-            if (isCandidate(node, recallNode) && (probesAll || node.hasOutput() || node.equals(leader))) {
+            if (isCandidate(node, recallNode)
+                    && (probesAll || node.getOutput().hasUnsentBytes() || node.equals(leader))) {
                 targets.add(node);
                 timelyCount += node.getReporter().getLastLatencyNanos() < timeoutNanos ? 1 : 0;
             }

@@ -89,15 +89,13 @@ final class ProbeRound implements SentCommand {
     }
 
     void requireReportLength(int length) {
-        if (length != reportBytes && length != ReportHeader.ENCODED_BYTES) {
+        if (length != reportBytes) {
             throw new DecoderException("expected a report of " + reportBytes + " bytes, got " + length);
         }
     }
 
-    void addReport(ReportHeader header, byte[] input, int offset, int length) {
-        int start = headers.size() * reportBytes;
-        System.arraycopy(input, offset, reports, start, length);
-        Arrays.fill(reports, start + length, start + reportBytes, (byte) 0x7F);
+    void addReport(ReportHeader header, byte[] input, int offset) {
+        System.arraycopy(input, offset, reports, headers.size() * reportBytes, reportBytes);
         headers.add(header);
     }
 

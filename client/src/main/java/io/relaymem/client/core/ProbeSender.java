@@ -13,7 +13,6 @@ final class ProbeSender {
     private final HedgePolicy hedgePolicy;
     private final ProbeNamespaces namespaces = new ProbeNamespaces();
     private final OutputBuffer command = new OutputBuffer();
-    private final OutputBuffer emptyCommand = new OutputBuffer();
 
     /** The sent rounds that may still time out, oldest first. */
     private final ArrayDeque<ProbeRound> sentRounds = new ArrayDeque<>();
@@ -27,7 +26,6 @@ final class ProbeSender {
         this.nodes = nodes;
         this.policy = policy;
         this.hedgePolicy = hedgePolicy;
-        RespEncoder.encodeProbe(List.of(), emptyCommand);
     }
 
     /** Returns the next attempt of {@code call}. A recall that {@code node} and a majority can report on joins the round. */
@@ -99,10 +97,8 @@ final class ProbeSender {
         round.reserveReports(names.size());
         command.truncate(0);
         RespEncoder.encodeProbe(names, command);
-        Node leader = Variants.LEADER_NAMES ? policy.findUsableLeader() : null;
         for (Node node : round.pendingNodes) {
-            OutputBuffer sent = leader == null || leader.equals(node) ? command : emptyCommand;
-            node.sendProbe(round, sent.getArray(), sent.getLength());
+            node.sendProbe(round, command.getArray(), command.getLength());
         }
     }
 

@@ -36,13 +36,13 @@ final class RecallConfirmer {
         }
     }
 
-    void onReport(ProbeRound round, Node node, ReportHeader header, byte[] input, int offset, int length) {
+    void onReport(ProbeRound round, Node node, ReportHeader header, byte[] input, int offset) {
         // The time of the iteration's first event would understate the round trip.
         long nowNanos = System.nanoTime();
         node.getReporter().recordReport(header, nowNanos - round.getSentNanos(node), round.isOverdue(node), nowNanos);
         policy.recordReport(node, header, node.getReporter().getLastLatencyNanos());
         round.pendingNodes.remove(node);
-        round.addReport(header, input, offset, length);
+        round.addReport(header, input, offset);
         resolveHeldResults(round);
     }
 

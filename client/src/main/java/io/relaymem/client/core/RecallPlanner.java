@@ -61,7 +61,7 @@ final class RecallPlanner {
     }
 
     boolean mayUseProbes() {
-        return mayProbe && (isRateHigh() || probeSplit.isOn() || Variants.PATH.equals("probes"));
+        return mayProbe && (isRateHigh() || probeSplit.isOn());
     }
 
     /** Connects to the nodes that probes or a high rate need. Any other is connected when a request selects it. */
@@ -90,9 +90,6 @@ final class RecallPlanner {
     }
 
     boolean drawProbes() {
-        if (!Variants.PATH.equals("measured")) {
-            return Variants.PATH.equals("probes");
-        }
         return isRateHigh() || probeSplit.drawAlternative();
     }
 

@@ -1,0 +1,133 @@
+package io.relaymem.client.core;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the commands for one node, and chooses the connection that carries them in one write system call. */
+final class NodeOutput {
+    /** With the largest request, this bounds {@link #buffer}, which never shrinks. */
+    private static final int FLUSH_THRESHOLD_BYTES = 1 << 20;
+
+    private final ClientCore core;
+    private final List<Connection> connections;
+
+    /** The ready connections that are not full, the least recently used first. */
+    private final ArrayDeque<Connection> availableConnections = new ArrayDeque<>();
+
+    private final OutputBuffer buffer = new OutputBuffer();
+
+    /** The available connection to which the commands in {@link #buffer} belong; null while there are none. */
+    private @Nullable Connection selected;
+
+    NodeOutput(ClientCore core, List<Connection> connections) {
+        this.core = core;
+        this.connections = connections;
+    }
+
+    OutputBuffer getBuffer() {
+        return buffer;
+    }
+
+    boolean hasAvailableConnection() {
+        return !availableConnections.isEmpty();
+    }
+
+    boolean hasUnsentBytes() {
+        return selected != null;
+    }
+
+    /** Requires an available connection, and that the attempt's command ends the buffer. */
+    void addAttempt(Attempt attempt) {
+        Connection connection = selectConnection();
+        boolean wasBusy = connection.isBusy();
+        connection.addAttempt(attempt);
+        if (connection.isFull()
+                || (connection.isBusy() && !wasBusy && availableConnections.size() > 1)
+                || buffer.getLength() >= FLUSH_THRESHOLD_BYTES) {
+            flush();
+        }
+    }
+
+    /** Requires a ready connection. The probe shares the packet of the requests unless all connections are full. */
+    void addProbe(ProbeRound round, byte[] command, int length) {
+        buffer.appendBytes(command, 0, length);
+        if (hasAvailableConnection()) {
+            selectConnection().addCommand(round);
+        } else {
+            Connection connection =
+                    connections.stream().filter(Connection::isReady).findFirst().orElseThrow();
+            connection.addCommand(round);
+            writeBuffer(connection);
+        }
+    }
+
+    /** Asks the node to stop the recall {@code sequence} of {@code connection}. */
+    void sendCancellation(Connection connection, long sequence, long nowNanos) {
+        flush();
+        connection.addCommand(new Cancellation(nowNanos));
+        RespEncoder.encodeCommand(buffer, "CLIENT", "CANCEL", Long.toString(sequence));
+        writeBuffer(connection);
+    }
+
+    private Connection selectConnection() {
+        if (selected == null) {
+            selected = findPreferredConnection();
+        }
+        return selected;
+    }
+
+    /**
+     * Requests use the first connection that is not busy, because each further one can wake another of the node's loops.
+     * Connections take turns if they cannot batch, or are all busy. They also do for full batches, so that the node can
+     * divide this client's load among its loops.
+     */
+    private Connection findPreferredConnection() {
+        boolean takesTurns = core.getOptions().pipelineDepth() == 1 || core.sendsFullBatches();
+        for (Connection connection : takesTurns ? availableConnections : connections) {
+            if (connection.isReady() && !connection.isBusy() && !connection.isFull()) {
+                return connection;
+            }
+        }
+        return availableConnections.getFirst();
+    }
+
+    void flush() {
+        Connection connection = selected;
+        if (connection != null) {
+            availableConnections.remove(connection);
+            writeBuffer(connection);
+            if (!connection.isFull()) {
+                availableConnections.addLast(connection);
+            }
+        }
+    }
+
+    private void writeBuffer(Connection connection) {
+        connection.writeBytes(buffer);
+        clearBuffer();
+    }
+
+    private void clearBuffer() {
+        buffer.truncate(0);
+        selected = null;
+    }
+
+    /** {@code connection} has become ready, or is no longer full. */
+    void addConnection(Connection connection) {
+        availableConnections.addLast(connection);
+    }
+
+    /** Discards the unsent commands of {@code connection}. */
+    void removeConnection(Connection connection) {
+        if (connection.equals(selected)) {
+            clearBuffer();
+        }
+        availableConnections.remove(connection);
+    }
+
+    void removeAllConnections() {
+        clearBuffer();
+        availableConnections.clear();
+    }
+}
