@@ -198,7 +198,7 @@ final class ClusterRouter {
             ranking.requireConnections(nodes.size() / 2 + 2, nowNanos);
         });
         for (Node node : nodes) {
-            node.runTimers(nowNanos, hedgePolicy.getDelayNanos());
+            node.runTimers(nowNanos, hedgePolicy);
             if (node.isSilent()) {
                 ranking.requireConnections(1, nowNanos);
             }

@@ -19,8 +19,8 @@ final class FlushPacer {
     /** Fewer concurrent requests cannot fill the batches. */
     private static final int MIN_PEAK_COUNT = 64;
 
-    /** A larger batch gains little, and occupies a node's loop for longer. */
-    private static final int MAX_BATCH_SIZE = 256;
+    /** Waiting for larger batches saved little CPU, and raised the latency of busy nodes. */
+    private static final int MAX_BATCH_SIZE = 24;
 
     private long windowStartNanos;
     private int windowRequestCount;

@@ -6,6 +6,7 @@ import java.util.concurrent.TimeUnit;
 final class HedgePolicy {
     private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long MIN_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MIN_SLOW_SCAN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final int MEDIAN_MULTIPLE = 3;
     private static final int STEP_DIVISOR = 256;
@@ -28,6 +29,14 @@ final class HedgePolicy {
         return Math.max(
                 MEDIAN_MULTIPLE * roundTripNanos,
                 Math.clamp(MEDIAN_MULTIPLE * latency.getValue(), MIN_DELAY_NANOS, MAX_DELAY_NANOS));
+    }
+
+    /**
+     * Returns the time without a reply after which a node is silent. It has no upper limit, because the repeats and liveness
+     * checks that it causes have no budget, and would keep a congested network congested.
+     */
+    long getMaxSilenceNanos() {
+        return Math.max(MIN_SILENCE_NANOS, 2 * Math.max(getDelayNanos(), MEDIAN_MULTIPLE * latency.getValue()));
     }
 
     /** Returns the latency above which a scan counts as slow. A recall through the barrier takes two round trips. */

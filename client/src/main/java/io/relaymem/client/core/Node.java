@@ -12,7 +12,6 @@ import java.util.concurrent.TimeUnit;
 /** The connections to one node and its observed responsiveness. */
 final class Node {
     private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long MIN_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** After this time without a connection, requests stop waiting for it and select another node. */
     private static final long CONNECT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -244,7 +243,7 @@ final class Node {
     }
 
     /** Opens missing connections, closes broken ones and hedges overdue attempts. */
-    void runTimers(long nowNanos, long hedgeDelayNanos) {
+    void runTimers(long nowNanos, HedgePolicy hedgePolicy) {
         openConnections(nowNanos);
         health.decayRefusals(nowNanos);
         if (!isWaiting()) {
@@ -256,7 +255,8 @@ final class Node {
             }
         }
         long silenceNanos = inFlightCount > 0 ? nowNanos - lastProgressNanos : 0;
-        long maxSilenceNanos = Math.max(MIN_SILENCE_NANOS, 2 * hedgeDelayNanos);
+        long hedgeDelayNanos = hedgePolicy.getDelayNanos();
+        long maxSilenceNanos = hedgePolicy.getMaxSilenceNanos();
         if ((livenessCheckRequested || silenceNanos > maxSilenceNanos / LIVENESS_CHECK_DELAY_DIVISOR)
                 && !livenessCheckSent) {
             sendLivenessCheck(nowNanos);
