@@ -62,6 +62,9 @@ The six parts were built together, so only the following have a gain of their ow
 | `VECTOR_ACCESS_OOB_CHECK=0`; a cached search of 1,000 × 64, two runs | 7.4, 8.0 | 6.9, 6.7 |
 | A write of 64 dimensions into 1,000 namespaces (the new quantizer, and a block that is not cleared), two runs | 4.8, 4.9 | 4.1, 4.2 |
 
+The workload `embeddings` then met the limits at 60,000 requests/s on 32 vCPUs, in one run of 20 s: recall p99 2.6 ms, write p99 6.8 ms, and 112 µs of the nodes' CPU for a
+request. In a profile at 40,000 requests/s on 12 vCPUs, the first pass had 12% of the nodes' CPU, and waiting and waking 25%.
+
 ## Kernels that lost (not committed)
 
 For 1,000 × 1,536 codes, in µs: cached; cold in runs of 24 KiB; cold at random addresses.

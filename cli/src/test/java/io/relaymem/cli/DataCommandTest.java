@@ -75,6 +75,16 @@ class DataCommandTest {
     }
 
     @Test
+    void refusesTimesInOtherUnits() {
+        assertThat(runOnFleet("remember", "units", "m", "t", "--created-at-ms", "1796986102373560")
+                        .errorOutput())
+                .contains("milliseconds since the Unix epoch", "looks like microseconds");
+        assertThat(runOnFleet("forget", "units", "--filter", "{\"created_at_ms\":{\"gt\":1796986102}}")
+                        .errorOutput())
+                .contains("milliseconds since the Unix epoch", "looks like seconds");
+    }
+
+    @Test
     void javaClientPatchesMetadataAloneAndInABatch() {
         client.write("patch", Change.remember("m", "t").withMetadata("{\"a\":1,\"b\":2}"));
 

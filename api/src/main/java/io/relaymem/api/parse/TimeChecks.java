@@ -10,7 +10,7 @@ import java.util.stream.LongStream;
  * Refuses the times and durations of a request that are evidently not in milliseconds. As milliseconds, they would
  * select, store or expire the wrong memories. See journal/time-units.md.
  */
-final class TimeChecks {
+public final class TimeChecks {
     static final String TIME_UNIT = "milliseconds since the Unix epoch";
 
     // In seconds, these are the years 1973 and 2286. In milliseconds, they are 2 January and 26 April 1970.
@@ -29,7 +29,7 @@ final class TimeChecks {
     private TimeChecks() {}
 
     /** Checks a time that a write stores. */
-    static long checkStoredTime(String field, long timeMs, long minTimeMs) {
+    public static long checkStoredTime(String field, long timeMs, long minTimeMs) {
         if (timeMs < minTimeMs || timeMs > Limits.MAX_TIME_MS) {
             String expected = "from " + minTimeMs + " to " + Limits.MAX_TIME_MS + " " + TIME_UNIT;
             throw RequestErrors.createMismatch(field, expected, describeTime(timeMs));

@@ -1,5 +1,7 @@
 package io.relaymem.cli.data;
 
+import io.relaymem.api.Limits;
+import io.relaymem.api.parse.TimeChecks;
 import io.relaymem.client.Change;
 import java.time.Duration;
 import java.time.Instant;
@@ -57,9 +59,15 @@ public final class RememberCommand extends WriteCommand {
         Change change = Change.remember(id, text).withTags(tags);
         change = metadata == null ? change : change.withMetadata(metadata);
         change = vector == null ? change : change.withVector(vector.components());
-        change = createdAtMs == null ? change : change.withCreatedAt(Instant.ofEpochMilli(createdAtMs));
-        change = updatedAtMs == null ? change : change.withUpdatedAt(Instant.ofEpochMilli(updatedAtMs));
-        change = expiresAtMs == null ? change : change.withExpiresAt(Instant.ofEpochMilli(expiresAtMs));
+        change = createdAtMs == null ? change : change.withCreatedAt(toInstant("created_at_ms", createdAtMs, 0));
+        change = updatedAtMs == null ? change : change.withUpdatedAt(toInstant("updated_at_ms", updatedAtMs, 0));
+        change = expiresAtMs == null
+                ? change
+                : change.withExpiresAt(toInstant("expires_at_ms", expiresAtMs, Limits.MIN_EXPIRY_TIME_MS));
         return ttlMs == null ? change : change.withTtl(Duration.ofMillis(ttlMs));
+    }
+
+    private static Instant toInstant(String field, long timeMs, long minTimeMs) {
+        return Instant.ofEpochMilli(TimeChecks.checkStoredTime(field, timeMs, minTimeMs));
     }
 }
