@@ -103,3 +103,7 @@ a TCP proxy would be bypassed by the addresses that the nodes announce.
 Both clients repeat their discovery on a background thread. A refresh only after failures would lose an idle client, and only a periodic one would be slow.
 Any node's list may be outdated, so a node leaves the client's list only once it also fails. In Java the same step resolves names again, off the event loop.
 These paths are tested against scripted nodes only.
+
+## Later changes
+
+The repeats and the suspension are now those of [hot-namespaces.md](hot-namespaces.md). Clients with a low rate, and the number of probes on a slow network, are in [sparse-clients.md](sparse-clients.md).
