@@ -105,6 +105,8 @@ No answer was wrong.
 
 A further run of the last row and the following one of the first had 16 and 10% of steal time, and medians of 1,507 and 8.5 ms. In the former, the clients had turned to probes, as they also did with the first row on three cores.
 
+On 32 idle vCPUs, one run each of the whole workload without events, the majority took 7.85 packets and 410 µs of the nodes' CPU a request, against 11.33 and 474. Recall p50 was 2.24 against 2.27 ms, and p99 8.6 against 7.6.
+
 **Decision.** Small rounds ask a majority up to a round trip of 3 ms. That saves a third of all packets and over 40% of those between zones, and costs about 0.1 ms at the median and 1 ms at p99, which
 takes this workload over the limit of 5 ms on this machine. At full size, the machines were busy moving packets, so the packets decide. To undo it, set `MAX_FAST_ROUND_TRIP_NANOS` to 1 ms.
 

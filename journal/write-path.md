@@ -83,6 +83,8 @@ followers, and `EntrySender` frames and sends it.
 | With it, and the data on tmpfs | 307,000 | 2.09, 64% | | 35.5 |
 | With it, and a window of 6 MB instead of 2 MiB | 300,000 | | | 36.1 |
 
+A later commit, with other changes to the engine and the loops, reached 302,000 at 2.02 µs on the leader's thread.
+
 So neither the disk (1.2 GB/s, for all five nodes) nor the window is the limit. The window stays, because heartbeats wait behind it on a slow link and one run does not show 5%.
 
 | Option | Verdict |
