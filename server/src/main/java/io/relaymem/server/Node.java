@@ -1,9 +1,11 @@
 package io.relaymem.server;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.channel.Channel;
 import io.relaymem.api.Futures;
 import io.relaymem.consensus.port.ReplicaListener;
+import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.config.ConfigFileWatcher;
@@ -30,6 +32,7 @@ import io.relaymem.server.warmup.RequestWarmup;
 import io.relaymem.server.zone.LeaderDrain;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -47,6 +50,8 @@ public final class Node implements AutoCloseable {
     private static final long REDUCED_TIME_SLICE_NANOS = 50_000;
 
     private static final long MAX_LISTEN_DELAY_MS = 10_000;
+    private static final Duration WRITE_RATE_INTERVAL = Duration.ofMillis(100);
+    private static final Duration OPTIMIZATION_TIMEOUT = Duration.ofSeconds(6);
 
     private final NodeConfig config;
     private final Consumer<Throwable> onFatalError;
@@ -92,17 +97,20 @@ public final class Node implements AutoCloseable {
 
     /** Starts the node without a warm-up. */
     public void start() {
-        start(() -> {});
+        start(() -> {}, () -> {});
     }
 
     /** Starts the node, whose code is compiled before it accepts clients. {@code jvmWarmup} runs a {@link NodeWarmup}. */
     void startWithWarmup(CompletableFuture<?> jvmWarmup) {
-        start(() -> {
-            jvmWarmup.join();
-            warmUpRequests();
-            // Promotes the objects of the start, which would make the first young collection under load the longest.
-            System.gc();
-        });
+        start(
+                () -> {
+                    jvmWarmup.join();
+                    warmUpRequests();
+                    // Promotes the objects of the start, which would make the first young collection under load the
+                    // longest.
+                    System.gc();
+                },
+                this::optimizeRequestsIfBusy);
         // A smaller node has no CPU to spare for it.
         if (config.settings().hasDedicatedReplicaLoop()) {
             failoverWarmup = FailoverWarmupTrigger.createTrigger(host, MonotonicClock.getNanos());
@@ -113,7 +121,7 @@ public final class Node implements AutoCloseable {
      * Returns when the node's data is loaded. Clients are accepted once it is and the node has caught up, or after a short
      * delay, so that a node with much data can report its progress. {@code warmup} runs during that delay.
      */
-    private void start(Runnable warmup) {
+    private void start(Runnable warmup, Runnable afterCatchUp) {
         connectPeers();
         long listenDeadlineNanos = MonotonicClock.getNanos() + TimeUnit.MILLISECONDS.toNanos(MAX_LISTEN_DELAY_MS);
         CompletableFuture<Long> loading = CompletableFuture.supplyAsync(
@@ -129,6 +137,7 @@ public final class Node implements AutoCloseable {
         Futures.waitForResult(listenDelay);
         if (loading.isDone()) {
             CatchUpWait.waitUntilCaughtUp(host, /* loadedNanos= */ Futures.waitForResult(loading), listenDeadlineNanos);
+            afterCatchUp.run();
         }
         listenForClients();
         Futures.waitForResult(loading);
@@ -159,6 +168,30 @@ public final class Node implements AutoCloseable {
         RequestCounters counters = requestWarmup.runRequests();
         LOGGER.info("Warmed up the request path in {}", stopwatch);
         return counters;
+    }
+
+    /** Runs {@link RequestWarmup#optimizeRequests}. */
+    public RequestCounters optimizeRequests(Duration timeout) {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        RequestCounters counters = requestWarmup.optimizeRequests(timeout);
+        LOGGER.info("Optimized the request path in {}", stopwatch);
+        return counters;
+    }
+
+    /** Clients of a busy cluster send a node more than it can serve before its code is optimized. */
+    private void optimizeRequestsIfBusy() {
+        if (!config.settings().hasDedicatedReplicaLoop()
+                || !host.isLoaded()
+                || host.getView().leader() == ClusterView.NO_NODE) {
+            return;
+        }
+        long startIndex = host.getEngine().getAppliedIndex();
+        Uninterruptibles.sleepUninterruptibly(WRITE_RATE_INTERVAL);
+        long entriesPerSecond =
+                (host.getEngine().getAppliedIndex() - startIndex) * 1_000 / WRITE_RATE_INTERVAL.toMillis();
+        if (entriesPerSecond >= FailoverWarmupTrigger.MIN_ENTRIES_PER_SECOND) {
+            var _ = optimizeRequests(OPTIMIZATION_TIMEOUT);
+        }
     }
 
     /** Opens the client ports. The node answers status, and refuses data requests until {@link #loadData} has finished. */

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 public final class FailoverWarmupTrigger {
     private static final Logger LOGGER = LoggerFactory.getLogger(FailoverWarmupTrigger.class);
 
-    static final long MIN_ENTRIES_PER_SECOND = 5_000;
+    public static final long MIN_ENTRIES_PER_SECOND = 5_000;
 
     /** The compiler first optimizes the code that the node's present requests use. */
     static final long START_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);

@@ -1,11 +1,15 @@
 package io.relaymem.server.warmup;
 
+import com.google.common.base.Stopwatch;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.http.OperatorEndpoints;
 import io.relaymem.server.request.RequestCounters;
 import io.relaymem.server.status.StatusSource;
 import java.io.IOException;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +24,11 @@ public final class RequestWarmup {
 
     /** The JVM first compiles a method at its 256th call. Longer vectors get fewer rounds, to bound the time. */
     private static final int FIRST_COMPILATION_ROUND_COUNT = 280;
+
+    /** The optimizing compiler takes a method after 5,000 to 15,000 calls. */
+    private static final int OPTIMIZATION_ROUND_COUNT = 20_000;
+
+    private static final Duration COMPILER_CHECK_INTERVAL = Duration.ofMillis(500);
 
     private final NodeConfig config;
     private final StatusSource statusSource;
@@ -41,10 +50,47 @@ public final class RequestWarmup {
             try {
                 sendPipelines(server.bindRespListener(), server.bindHttpListener(operatorEndpoints));
             } catch (IOException | ConfigException e) {
-                LOGGER.warn("The warm-up over loopback failed, so the first requests will be slow: {}", e.toString());
+                logFailure(e);
             }
             return server.getCounters();
         }
+    }
+
+    /**
+     * Sends RESP requests until the optimizing compiler has finished their code, for at most {@code timeout}. Returns their
+     * counters.
+     */
+    public RequestCounters optimizeRequests(Duration timeout) {
+        int dimension = config.settings().dimension();
+        WarmupPipelines pipelines = new WarmupPipelines(dimension);
+        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        try (WarmupServer server = new WarmupServer(statusSource, new WarmupEngine(dimension), onFatalError)) {
+            try {
+                PrivateListener resp = server.bindRespListener();
+                boolean isCompiling = true;
+                for (int round = 0;
+                        (round < OPTIMIZATION_ROUND_COUNT || isCompiling)
+                                && stopwatch.elapsed().compareTo(timeout) < 0; ) {
+                    long compilationMs = compiler.getTotalCompilationTime();
+                    Stopwatch interval = Stopwatch.createStarted();
+                    for (;
+                            interval.elapsed().compareTo(COMPILER_CHECK_INTERVAL) < 0;
+                            round += WarmupPipelines.ROUNDS_PER_PIPELINE) {
+                        resp.sendRequests(pipelines.formatRespPipeline());
+                    }
+                    isCompiling =
+                            compiler.getTotalCompilationTime() - compilationMs > COMPILER_CHECK_INTERVAL.toMillis() / 2;
+                }
+            } catch (IOException | ConfigException e) {
+                logFailure(e);
+            }
+            return server.getCounters();
+        }
+    }
+
+    private static void logFailure(Exception cause) {
+        LOGGER.warn("The warm-up over loopback failed, so the first requests will be slow: {}", cause.toString());
     }
 
     private void sendPipelines(PrivateListener resp, PrivateListener http) throws IOException {

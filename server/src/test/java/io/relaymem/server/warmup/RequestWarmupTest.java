@@ -9,6 +9,7 @@ import io.relaymem.server.request.RequestCounters;
 import io.relaymem.server.testing.InProcessCluster;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -35,6 +36,17 @@ final class RequestWarmupTest {
                             RequestKind.LIST,
                             RequestKind.SEARCH))
                     .allMatch(kind -> countRequests(counters, kind) > 256);
+            assertThat(cluster.getStatus(1).required("commit_index").asLong()).isLessThan(10);
+        }
+    }
+
+    @Test
+    void optimizationSendsRecallsWithoutReachingTheReplica(@TempDir Path directory) throws Exception {
+        try (InProcessCluster cluster = InProcessCluster.startServing(directory, 1)) {
+            RequestCounters counters = cluster.getNode(1).optimizeRequests(Duration.ofSeconds(2));
+
+            assertThat(List.of(RequestKind.GET, RequestKind.LIST, RequestKind.SEARCH))
+                    .allMatch(kind -> counters.getSuccessCount(kind) > 0);
             assertThat(cluster.getStatus(1).required("commit_index").asLong()).isLessThan(10);
         }
     }
