@@ -57,9 +57,16 @@ With 1da26b19, 1,708 bytes per request crossed a zone with probes, and 1,823 wit
 
 ## What the workload still distorts
 
-- **TLS handshakes.** Real clients perform theirs side by side, each on its own machine. Here they share the generator's event loops, and
-  stall each other. In a profile of 22 s at 2,000 requests/s with one kill and one restart, on an overloaded machine, handshakes took 3.8 s of the
-  generator's CPU time, and all requests 4.2 s. So the p99 after those events is partly the generator's; `--set tls=false` separates the two.
-  Three quarters of that time are the engine's delegated tasks, which Netty's `SslHandler` can run on an executor. That has not been tried.
+- **TLS handshakes.** Real clients perform theirs side by side, each on its own machine; here they share the generator's event loops. In a
+  profile of 22 s with one kill and one restart, handshakes took 3.8 s of the generator's CPU time, and all requests 4.2 s. **A wrong guess**
+  followed: that they explain the p99 after a kill. That run was overloaded, and its requests timed out. On 12 vCPUs, the 5 s after a kill had these
+  p99s, so the handshakes stay on the event loops. The seconds after a restart have not been compared.
+
+  | Variant | Recall p99, ms | Write p99, ms |
+  |---|---|---|
+  | TLS | 10.4 | 39 |
+  | TLS, with the engine's delegated tasks on virtual threads | 9.4, 9.7 | 45, 30 |
+  | `tls=false` | 10.9 | 52 |
+
 - **Compilation.** At 1,500 requests/s, after 30 s of warm-up on two shared CPUs, the compiler was still 55% of the generator's CPU time. Its CPU per request at low rates
   says nothing about the client. At 35,000 requests/s on 32 vCPUs it was 54 µs (9188deed).

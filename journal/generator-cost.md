@@ -68,7 +68,9 @@ On 32 idle AMD EPYC vCPUs, `steady` cost the generator 5.8 µs per request at 90
 - Fewer sends. Each thread writes to five nodes every 250 µs, whatever the rate.
 
 A run at 700,000 requests/s had five threads that were 92% busy beside two idle CPUs. There is now one thread for 120,000 requests/s instead of
-150,000, and the seventh CPU gets one above 960,000. Neither rule has been timed yet.
+150,000, and the seventh CPU gets one above 960,000. Neither rule has been timed against the old one. With seven threads, 48b0d8b2 with two
+changes to the nodes served all of 850,000 and 900,000 requests/s, at 6.8 and 6.9 µs in the generator: its threads are about 85% busy at almost any rate,
+so only a run that saturates them will show the real bound.
 
 ## The public API
 
