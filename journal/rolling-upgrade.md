@@ -30,7 +30,11 @@ A model of the old build would share the new one's mistakes, so the tests build 
 On a machine with a load average of 100, at the lowest priority, the first chaos run missed the 2 s bound 436 times, and violated nothing else. Node starts took 25 s there. The same seed passed on two cores of its own at 400 requests/s instead of 1,000, which the test now uses.
 
 Two longer runs (seeds 7 and 12, `--duration 60 --rate 300`, 16 faults and about 230,000 requests each) passed 26 of the 27 promises. Both missed the 2 s bound, 2,797 times at the lowest
-priority and 23 times with five nodes of four loops each on two cores. They have not been repeated on an idle machine.
+priority and 23 times with five nodes of four loops each on two cores. On 12 cores, 3ff59a05 passed all 27 with `--seed 12 --duration 25 --rate 2000`: 7 faults and 216,380 requests.
+
+**One failure is unexplained.** On two cores of a machine with a load average above 100, `RaftUpgradeTest` of 3ff59a05 failed once before any restart. The new Java client, just connected to five nodes of 1da26b19, had no result for a write within 10 s, and the
+log's growth suggests that it had written almost nothing. The recorded load's writes took at most 352 ms meanwhile. Fifteen new clients on the same two cores then completed 80 writes each within 3.9 s. The guess is a starved I/O thread at its first connection;
+a thread dump at the next failure would decide it.
 
 ## The write gap
 
