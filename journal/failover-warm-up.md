@@ -47,7 +47,15 @@ So half of the known cost of 8 to 13% was one allocation. Part of the rest is th
 With `PerMethodTrapLimit=1` and the warm-up, the handoff deoptimizes only 2 or 3 methods on each node, as with 0. **The kill deoptimizes 18 to 24**, against 1. They are what a reset peer connection reaches for the first time:
 Netty's read path, `PeerLink`, the codec. The restart adds about 5. The temporary cluster has no sockets, so it cannot reach them, and nodes with one or two loops have no warm-up at all.
 
+## A restarted node
+
+In `main-job` at 450,000 requests/s on 32 vCPUs, recall p99 was 2 to 3 ms in ordinary seconds, and over a second for 4 s after the restarted node opened its ports. The client probed at that rate. The cause was not traced.
+A [long warm-up before the ports open](cold-start.md#optimizing-before-the-ports-open) had cured such seconds before, and was later [removed](one-host-removals.md).
+
+It is back in a narrower form: only with at least three loops, only after the node has caught up with a cluster that has 5,000 writes/s, and only until the compiler is mostly idle, for about 6 s at most. The node replicates and
+votes meanwhile. The cost is that four nodes carry the load for that much longer. Its effect has not been measured yet.
+
 ## What remains
 
 - A warm-up that also resets and redials a real peer connection might make `PerMethodTrapLimit=1` safe, for 5 to 9%.
-- A restarted node still opens its ports with a recall path that is not optimized, and relies on the client's slow start.
+- A restarted node in a cluster with many recalls but few writes still opens its ports with code that is not optimized.

@@ -69,11 +69,26 @@ On those 32 vCPUs, `main-job` at 700,000 requests/s with three client loops had 
 | Cause | Change |
 |---|---|
 | A saturated loop measures 100% whatever its demand. With three or four connections on it and 70% on the others, no move gained the required 10%. | A saturated loop moves a connection for any gain (a12acaad). |
-| A move gave up after 200 ms, or after 5 ms without a reply, and then waited up to 30 s. Both are normal under overload. | The limits are 1 s and, on a saturated loop, 200 ms plus twice its queue's delay. The wait is at most 5 s. |
+| A move gave up after 200 ms, or after 5 ms without a reply, and then waited up to 30 s. Both are normal under overload. | The limits are 400 ms and, on a saturated loop, 200 ms plus twice its queue's delay. The wait is at most 5 s. |
 | Loops were packed up to 55% and spread from 70%, which left little room for a quarter more load and the leader's work. | 45% and 60%, and 30% for the replica's loop. Packing under load had gained only 2% (5fea36ca). |
+
+The first limit was 1 s. `chaos --seed 4242 --duration 20 --io-threads 4 --rate 1500 --background-rate 4000`, with five nodes on three busy vCPUs, then passed 27 of 28 promises: one reply of 342,739
+took 2,002 ms. Whether a move delayed it is unknown, but a pause of 1 s and a timeout of 1.4 s could exceed the bound, and 400 ms cannot. That run was not repeated.
+
+## Result
+
+`main-job` on 32 idle AMD EPYC vCPUs, one run each. The second row has five loops for each node, but not the changes of the last section. It also has a later client, which sends most recalls through the barrier at these rates, and
+changes to replication, so no gain belongs to the loops alone.
+
+| Build | Requests/s | Recall p99, ms | The same in the 10 s after the kill | CPU per request, µs |
+|---|---|---|---|---|
+| c51e7d87 | 700,000 | Over 1% were not sent | Over 700 | 21.7 |
+| 48b0d8b2, with two changes to replication | 700,000 | 10.1 | 12.9 | 25.5 |
+| The same, for 30 s | 850,000 | 14.1 | 88 in its first second, then at most 15 | 22.8 |
 
 ## What stands in the way
 
 - One connection uses at most one loop, and balance is only as fine as the connections. A client with a high rate must use several.
-- The client loops cost 17 µs a request in that run, and the engine's recalls are 10 of them, mostly cache misses. See [the cost of a recall](recall-cost.md).
+- The client loops cost 14 to 17 µs a request in these runs, and the engine's recalls are 8 to 10 of them, mostly cache misses. See [the cost of a recall](recall-cost.md).
+- At 900,000 requests/s, 20 client loops ran for 13.0 cores and waited for a CPU for 3.7, so the nodes now use their CPUs: 20.6 of 25. Only less CPU for each request raises the rate further.
 - The thresholds were not tuned.

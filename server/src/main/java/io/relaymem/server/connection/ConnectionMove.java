@@ -15,7 +15,8 @@ final class ConnectionMove {
     /** A saturated loop delays its requests anyway, and the writes of an overloaded leader finish in large batches. */
     private static final long SATURATED_PROGRESS_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    private static final long MAX_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** A request that waits this long in the socket, and then for its whole timeout, is still answered within 2 s. */
+    private static final long MAX_DRAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
     /** After a move, both loops measure their loads again. */
     private static final long MIN_RETRY_DELAY_NANOS = 2 * LoopBalancer.WINDOW_NANOS;
