@@ -67,8 +67,9 @@ On 32 idle AMD EPYC vCPUs, `steady` cost the generator 5.8 µs per request at 90
 - Fewer allocations. The parallel collector's log shows 800 bytes per request, client included.
 - Fewer sends. Each thread writes to five nodes every 250 µs, whatever the rate.
 
-A run at 700,000 requests/s had five threads that were 92% busy beside two idle CPUs. There is now one thread for 120,000 requests/s instead of
-150,000, and the seventh CPU gets one above 960,000. Neither rule has been timed against the old one. With seven threads, 48b0d8b2 with two
+A run at 700,000 requests/s had five threads that were 92% busy beside two idle CPUs. One thread for 120,000 requests/s instead of
+150,000 was still too few: `expiring` at 450,000 kept four threads 97% busy at 8.65 µs, and collapsed twice (a832c0be). There is now one for 100,000, and
+the seventh CPU gets one above 660,000. That rule has not been timed against the old ones. With seven threads, 48b0d8b2 with two
 changes to the nodes served all of 850,000 and 900,000 requests/s, at 6.8 and 6.9 µs in the generator: its threads are about 85% busy at almost any rate,
 so only a run that saturates them will show the real bound.
 

@@ -34,10 +34,10 @@ import picocli.CommandLine.ParameterException;
 public final class BenchOptions {
     private static final long MAX_RATE = 100_000_000;
     private static final int MAX_THREAD_COUNT = 256;
-    private static final long RATE_PER_THREAD = 120_000;
+    private static final long RATE_PER_THREAD = 100_000;
 
     /** Above this, a thread is saturated, so the CPU that is otherwise left to the collector and the compiler gets one too. */
-    private static final long MAX_RATE_PER_THREAD = 160_000;
+    private static final long MAX_RATE_PER_THREAD = 110_000;
 
     private static final long API_RATE_PER_THREAD = 75_000;
     private static final long PLAIN_CLIENT_RATE_PER_THREAD = 25_000;
