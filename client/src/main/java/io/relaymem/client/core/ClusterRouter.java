@@ -279,19 +279,20 @@ final class ClusterRouter {
         }
     }
 
-    void onRecallServed(Node node, Attempt attempt) {
-        slowNamespaces.recordAttempt(attempt, node, /* served= */ true, core.getNowNanos());
-        node.onRecallServed(attempt);
+    void onRecallServed(Node node, Attempt attempt, long overtakingNanos) {
+        slowNamespaces.recordAttempt(attempt, overtakingNanos, /* served= */ true, core.getNowNanos());
+        node.getThroughput().recordRecall();
+        node.getHealth().recordServedRecall();
     }
 
     /** Returns true if the refusal concerns only the slow scans of one namespace. */
-    boolean onRefused(Node node, Attempt attempt, ErrorCode code) {
+    boolean onRefused(Node node, Attempt attempt, long overtakingNanos, ErrorCode code) {
         if (attempt.call().finished && attempt.call().scan && code == ErrorCode.OVERLOADED) {
             // The client may have cancelled it.
             return true;
         }
         boolean isSlowScan = code == ErrorCode.OVERLOADED
-                && slowNamespaces.recordAttempt(attempt, node, /* served= */ false, core.getNowNanos());
+                && slowNamespaces.recordAttempt(attempt, overtakingNanos, /* served= */ false, core.getNowNanos());
         if (code.isRetryable() && !isSlowScan) {
             recordRefusal(node, attempt.call(), code);
         }

@@ -26,6 +26,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     /** One connection occupies at most one of the node's cores. With this many unanswered recalls, it needs another. */
     private static final int BUSY_RECALL_COUNT = 256;
 
+    /** Under a backlog, every scan is old. Visiting them all each millisecond would take most of the client's thread. */
+    private static final long CANCELLATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private static final long MIN_CANCELLED_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final ClientCore core;
@@ -41,6 +44,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     private long lastTransferNanos;
     private long nextHedgeSequence;
     private long nextOldScanSequence;
+    private long lastCancellationCheckNanos;
+
+    /** When the newest of the recalls that have been served on this connection was sent. */
+    private long newestServedNanos;
+
     private long highestAnsweredSequence;
     private int attemptCount;
     private int recallCount;
@@ -53,6 +61,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
         this.channel = channel;
         transfers = new TransferTracker(nowNanos);
         lastTransferNanos = nowNanos;
+        lastCancellationCheckNanos = nowNanos;
+        newestServedNanos = nowNanos;
         token = core.getOptions().credentials().readCurrentToken();
     }
 
@@ -63,6 +73,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     /** Probes do not count, because the results of attempts wait for them. A late node gets no further probes. */
     boolean isFull() {
         return attemptCount >= core.getOptions().pipelineDepth();
+    }
+
+    int getRecallCount() {
+        return recallCount;
     }
 
     boolean isBusy() {
@@ -148,6 +162,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
 
     /** Cancels the old scans whose call has timed out or has been answered by another node. */
     void cancelAbandonedScans(long nowNanos) {
+        if (nowNanos - lastCancellationCheckNanos < CANCELLATION_INTERVAL_NANOS) {
+            return;
+        }
+        lastCancellationCheckNanos = nowNanos;
         nextOldScanSequence = Math.max(nextOldScanSequence, window.getOldestSequence());
         for (; nextOldScanSequence < window.getNextSequence(); nextOldScanSequence++) {
             if (window.findCommand(nextOldScanSequence) instanceof Attempt attempt) {
@@ -255,7 +273,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
         }
         if (!reply.hasReport() || !reply.getReportHeader().provisional()) {
             endAttempt(sequence);
-            node.getRouter().onRecallServed(node, attempt);
+            long overtakingNanos = newestServedNanos - attempt.sentNanos();
+            if (overtakingNanos < 0) {
+                newestServedNanos = attempt.sentNanos();
+            }
+            node.getRouter().onRecallServed(node, attempt, overtakingNanos);
         }
         node.getRouter().getConfirmer().onResult(attempt, node, reply);
     }
@@ -302,7 +324,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
             return;
         }
         Attempt attempt = endAttempt(sequence);
-        boolean isSlowScan = node.getRouter().onRefused(node, attempt, refusal.code());
+        boolean isSlowScan =
+                node.getRouter().onRefused(node, attempt, newestServedNanos - attempt.sentNanos(), refusal.code());
         core.onRefused(attempt.call(), node, refusal, isSlowScan);
     }
 

@@ -9,19 +9,23 @@ final class HedgePolicy {
     private static final long MIN_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MIN_SLOW_SCAN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final int MEDIAN_MULTIPLE = 3;
+    private static final int MIN_SAMPLE_COUNT = 1_024;
     private static final int STEP_DIVISOR = 256;
 
     private final Budget budget = new Budget(0.05, 512);
     private final MovingMedian latency = new MovingMedian(MIN_DELAY_NANOS, STEP_DIVISOR);
     private long roundTripNanos;
+    private long sampleCount;
 
-    /** The round trip is known long before the median has converged. */
+    /** The round trip is known before the median has converged. One above that median was measured during a delay. */
     void setRoundTrip(long roundTripNanos) {
-        this.roundTripNanos = roundTripNanos;
+        this.roundTripNanos =
+                sampleCount < MIN_SAMPLE_COUNT ? roundTripNanos : Math.min(roundTripNanos, latency.getValue());
     }
 
     void recordLatency(long latencyNanos) {
         latency.addSample(latencyNanos);
+        sampleCount++;
         budget.recordRequest();
     }
 

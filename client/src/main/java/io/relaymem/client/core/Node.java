@@ -37,10 +37,6 @@ final class Node {
     private int readyCount;
     private int inFlightCount;
     private long lastProgressNanos;
-
-    /** When the newest of the recalls that the node has served was sent. */
-    private long newestServedNanos;
-
     private long nextConnectNanos;
     private boolean silent;
     private boolean stalled;
@@ -66,7 +62,6 @@ final class Node {
                 * core.getOptions().pipelineDepth();
         slowScanLimit = ConcurrencyLimit.ofFixed(Math.clamp(capacity / 2, 1, Integer.MAX_VALUE));
         nextConnectNanos = nowNanos;
-        newestServedNanos = nowNanos;
     }
 
     ClusterRouter getRouter() {
@@ -350,19 +345,6 @@ final class Node {
             silent = false;
             health.beginCatchUp(lastProgressNanos);
         }
-    }
-
-    void onRecallServed(Attempt attempt) {
-        throughput.recordRecall();
-        health.recordServedRecall();
-        if (attempt.sentNanos() - newestServedNanos > 0) {
-            newestServedNanos = attempt.sentNanos();
-        }
-    }
-
-    /** Returns how much later than {@code attempt} a recall was sent that the node has served. Queueing adds nothing. */
-    long getOvertakingNanos(Attempt attempt) {
-        return newestServedNanos - attempt.sentNanos();
     }
 
     void onAttemptEnded(Call call) {

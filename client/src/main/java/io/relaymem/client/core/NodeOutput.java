@@ -79,17 +79,25 @@ final class NodeOutput {
 
     /**
      * Requests use the first connection that is not busy, because each further one can wake another of the node's loops.
-     * Connections take turns if they cannot batch, or are all busy. They also do for full batches, so that the node can
-     * divide this client's load among its loops.
+     * Full batches use the one with the fewest unanswered recalls, so that a slow loop gets less. Connections that cannot
+     * batch take turns, as do equal ones.
      */
     private Connection findPreferredConnection() {
-        boolean takesTurns = core.getOptions().pipelineDepth() == 1 || core.sendsFullBatches();
-        for (Connection connection : takesTurns ? availableConnections : connections) {
-            if (connection.isReady() && !connection.isBusy() && !connection.isFull()) {
-                return connection;
+        Connection best = availableConnections.getFirst();
+        if (core.getOptions().pipelineDepth() == 1) {
+            return best;
+        }
+        if (!core.sendsFullBatches()) {
+            for (Connection connection : connections) {
+                if (connection.isReady() && !connection.isBusy() && !connection.isFull()) {
+                    return connection;
+                }
             }
         }
-        return availableConnections.getFirst();
+        for (Connection connection : availableConnections) {
+            best = connection.getRecallCount() < best.getRecallCount() ? connection : best;
+        }
+        return best;
     }
 
     void flush() {

@@ -148,15 +148,17 @@ final class SlowNamespaces {
     /**
      * Records an attempt that ended with a result, or else with {@code OVERLOADED}. Returns true if it was a slow scan,
      * which says nothing about its node.
+     *
+     * @param overtakingNanos how much later a recall was sent that has already been served on the same connection
      */
-    boolean recordAttempt(Attempt attempt, Node node, boolean served, long nowNanos) {
+    boolean recordAttempt(Attempt attempt, long overtakingNanos, boolean served, long nowNanos) {
         Call call = attempt.call();
         if (!call.scan) {
             return false;
         }
         NamespaceScans scans = findScans(call.namespaceHash);
         // The latency alone would also select the scans that waited in the queue of a busy node.
-        if (scans == null && node.getOvertakingNanos(attempt) > hedgePolicy.getSlowScanNanos()) {
+        if (scans == null && overtakingNanos > hedgePolicy.getSlowScanNanos()) {
             scans = tryAddScans(call.namespaceHash, attempt.sentNanos());
         }
         if (scans == null) {
