@@ -72,7 +72,11 @@ On those 32 vCPUs, `main-job` at 700,000 requests/s with three client loops had 
 | A move gave up after 200 ms, or after 5 ms without a reply, and then waited up to 30 s. Both are normal under overload. | The limits are 400 ms and, on a saturated loop, 200 ms plus twice its queue's delay. The wait is at most 5 s. |
 | Loops were packed up to 55% and spread from 70%, which left little room for a quarter more load and the leader's work. | 45% and 60%, and 30% for the replica's loop. Packing under load had gained only 2% (5fea36ca). |
 
-The first limit was 1 s. `chaos --seed 4242 --duration 20 --io-threads 4 --rate 1500 --background-rate 4000`, with five nodes on three busy vCPUs, then passed 27 of 28 promises: one reply of 342,739
+**These changes did not end it.** a832c0be, with five loops, again had a constant recall p99 of 100 to 120 ms, at 450,000 requests/s through the barrier, until the leader was killed. So the causes above are possible ones, and not the proven one.
+Three runs on 12 vCPUs at 150,000 to 300,000 requests/s, with five loops and without probes, did not reproduce it. At most 0.01% of any node's recalls took over 64 ms there, by `request_duration_seconds`.
+A node made 9 to 52 moves in 35 s; the last twelve of each paused a connection for at most 32 ms. That histogram, read on each node during the slow state, would tell a slow loop or a lagging follower from the client.
+
+The first limit of a move was 1 s. `chaos --seed 4242 --duration 20 --io-threads 4 --rate 1500 --background-rate 4000`, with five nodes on three busy vCPUs, then passed 27 of 28 promises: one reply of 342,739
 took 2,002 ms. Whether a move delayed it is unknown, but a pause of 1 s and a timeout of 1.4 s could exceed the bound, and 400 ms cannot. That run was not repeated.
 
 ## Result
