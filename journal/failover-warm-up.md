@@ -53,8 +53,8 @@ In `main-job` at 450,000 requests/s on 32 vCPUs, recall p99 was 2 to 3 ms in ord
 A [long warm-up before the ports open](cold-start.md#optimizing-before-the-ports-open) had cured such seconds before, and was later [removed](one-host-removals.md).
 
 It is back in a narrower form: only with at least three loops, only after the node has caught up with a cluster that has 5,000 writes/s, and only until the compiler is mostly idle, for about 6 s at most. The node replicates and
-votes meanwhile. The cost is that four nodes carry the load for that much longer. In one later run at that rate (a832c0be), the restart caused no stall; the client had changed too. `expiring` still had a collapse of 7 s when the restarted
-node opened its ports, and another without any event, with generator threads that had no headroom.
+votes meanwhile. The cost is that four nodes carry the load for that much longer. Its effect (60fc3f86) has not been measured. Just before it, a832c0be had no stall at the restart in one run at that rate, and in `expiring` a collapse of 7 s when the
+restarted node opened its ports. That run had another collapse without any event, and generator threads without headroom.
 
 ## What remains
 
