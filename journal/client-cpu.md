@@ -50,6 +50,20 @@ without waiting and without the profiler, at equal CPU. The wait now ends at 24 
 
 Sleeping only when a submission was waiting gained nothing (16.6 against 17.1 µs): most wake-ups came from reply packets.
 
+## Under a backlog
+
+On 32 vCPUs, runs at only 450,000 requests/s collapsed for 4 to 8 s, with or without an event. **The generator's threads were saturated.** At 513d927d, `steady` without probes left over 1% unsent with four
+threads (3.6 cores), and had a recall p99 of 3.6 ms with seven. `expiring` did not collapse with seven either.
+
+The client had made that worse: each millisecond, it visited every scan older than 10 ms to cancel the abandoned ones. 2e9a9a84 does so every 100 ms. The same commit uses the connection with the fewest
+unanswered recalls, and bounds the round trip in the hedge delay by the median latency. The three were not measured apart. The last is a guess at a constant p99 of 100 to 120 ms in runs without probes, which was not reproduced.
+
+| One generator thread, 16,384 requests in flight; two alternating runs each | Thousands/s | Generator's µs |
+|---|---|---|
+| Before 2e9a9a84 | 198, 182 | 5.3, 5.7 |
+| With it | 225, 216 | 4.8, 4.9 |
+| And loading the next 32 calls in one loop, again; not kept | 209, 209 | 5.1, 5.1 |
+
 ## Result, and what stands in the way
 
 At saturation on 12 vCPUs, the generator took **4.6 µs** with probes, of which 18% were repeated, and **4.0 µs** with the barrier, at 510,000 to 550,000 requests/s (11939052, before the checker was made cheaper).

@@ -32,7 +32,7 @@ b0bc8ddc classed a namespace as slow after one scan that took over 10 ms and the
 At 100,000 requests/s on a busy machine, the boxed lookups in its `HashMap` were then 7% of the generator's CPU. On 32 cores at 700,000/s, requests
 piled up while p50 stayed at 2 ms. A queue that serves the newest first does that, though it was not isolated from [the repeats](hot-namespaces.md).
 
-Since dbdf3b7b, a namespace becomes slow only if its node has served a recall that was *sent* that much later. Waiting in a node's queue cannot cause that.
+Since dbdf3b7b, a namespace becomes slow only if a recall that was *sent* that much later has been served first, and since 2e9a9a84 on the same connection. Waiting in a node's queue cannot cause that.
 
 ## Result
 

@@ -55,8 +55,8 @@ So a hot namespace costs only itself up to that share, and no further.
 The last two come from reading the code, after 9188deed had shown a standing queue of 125 ms at 700,000/s, and no recovery in `expiring` at 450,000/s.
 
 With dbdf3b7b and the nodes' changes of that time, on 32 vCPUs, `main-job` served 700,000 and 850,000 requests/s through the kill, at a recall p99 of 10 and 14 ms, with over 90% of the recalls on the barrier.
-At 450,000/s, with 90% probed, p99 was 2 to 3 ms except in the kill's second, but exceeded 1 s for four seconds after the restarted node had opened its ports. The cause was not found. That build lacked
-49cfe222, and its generator had few threads, so a brief disturbance could saturate them; the runs that recovered had seven.
+At 450,000/s, with 90% probed, p99 was 2 to 3 ms except in the kill's second, but exceeded 1 s for four seconds after the restarted node had opened its ports. The likely cause is the generator's
+[saturated threads](client-cpu.md#under-a-backlog): it did not recur at a832c0be, and similar stalls ended with more threads. At 513d927d, `main-job` was within the limits at 450,000/s, and at 550,000/s with seven threads.
 
 ## What stands in the way
 
