@@ -64,6 +64,21 @@ final class OverheadTest {
     }
 
     @Test
+    void smallNamespacesGrowNativeMemoryByThePlannedFactor() {
+        try (EngineDriver node = new EngineDriver(EngineDriver.createOptions(2))) {
+            raiseClusterVersion(node);
+            long initialBytes = node.engine.getStatistics().offHeapBytes();
+            IntStream.range(0, 100_000)
+                    .forEach(number -> node.applyOperations("n" + number, Requests.createRemember("m", "tea", null)));
+
+            EngineStatistics statistics = node.engine.getStatistics();
+            assertThat(statistics.memoryCount()).isEqualTo(100_000);
+            assertThat(statistics.offHeapBytes() - initialBytes)
+                    .isLessThan((statistics.logicalBytes() + statistics.fingerprintBytes()) * 3 / 2);
+        }
+    }
+
+    @Test
     void namespacesWithOneLongVectorStayWithinThePlannedFactor() {
         float[] vector = new float[1_536];
         vector[0] = 1;

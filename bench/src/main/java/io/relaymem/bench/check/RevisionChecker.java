@@ -103,6 +103,11 @@ final class RevisionChecker {
         int revision = rowRevisions[row];
         long version = rowVersions[row];
         long state = rowStates[row];
+        long index = answerIndexes[answer];
+        // This also covers a memory that was superseded while its answer was queued.
+        if (index != NO_INDEX && version > index) {
+            return reportViolation(Kind.CONTENT, row, "version " + version + " above the answer's index " + index);
+        }
         int acknowledgedRevision = KeyStates.getRevision(state);
         if (revision < acknowledgedRevision) {
             history.appendRead(new SupersededRead(rowKeys[row], revision, true, version, sentNanos[answer]));
@@ -113,10 +118,8 @@ final class RevisionChecker {
             return reportViolation(
                     Kind.UNWRITTEN, row, "revision " + revision + ", which is neither acknowledged nor in flight");
         }
-        long index = answerIndexes[answer];
         long acknowledgedIndex = KeyStates.getIndex(state, highestIndexes[answer]);
-        boolean versionValid =
-                version <= index && (acknowledged ? version == acknowledgedIndex : version > acknowledgedIndex);
+        boolean versionValid = acknowledged ? version == acknowledgedIndex : version > acknowledgedIndex;
         return versionValid
                 || index == NO_INDEX
                 || reportViolation(

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Resumed imports on a scripted cluster that evicts every result at once. Each line has its own namespace. */
 class ImportRerunTest {
@@ -86,9 +87,10 @@ class ImportRerunTest {
         assertThat(importLines("a", "b")).isEqualTo(new Importer.Summary(1, 1, 0));
     }
 
-    @Test
-    void rejectedLineThatWasSentAgainHasAnUnknownOutcome() {
-        overwrite = true;
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rejectedLineThatWasSentAgainHasAnUnknownOutcome(boolean overwrites) {
+        overwrite = overwrites;
         failImport(Map.of("a", ErrorCode.MEMORY_FULL), "a");
         failImport(Map.of("a", ErrorCode.OUTCOME_UNKNOWN), "a");
 

@@ -9,8 +9,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ProbeBackoffTest {
     @ParameterizedTest
     @CsvSource({
-        "50, false, 5, false",
-        "10, false, 1, true",
+        "20, false, 5, false",
+        "14, false, 1, true",
         "20, true, 5, false",
         "5, true, 4, false",
         "5, true, 5, true"

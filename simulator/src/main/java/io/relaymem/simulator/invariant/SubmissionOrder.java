@@ -27,10 +27,10 @@ final class SubmissionOrder extends Invariant {
     /** The writes of one node to {@code namespace}, or to all namespaces that are not overtaken if that is null. */
     private record Sequence(SimulatedNode node, @Nullable String namespace) {}
 
-    /** A forwarded write, which is no attempt of that node, can wait for the time too. */
-    private record ForwardTarget(SimulatedNode node, long namespaceHash) {}
+    /** A forwarded write, which is no attempt of {@code receiver}, can wait for the time there until it is answered. */
+    private record ForwardKey(SimulatedNode sender, SimulatedNode receiver, long forwardId) {}
 
-    private final Set<ForwardTarget> forwardTargets = new HashSet<>();
+    private final Map<ForwardKey, Long> namespaceHashesByUnansweredForward = new HashMap<>();
     private final Map<Sequence, Integer> lastCommittedIds = new HashMap<>();
     private final Set<String> overtakenNamespaces = new HashSet<>();
     private final Set<Integer> timeWaitingIds = new HashSet<>();
@@ -42,19 +42,21 @@ final class SubmissionOrder extends Invariant {
 
     @Override
     public void onDelivered(Packet packet) {
+        SimulatedNode sender = cluster.getNode(packet.sender());
+        SimulatedNode receiver = cluster.getNode(packet.receiver());
         if (packet.message() instanceof Message.TimeRequest) {
-            cluster.getNode(packet.sender())
-                    .getPendingAttempts()
-                    .forEach(attempt -> timeWaitingIds.add(attempt.getId()));
+            sender.getPendingAttempts().forEach(attempt -> timeWaitingIds.add(attempt.getId()));
         } else if (packet.message() instanceof Message.Forward forward) {
-            forwardTargets.add(new ForwardTarget(cluster.getNode(packet.receiver()), forward.namespaceHash()));
+            namespaceHashesByUnansweredForward.put(
+                    new ForwardKey(sender, receiver, forward.forwardId()), forward.namespaceHash());
+        } else if (packet.message() instanceof Message.ForwardReply reply) {
+            namespaceHashesByUnansweredForward.remove(new ForwardKey(receiver, sender, reply.forwardId()));
         }
     }
 
     @Override
     public void onSubmitted(Attempt<?> attempt) {
-        if (attempt instanceof WriteAttempt write
-                && listPendingWrites(write).stream().anyMatch(earlier -> timeWaitingIds.contains(earlier.getId()))) {
+        if (attempt instanceof WriteAttempt write && mayFollowWaitingWrite(write)) {
             timeWaitingIds.add(write.getId());
         }
     }
@@ -81,9 +83,7 @@ final class SubmissionOrder extends Invariant {
             overtakenNamespaces.add(namespace);
         }
         checkOrder(new Sequence(attempt.getNode(), namespace), attempt, entry.index());
-        if (!overtakenNamespaces.contains(namespace)
-                && !timeWaitingIds.contains(attempt.getId())
-                && !forwardTargets.contains(new ForwardTarget(attempt.getNode(), attempt.getNamespaceHash()))) {
+        if (!overtakenNamespaces.contains(namespace) && !timeWaitingIds.contains(attempt.getId())) {
             checkOrder(new Sequence(attempt.getNode(), null), attempt, entry.index());
         }
     }
@@ -93,6 +93,14 @@ final class SubmissionOrder extends Invariant {
         if (previousId != null && attempt.getId() <= previousId) {
             throw createViolation(attempt + " committed at index " + index + ", after attempt " + previousId);
         }
+    }
+
+    private boolean mayFollowWaitingWrite(WriteAttempt write) {
+        long namespaceHash = write.getNamespaceHash();
+        return listPendingWrites(write).stream().anyMatch(earlier -> timeWaitingIds.contains(earlier.getId()))
+                || namespaceHashesByUnansweredForward.entrySet().stream()
+                        .anyMatch(forward -> forward.getValue() == namespaceHash
+                                && forward.getKey().receiver().equals(write.getNode()));
     }
 
     /** Returns the pending writes with the node and the namespace of {@code write}. */

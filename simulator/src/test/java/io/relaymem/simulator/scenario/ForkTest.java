@@ -333,6 +333,25 @@ class ForkTest extends Scenario {
         assertOnlyCStops();
     }
 
+    /** Random bits order the generations of such overrides, so all ten stay in effect only if those bits ascend. */
+    @Test
+    @ExpectedToFail(value = "An empty disk does not know its earlier override", withExceptions = AssertionError.class)
+    void overrideOfAnEmptyDiskThatHasHeardNoPeerStaysInEffect() {
+        script.enterRaftPhase(C);
+        for (int overrideCount = 1; overrideCount <= 10; overrideCount++) {
+            script.runOnly(A);
+            restartWithEmptyDisk(A);
+            getNode(A).callReplica(Replica::declareCurrent);
+            script.runUntil("A is current", () -> getNode(A).getLowestStatus() == DiskStatus.CURRENT);
+
+            script.runOnly(A, B).runFor(SECOND);
+
+            assertThat(getNode(A).getLowestStatus())
+                    .as("status after override %d", overrideCount)
+                    .isEqualTo(DiskStatus.CURRENT);
+        }
+    }
+
     private boolean isServedWithMinIndex(int nodeId) {
         return script.waitForAnswer(script.getCluster().submitRecall(nodeId, Requests.createList(Script.NAMESPACE, 0)))
                 .isServed();
