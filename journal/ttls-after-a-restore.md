@@ -1,6 +1,6 @@
 # TTLs after a restore: why no fix exists
 
-Two known issues make a TTL wrong after a restore. This is an argument by a model, not yet checked by another, that no implementation avoids them.
+Two known issues make a TTL wrong after a restore. This is an argument by a model that no implementation avoids them. [Another model checked it](review-of-tests-after-1da26b19.md#the-two-arguments-that-no-fix-exists) and found that it holds.
 
 **What a restored cluster knows.** The backup's bytes, and the clocks of its own machines. Uptimes say nothing about the time since the backup, because the machines
 are new or have rebooted. The old cluster may be gone.
