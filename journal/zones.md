@@ -50,5 +50,9 @@ already spread keeps its grouping, because its author may have paired racks too.
 - It cannot hurry clients, only wait for their requests to end. Java clients learn of it with their next discovery, up to 30 s later, and a stock
   client that is pinned to an address never does. Closing their connections would be faster, but fails the requests of clients that do not retry. The nodes keep answering, and
   SIGTERM drains them as before.
+- It cannot return before that discovery either. The first version returned after any second without a request on the zone's nodes, and `ZoneCommandTest` then saw a
+  request on a drained node in the next second. Counting the client's attempts by node showed why: a client that does not know of the drain yet sends most recalls to
+  one node, and to the others only trials and hedges, at times none in half a second. It also changes that node as its round trips vary. The command now waits 32 s before
+  it looks for an idle second, also if there is no client. A refresh at each redirect was rejected: a zone without a leader causes none.
 - A drained node is left out of `CLUSTER SLOTS` through the mask of unavailable nodes. That mask is ignored when it covers a majority, so draining
   two of three zones moves no stock client.

@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Gives zones to a running fleet of two clusters, and drains one. */
 class ZoneCommandTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration CLIENT_REFRESH_PERIOD = Duration.ofSeconds(30);
 
     @TempDir
     private static Path directory;
@@ -106,8 +107,10 @@ class ZoneCommandTest {
         cluster.getAdmin(1).transferLeadership(1);
         try (JavaClientLoad load = new JavaClientLoad(cluster)) {
             load.waitForWrites();
+            long startNanos = System.nanoTime();
             ProgramResult drain = runFleet("drain", "--zone=a");
 
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(CLIENT_REFRESH_PERIOD);
             assertThat(drain.requireOutput()).containsPattern("\na +2 +0 +yes");
             assertThat(drain.errorOutput()).doesNotContain("still answers requests");
             int leaderId = cluster.waitForLeader(TIMEOUT);

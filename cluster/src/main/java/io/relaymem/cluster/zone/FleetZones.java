@@ -33,7 +33,9 @@ public final class FleetZones {
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration FOLLOWER_TIMEOUT = Duration.ofSeconds(3);
 
-    /** Clients refresh the topology every 30 s. */
+    /** Clients refresh the topology every 30 s, and a refresh itself takes time. */
+    private static final Duration CLIENT_REFRESH_TIME = Duration.ofSeconds(32);
+
     private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(40);
 
     private final List<ClusterAdmin> clusters;
@@ -96,8 +98,11 @@ public final class FleetZones {
                     .forEach(nodeId ->
                             nodesByName.put(member.admin.getName() + " node " + nodeId, member.openNode(nodeId)));
         }
-        progress.accept("Waiting up to " + CLIENT_TIMEOUT.toSeconds() + " s for the clients to leave zone " + zone);
-        return IdleNodes.waitUntilIdle(nodesByName, CLIENT_TIMEOUT);
+        progress.accept("Waiting %d to %d s for the clients to leave zone %s"
+                .formatted(CLIENT_REFRESH_TIME.toSeconds(), CLIENT_TIMEOUT.toSeconds(), zone));
+        // Before its refresh, a client can leave a node idle for seconds and then select it again.
+        Polling.sleepFor(CLIENT_REFRESH_TIME);
+        return IdleNodes.waitUntilIdle(nodesByName, CLIENT_TIMEOUT.minus(CLIENT_REFRESH_TIME));
     }
 
     /** Lets clients and leaders use {@code zone} again, and balances the leaders. */
