@@ -5,6 +5,14 @@
 readonly RUNTIME_MODULES=java.base,java.compiler,java.desktop,java.naming,java.net.http,java.sql,jdk.incubator.vector,\
 jdk.jcmd,jdk.jfr,jdk.management,jdk.net,jdk.unsupported
 
+# The documentation, the files that it links to, and the clients with the inputs of their builds.
+readonly DISTRIBUTED_PATHS=(
+  CHANGELOG.md LICENSE README.md docs journal monitoring python
+  typescript package.json package-lock.json server/src/main/resources/io/relaymem/server/http/openapi.json
+  cluster/src/main/resources/io/relaymem/cluster/{node-jvm.options,relaymem.service}
+  simulator/src/test/resources/mutations
+)
+
 # Creates the directory $1 with the contents of the archive.
 assemble_distribution() {
   local output_directory=$1 module jar_file
@@ -18,7 +26,8 @@ assemble_distribution() {
     exit_with_error "jlink of $JAVA_HOME failed. conda-forge's JDK cannot create a runtime; set JAVA_HOME to Temurin."
   cp "$PROJECT_DIRECTORY/packaging/relaymem" "$output_directory/bin"
   cp "$PROJECT_DIRECTORY/scripts/launch.sh" "$NODE_JVM_OPTIONS_FILE" "$output_directory/lib"
-  cp -r "$PROJECT_DIRECTORY"/{CHANGELOG.md,LICENSE,README.md,docs,journal,monitoring,python} "$output_directory"
+  tar --create --directory "$PROJECT_DIRECTORY" --exclude=typescript/dist --exclude=typescript/src/openapi.ts \
+    "${DISTRIBUTED_PATHS[@]}" | tar --extract --no-same-owner --directory "$output_directory"
 }
 
 build_archive() {

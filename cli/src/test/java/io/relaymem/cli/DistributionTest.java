@@ -9,7 +9,11 @@ import io.relaymem.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -81,6 +85,24 @@ class DistributionTest {
     void mcpServerAndAlertRulesAreIncluded() {
         assertThat(installation.resolve("monitoring/alerts.yml")).isNotEmptyFile();
         assertThat(runInstalledCommand("mcp", "--help")).contains("Usage: relaymem mcp");
+    }
+
+    @Test
+    void relativeLinksOfTheDocumentationResolve() throws IOException {
+        Pattern relativeLink = Pattern.compile("]\\(([\\w./-]+)[#)]");
+        List<Path> pages = new ArrayList<>(List.of(installation.resolve("README.md")));
+        try (Stream<Path> files = Files.list(installation.resolve("docs"))) {
+            files.filter(file -> file.toString().endsWith(".md")).forEach(pages::add);
+        }
+        List<Path> targets = new ArrayList<>();
+        for (Path page : pages) {
+            relativeLink
+                    .matcher(Files.readString(page))
+                    .results()
+                    .forEach(link -> targets.add(page.resolveSibling(link.group(1))));
+        }
+
+        assertThat(targets).isNotEmpty().allMatch(Files::exists);
     }
 
     private static String runInstalledCommand(Object... arguments) {
