@@ -15,7 +15,7 @@ import java.util.concurrent.Future;
 import java.util.function.Function;
 import org.apache.commons.io.FileUtils;
 
-/** Runs the linters and the tests of all modules in parallel, from the project's root. See journal/parallel-tests.md. */
+/** Runs the linters and the tests of all modules in parallel, from the project's root. */
 public final class TestRunner {
     /** The tag of tests that have no time bound and use every CPU. They run before the others, without a fork's limit. */
     private static final String ALL_CPUS_TAG = "all-cpus";
