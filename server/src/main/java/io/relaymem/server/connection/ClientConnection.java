@@ -70,6 +70,9 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
     /** Whether the channel is between two loops. */
     private boolean isMoving;
 
+    /** The channel's {@code writeSpinCount} before the move. */
+    private int writeSpinCount;
+
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
     private State state = State.OPEN;
     private boolean awaitsReplies;
@@ -398,6 +401,9 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
         setInputPaused(true);
         isMoving = true;
         flushScheduled = true;
+        // At this limit, Netty continues a write in a task, which could run on this loop after the channel has left it.
+        writeSpinCount = channel.config().getWriteSpinCount();
+        channel.config().setWriteSpinCount(Integer.MAX_VALUE);
         channel.deregister().addListener(_ -> processor.getLoop().runGuarded(() -> registerWith(target)));
     }
 
@@ -418,6 +424,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
 
     private void finishMove(boolean isRegistered) {
         processor.connections.attachConnection(this);
+        channel.config().setWriteSpinCount(writeSpinCount);
         isMoving = false;
         flushScheduled = false;
         if (isRegistered) {
