@@ -1,0 +1,40 @@
+# Running the tests in parallel
+
+## Problem
+
+The suite of 1da26b19 took 34 minutes on 32 AMD EPYC vCPUs, and used about five of them outside the nodes. Its 290 classes added up to 3,053 s, in two JVMs and one module after another:
+`cli` 14 minutes, `simulator` 9, and over 2 for building and linting first. The longest classes were `MutationTest` (520 s), `ReleaseFixtureTest` (172), `DiskLossTest` (166) and `CrashRecoveryTest` (117).
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A higher `forkCount` and `mvn -T` | Reasoned only. A module's tests wait for those of its dependencies, a class is never divided, and forks share all CPUs, so a simulator test delays the replies of another test's nodes. |
+| JUnit's parallel threads | Reasoned only. Tests share static state, and their nodes cannot get CPUs of their own. |
+| Shards from a committed table of durations | Reasoned only. The table ages with every new test. |
+| An `ExecutionCondition` that claims each test | Reasoned only. JUnit constructs the test's instance first, and then skips its `@AfterEach`. |
+| **JVMs on disjoint CPUs that claim units by creating a file** | Built: the module `test-runner`. |
+
+A unit is a method, one case of a parameterized method, or a class with a shared fixture. So the mutants spread over all forks without any code of their own. A claimed unit counts as failed until its
+result is written. The linters are one more unit, with their own output directory. The 10,000 seeds run first, on all CPUs.
+
+Clusters are not shared among more tests than before, and nodes keep their warm-up: the target was met without changing any test's setting.
+
+## Results
+
+| Commit | CPUs; forks | Other load | Tests that passed | Time |
+|---|---|---|---|---|
+| 1da26b19 | 32; 2 | Heavy, after the first minutes; an earlier idle run took 33 minutes | 2,406 | 34:14 |
+| The same tests with the runner | 32; 10 | Heavy: load average up to 120 | 2,406 | 13:18 |
+| 513d927d, with the upgrade and framework tests | 20; 6 | Light | 2,779 | 17:52 |
+| bbec5f7a, in a new clone | 32; 10 | Nearly none | 2,785 | 11:13 |
+
+The margin to 12 minutes is small. The build before the tests takes 65 s, and the rest is bound by CPU, much of it in the nodes' compilers. A class archive for the nodes is the next thing to try.
+
+## What failed
+
+- `selectIteration` of a unique id selects nothing, without an error, so the first version ran no parameterized test. The runner's own test caught it; a method selector works.
+- JUnit's standard name pattern also matches nested classes, unlike Maven's, so the deliberately failing inputs of that test ran as tests.
+- The ports of `TestConfigs` were 3,000 for each fork, which reaches `FreePorts` at the fourth fork and the ephemeral ports at the eleventh.
+- At the lowest priority beside a load average above 100, three tests missed the 2 s bound on replies. A fork's CPUs protect it from other tests, not from other programs.
+- Updating the checkout during a run failed 135 mutations, because they compile the sources against the earlier classes.
