@@ -19,6 +19,25 @@ at 500,000/s instead of 2%. Which of the three costs the most was not isolated.
 **What decides 500,000/s now is a stall between the handoff and the kill.** Single runs of 513d927d show it as isolated seconds of 19 to 83 ms, 20 to 28 s into the run, without an event. Its cause is not known.
 A snapshot, and the warm-up of the leader's path on the followers, are the first things to check.
 
+## Other rates and saturation
+
+1da26b19 and 86ed438f ran alternately, three times each. The first two pairs lost 3 to 32% of their CPU time to other tenants, and a timeout ended three runs before
+`many-clients`, so only the third pair compares the builds. Saturation is 8 s with 16,384 requests in flight; `many-clients` has its 1,000.
+
+| Run | Build | Steal time, % | Thousands/s | Nodes' µs per request |
+|---|---|---|---|---|
+| `main-job` for 30 s at 280,000/s | 1da26b19 | 19, 20, 0.0 | 263, 280, 277 | 31.9, 29.7, 37.4 |
+| | 86ed438f | 26, 24, 0.0 | 274, 280, 280 | 31.2, 33.5, 35.6 |
+| `write-only` | 1da26b19 | 7.7, 11, 0.0 | 136, 123, 188 | 62, 60, 46 |
+| | 86ed438f | 15, 3.0, 0.0 | 164, 195, 255 | 50, 48, 39 |
+| `point` | 1da26b19 | 32, 31, 0.1 | 809, 826, 1,934 | 12.2, 12.2, 9.2 |
+| | 86ed438f | 16, 6.9, 0.7 | 1,618, 2,071, 2,382 | 9.4, 8.3, 8.0 |
+| `many-clients` | 1da26b19 | 0.1 | 308 | 51 |
+| | 86ed438f | 0.6, 1.6 | 250, 256 | 66, 64 |
+
+**`many-clients` is 17% slower than in the release.** The cause is not known; the fifth loop is the first suspect. At 280,000/s only the third run of 86ed438f was within the limits.
+The release's third run there did not send over 1% of its requests, without any steal time, so it can collapse too.
+
 ## Profiles
 
 Single runs of `steady` with async-profiler. The threads' figures are cores running, summed over the nodes, and the load of the busiest thread.
@@ -48,5 +67,12 @@ Single runs, in order. "Collapse" means that over 1% of the requests were not se
 | 513d927d | `expiring` for 40 s, 450,000/s, 7 threads | No collapse; p99 6.9 ms | |
 | c51e7d87 | `embeddings` for 20 s, 60,000/s | Within the limits: p99 2.6 and 6.8 ms | |
 
-**Wrong guess.** We blamed the collapses on connections that stayed on one loop, and changed the balancer. They persisted, and ended once the generator had more threads. A saturated client thread makes itself slower,
-and the release's does not fall as far, so that is a defect of the client that more threads only hide. The constant 125 ms fits a hedge delay that was measured once during the warm-up (2e9a9a84); no run has confirmed that fix.
+**Wrong guess.** We blamed the collapses on connections that stayed on one loop, and changed the balancer. They persisted, and ended once the generator had more threads. A saturated client thread seems to make itself slower,
+which would be a defect of the client that more threads only hide. The constant 125 ms fits a hedge delay that was measured once during the warm-up (2e9a9a84); no run has confirmed that fix.
+
+## Checks of 86ed438f
+
+Seeds 30,001 to 50,000 passed. `chaos --duration 150 --seed 270110` on 16 vCPUs kept 27 of 27 promises in 875,205 requests.
+
+A model that had written none of the changes read them for safety. It found that a connection's old loop could still write after a move, which 86ed438f fixes. Two suspicions are untested:
+`LogMerger.merge` skips an entry by its epoch before it verifies the checksum, and a stalled connection for entries can delay heartbeats.
