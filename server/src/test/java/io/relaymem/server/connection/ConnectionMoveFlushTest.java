@@ -36,7 +36,7 @@ class ConnectionMoveFlushTest {
     private final class ThreadCheck extends ChannelOutboundHandlerAdapter {
         @Override
         public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-            context.write(
+            var _ = context.write(
                     new WrappedByteBuf((ByteBuf) message) {
                         @Override
                         public boolean release() {
