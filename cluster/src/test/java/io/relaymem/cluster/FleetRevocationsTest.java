@@ -22,7 +22,7 @@ class FleetRevocationsTest {
         LocalFleet.formatFleet(
                 fleet,
                 LocalFleet.listClusterOptions(
-                        2, ClusterOptions.builder().nodeCount(3).tokens(true).basePort(FreePorts.findBasePort())));
+                        2, ClusterOptions.builder().nodeCount(3).tokens(true).basePort(FreePorts.findBasePort(2))));
         ClusterDirectory surviving = fleet.getCluster("c1");
         ClusterDirectory lost = fleet.getCluster("c2");
         List<Integer> nodeIds = List.of(1, 2, 3);
