@@ -19,7 +19,7 @@ class FleetMemberOptionsTest {
                         ClusterOptions.builder()
                                 .nodeCount(3)
                                 .hosts(List.of("127.0.0.2"))
-                                .basePort(FreePorts.findBasePort(2))));
+                                .basePort(FreePorts.findBasePort())));
         ClusterDirectory member = fleet.getCluster("c1");
         member.deleteCluster(List.of(1, 2, 3));
 
