@@ -173,6 +173,19 @@ class ProbingClientTest {
     }
 
     @Test
+    void asksTheOtherNodesIfTheFastestOnesDoNotConfirmAndNoLeaderReports() {
+        delayReports(Duration.ofMillis(20));
+        for (ReportingNode node : nodes.subList(3, 5)) {
+            node.reportedIndex = NEW_INDEX;
+            node.beforeReport = () -> {};
+        }
+        recallUntil(() -> recallIndex("idle") == OLD_INDEX);
+        recallUntil(() -> nodes.stream().noneMatch(node -> node.server.probeCommands.isEmpty()));
+
+        assertThat(recallIndexes(30)).contains(OLD_INDEX);
+    }
+
+    @Test
     void usesTheBarrierIfOnlyAMinorityConfirms() {
         nodes.subList(2, 5).forEach(node -> node.reportedIndex = NEW_INDEX);
         waitUntilAllNodesAreProbed();

@@ -200,7 +200,7 @@ public final class ClientCore {
         return nowNanos;
     }
 
-    private void scheduleFlush() {
+    void scheduleFlush() {
         if (!flushScheduled && !closed) {
             nowNanos = System.nanoTime();
             loop.execute(this::flushCalls);

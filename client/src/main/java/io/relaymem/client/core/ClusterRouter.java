@@ -41,7 +41,7 @@ final class ClusterRouter {
                 nodes, hedgePolicy, Math.ceilDiv(core.getOptions().maxPendingRequests(), 2));
         probePolicy = new ProbePolicy(nodes, nowNanos);
         probeSender = new ProbeSender(nodes, probePolicy, hedgePolicy);
-        confirmer = new RecallConfirmer(core, probePolicy, this);
+        confirmer = new RecallConfirmer(core, probePolicy, probeSender, this);
         nextLeaderSearchNanos = nowNanos;
     }
 
@@ -83,6 +83,7 @@ final class ClusterRouter {
     /** Returns whether nothing waits for a flush, a timer or a reply. */
     boolean isIdle() {
         return !hasQueuedCalls()
+                && !probeSender.hasInsufficientRounds()
                 && nodes.stream()
                         .noneMatch(node -> node.isWaiting() || node.getOutput().hasUnsentBytes());
     }
@@ -105,6 +106,7 @@ final class ClusterRouter {
         if (nodes.isEmpty()) {
             return;
         }
+        probeSender.hedgeInsufficientRounds(nowNanos, confirmer::onRoundOverdue);
         if (hasQueuedCalls()) {
             planner.updateRanks(leader, nowNanos);
             planner.requireConnections(leader, nowNanos);

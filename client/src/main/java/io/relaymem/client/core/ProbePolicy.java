@@ -134,6 +134,11 @@ final class ProbePolicy {
         for (; timelyCount < majority; timelyCount++) {
             addFastestCandidate(targets, recallNode);
         }
+        for (Node node : nodes) {
+            if (!targets.contains(node)) {
+                node.getReporter().decayLatency();
+            }
+        }
     }
 
     private void addFastestCandidate(List<Node> targets, @Nullable Node recallNode) {

@@ -33,6 +33,7 @@ final class ProbeRound implements SentCommand {
 
     private byte[] command = EMPTY;
     private boolean hedged;
+    private boolean hedgeRequested;
     private long lastSentNanos;
 
     ProbeRound(long sentNanos, ProbeMode mode) {
@@ -61,6 +62,18 @@ final class ProbeRound implements SentCommand {
     void setStandbyNodes(List<Node> nodes, OutputBuffer encodedCommand) {
         standbyNodes = nodes;
         command = Arrays.copyOf(encodedCommand.getArray(), encodedCommand.getLength());
+    }
+
+    /**
+     * Returns true if {@link #tryHedge} must be called. Without the leader's report, a result needs a majority of
+     * confirmations, which the standby nodes may complete.
+     */
+    boolean tryRequestHedge(ReportHeader resultHeader) {
+        if (expired || hedged || standbyNodes.isEmpty() || resultHeader.leader()) {
+            return false;
+        }
+        hedgeRequested = headers.stream().noneMatch(ReportHeader::leader);
+        return hedgeRequested;
     }
 
     /** Sends the probe to the standby nodes, once. Returns false if there are none, or their reports would not help. */
@@ -124,7 +137,7 @@ final class ProbeRound implements SentCommand {
 
     /** Returns whether further reports are worth waiting for. After those of the leader and a majority, they rarely help. */
     boolean expectsReports() {
-        if (expired || pendingNodes.isEmpty()) {
+        if (expired || (pendingNodes.isEmpty() && (hedged || !hedgeRequested))) {
             return false;
         }
         for (ReportHeader header : headers) {

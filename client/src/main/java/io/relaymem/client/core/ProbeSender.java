@@ -1,5 +1,6 @@
 package io.relaymem.client.core;
 
+import io.relaymem.api.probe.ReportHeader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,9 @@ final class ProbeSender {
 
     /** The sent rounds that may still time out, oldest first. */
     private final ArrayDeque<ProbeRound> sentRounds = new ArrayDeque<>();
+
+    /** The rounds whose reports have all arrived, and do not suffice. */
+    private final ArrayDeque<ProbeRound> insufficientRounds = new ArrayDeque<>();
 
     private @Nullable ProbeRound openRound;
 
@@ -102,6 +106,27 @@ final class ProbeSender {
         }
     }
 
+    /** Returns true if the next {@link #hedgeInsufficientRounds} asks for further reports that may confirm the result. */
+    boolean tryRequestMoreReports(ProbeRound round, ReportHeader resultHeader) {
+        return round.tryRequestHedge(resultHeader) && insufficientRounds.add(round);
+    }
+
+    /** Passes each round that no further node can report on to {@code action}. */
+    void hedgeInsufficientRounds(long nowNanos, Consumer<ProbeRound> action) {
+        for (ProbeRound round = insufficientRounds.poll(); round != null; round = insufficientRounds.poll()) {
+            sentRounds.remove(round);
+            if (round.tryHedge(nowNanos)) {
+                sentRounds.addLast(round);
+            } else {
+                action.accept(round);
+            }
+        }
+    }
+
+    boolean hasInsufficientRounds() {
+        return !insufficientRounds.isEmpty();
+    }
+
     /** Hedges each round whose timeout has passed without all replies, or else passes it to {@code action}, once. */
     void removeOverdueRounds(long nowNanos, Consumer<ProbeRound> action) {
         long timeoutNanos = hedgePolicy.getDelayNanos();
@@ -112,7 +137,7 @@ final class ProbeSender {
             for (Node node : round.pendingNodes) {
                 node.getReporter().recordTimeout();
             }
-            if (round.tryHedge(nowNanos)) {
+            if (!round.pendingNodes.isEmpty() && round.tryHedge(nowNanos)) {
                 sentRounds.addLast(round);
             } else if (!round.pendingNodes.isEmpty()) {
                 action.accept(round);

@@ -12,11 +12,13 @@ final class RecallConfirmer {
 
     private final ClientCore core;
     private final ProbePolicy policy;
+    private final ProbeSender sender;
     private final ClusterRouter router;
     private final ProbeQuorum quorum = new ProbeQuorum();
     private final ArrayDeque<RecallReply> replyPool = new ArrayDeque<>();
 
-    RecallConfirmer(ClientCore core, ProbePolicy policy, ClusterRouter router) {
+    RecallConfirmer(ClientCore core, ProbePolicy policy, ProbeSender sender, ClusterRouter router) {
+        this.sender = sender;
         this.core = core;
         this.policy = policy;
         this.router = router;
@@ -85,6 +87,10 @@ final class RecallConfirmer {
             policy.recordContextConflict(core.getNowNanos());
         }
         if (!reply.getReportHeader().provisional()) {
+            if (sender.tryRequestMoreReports(round, reply.getReportHeader())) {
+                core.scheduleFlush();
+                return false;
+            }
             attempt.call().earlierReport = reply.getReportHeader();
             attempt.call().earlierReportedIndex = reply.getReportedIndex();
             repeatRecall(attempt, node, round.confirmsNewerResult(reply, attempt, quorum));

@@ -9,6 +9,7 @@ final class Reporter {
     private static final long DETECTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long UNSUPPORTED_DETECTION_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
     private static final long ROUND_TRIP_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final int LATENCY_DECAY_DIVISOR = 16;
 
     /** The header of the node's latest report; null while the node is not known to answer probes. */
     private @Nullable ReportHeader header;
@@ -48,6 +49,13 @@ final class Reporter {
 
     long getLastLatencyNanos() {
         return lastLatencyNanos;
+    }
+
+    /** Must be called for each round that omits the node. Otherwise one slow report would exclude it from all later ones. */
+    void decayLatency() {
+        if (isUsable()) {
+            lastLatencyNanos -= Math.max(0, lastLatencyNanos - getRoundTripNanos()) / LATENCY_DECAY_DIVISOR;
+        }
     }
 
     /** Returns the lowest recent latency, which excludes queueing. */
