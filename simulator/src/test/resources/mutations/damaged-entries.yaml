@@ -61,3 +61,11 @@
     - in: consensus.replication.Leader
       from: "state.getHardState().diskVersion() >= CHECKSUM_VERSION"
       to: "true"
+
+- name: damaged_epoch_matches
+  rule: A follower verifies an entry before it takes it for one that it holds
+  test: scenario.DamagedEntryTest#damagedEpochDoesNotMatchAConflictingEntry
+  edits:
+    - in: consensus.replication.LogMerger
+      from: "&& EntryFormat.isIntact(bytes, offset)"
+      to: ""

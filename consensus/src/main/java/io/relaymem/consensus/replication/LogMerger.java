@@ -40,7 +40,8 @@ public final class LogMerger {
         int offset = 0;
         while (offset < bytes.limit()
                 && index < log.getLastIndex()
-                && log.getEntry(index + 1).getEpoch() == EntryFormat.getEpoch(bytes, offset)) {
+                && log.getEntry(index + 1).getEpoch() == EntryFormat.getEpoch(bytes, offset)
+                && EntryFormat.isIntact(bytes, offset)) {
             offset += EntryFormat.getSize(bytes, offset);
             index++;
         }

@@ -16,6 +16,7 @@ import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.WriteAttempt;
 import io.relaymem.simulator.network.Interceptor;
+import io.relaymem.simulator.network.MessageFilter;
 import io.relaymem.simulator.network.Packet;
 import io.relaymem.simulator.script.Script;
 import java.nio.ByteBuffer;
@@ -60,6 +61,25 @@ class DamagedEntryTest extends Scenario {
         appends.stopIntercepting();
         script.replicateLogs();
         assertThat(getState(A).getEnd()).isEqualTo(getState(C).getEnd());
+    }
+
+    @Test
+    void damagedEpochDoesNotMatchAConflictingEntry() {
+        script.enterRaftPhase(A);
+        appendInIsolation(A);
+        Position conflicting = getState(A).getEnd();
+        script.runOnly(B, C, D, E).electLeader(C, RAFT);
+        script.replicateLogs();
+        Interceptor appends = holdMessages(MessageFilter.ofType(
+                        Message.Append.class, append -> append.entries().entryCount() > 0)
+                .to(A));
+        script.runAll().runUntil("C sends its start entry", appends::hasPackets);
+        Packet packet = appends.getPackets().getFirst();
+        ((Message.Append) packet.message()).entries().bytes().putLong(5, conflicting.epoch());
+        script.getNetwork().deliverPacket(packet);
+        exchangeMessages();
+        assertThat(getState(A).getLayer(RAFT).getCommitIndex()).isLessThan(conflicting.index());
+        appends.stopIntercepting();
     }
 
     /** The offsets are in the epoch, the timestamp, the key and the command. */
