@@ -160,6 +160,7 @@ public final class Replica {
                 && forks.admitMessage(envelope)
                 && diskGenerations.admitMessage(envelope)) {
             upgrade.onMessage(envelope);
+            peers.onHints(envelope.sender(), envelope.hints());
             try {
                 dispatchMessage(envelope);
             } catch (CommittedEntryConflictException conflict) {
@@ -344,6 +345,11 @@ public final class Replica {
         state.setAcceptsClients(acceptsClients);
     }
 
+    /** Tells the peers whether the host finds this node slow. It only makes a transfer prefer other successors. */
+    public void setImpaired(boolean isImpaired) {
+        peers.setOwnHint(Envelope.IMPAIRED, isImpaired);
+    }
+
     /** Resigns both layers for the rest of this process. {@code callback} runs once another node leads or none can. */
     public void prepareStop(Runnable callback) {
         transfers.prepareStop(views.getView(), callback);
@@ -460,7 +466,8 @@ public final class Replica {
                 state.getApplied().getHistoryEnd(),
                 message,
                 state.getVersions(),
-                snapshots.getErasedIndex());
+                snapshots.getErasedIndex(),
+                peers.getHints(context.getNodeId()));
     }
 
     private void onPeerReplaced(int nodeId) {

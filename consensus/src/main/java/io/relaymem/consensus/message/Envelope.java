@@ -10,6 +10,7 @@ import io.relaymem.consensus.view.NodeVersions;
  * A message with the node id and the incarnation of the process that sent it, and what that process knew.
  *
  * @param erasedIndex the history index through which the sender's files hold no removed data; 0 from release 1da26b19
+ * @param hints bits that affect only speed and diagnosis; 0 from release 1da26b19
  */
 public record Envelope(
         int sender,
@@ -20,9 +21,26 @@ public record Envelope(
         HistoryEnd historyEnd,
         Message message,
         NodeVersions versions,
-        long erasedIndex) {
+        long erasedIndex,
+        int hints) {
+    /** The sender's host finds its CPU or its links slow. */
+    public static final int IMPAIRED = 1;
+
+    public boolean hasHint(int hint) {
+        return (hints & hint) != 0;
+    }
+
     public Envelope withMessage(Message value) {
         return new Envelope(
-                sender, incarnation, generations, diskGenerations, origin, historyEnd, value, versions, erasedIndex);
+                sender,
+                incarnation,
+                generations,
+                diskGenerations,
+                origin,
+                historyEnd,
+                value,
+                versions,
+                erasedIndex,
+                hints);
     }
 }

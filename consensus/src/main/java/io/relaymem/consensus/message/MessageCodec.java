@@ -19,8 +19,8 @@ public final class MessageCodec {
 
     static final int POSITION_BYTES = 1 + 2 * Long.BYTES;
 
-    /** The versions and the erased index, which follow the message. Release 1da26b19 omits and ignores them. */
-    static final int TRAILER_BYTES = 3 + Long.BYTES;
+    /** The versions, the erased index and the hints, which follow the message. Release 1da26b19 omits and ignores them. */
+    static final int TRAILER_BYTES = 4 + Long.BYTES;
 
     private static final int MAX_FIXED_BYTES = 160;
     private static final Tag[] TAGS = Tag.values();
@@ -106,7 +106,8 @@ public final class MessageCodec {
             output.put((byte) versions.maxVersion())
                     .put((byte) versions.diskVersion())
                     .put((byte) versions.durableDiskVersion())
-                    .putLong(envelope.erasedIndex());
+                    .putLong(envelope.erasedIndex())
+                    .put((byte) envelope.hints());
         }
     }
 
@@ -122,7 +123,8 @@ public final class MessageCodec {
                     HistoryEnd.decode(input),
                     decodeMessage(new MessageReader(input)),
                     input.hasRemaining() ? new NodeVersions(input.get(), input.get(), input.get()) : NodeVersions.FIRST,
-                    input.hasRemaining() ? input.getLong() : 0);
+                    input.hasRemaining() ? input.getLong() : 0,
+                    input.hasRemaining() ? input.get() : 0);
         } catch (BufferUnderflowException | IndexOutOfBoundsException exception) {
             throw new IllegalArgumentException("malformed peer message at offset " + input.position(), exception);
         }

@@ -8,6 +8,7 @@ public record ReplicaPorts(
         RandomGenerator random,
         Transport transport,
         WriteAheadLog wal,
+        StoredLog storedLog,
         SnapshotStore snapshots,
         CompactionStore compaction,
         StateMachine stateMachine,

@@ -178,8 +178,13 @@ public final class Leader {
         }
     }
 
-    /** Returns the most responsive eligible follower among {@code candidates} that was sent the whole log, if any. */
+    /** Returns the most responsive eligible follower among {@code candidates} that was sent the whole log, if any. An impaired one comes last. */
     public int findSuccessor(IntPredicate candidates) {
+        int successorId = findLatestFollower(candidates.and(nodeId -> !peers.hasHint(nodeId, Envelope.IMPAIRED)));
+        return successorId == ClusterView.NO_NODE ? findLatestFollower(candidates) : successorId;
+    }
+
+    private int findLatestFollower(IntPredicate candidates) {
         int successorId = ClusterView.NO_NODE;
         long latestNanos = context.getNowNanos() - context.getTimeouts().electionNanos();
         for (Map.Entry<Integer, FollowerStream> stream : streams.entrySet()) {

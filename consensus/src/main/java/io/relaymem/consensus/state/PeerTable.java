@@ -4,6 +4,7 @@ import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.ClockReading;
 import io.relaymem.consensus.message.DigestSample;
+import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.message.TimestampEcho;
 import io.relaymem.consensus.port.StateMachine;
@@ -39,6 +40,7 @@ public final class PeerTable {
         boolean connected;
         boolean repliedAsCurrent;
         long replyNanos;
+        int hints;
     }
 
     private final ReplicaState state;
@@ -104,6 +106,27 @@ public final class PeerTable {
         clock.onReading(nodeId, incarnation, report.clock());
         if (nodeId != context.getNodeId()) {
             roundTrips.onEcho(nodeId, incarnation, report.echo(), nowNanos);
+        }
+    }
+
+    public void onHints(int nodeId, int hints) {
+        peers[nodeId].hints = hints;
+    }
+
+    /** Returns the {@link Envelope#hints} in the last message of {@code nodeId}, which may be this node. */
+    public int getHints(int nodeId) {
+        return peers[nodeId].hints;
+    }
+
+    public boolean hasHint(int nodeId, int hint) {
+        return (peers[nodeId].hints & hint) != 0;
+    }
+
+    /** A change makes a report due, so that every peer learns of it. */
+    public void setOwnHint(int hint, boolean isSet) {
+        if (isSet != hasHint(context.getNodeId(), hint)) {
+            peers[context.getNodeId()].hints ^= hint;
+            nextReportNanos = context.getNowNanos();
         }
     }
 

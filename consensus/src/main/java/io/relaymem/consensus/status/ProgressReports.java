@@ -3,6 +3,7 @@ package io.relaymem.consensus.status;
 import io.relaymem.consensus.handoff.DigestTable;
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.numbering.HistoryOrigin;
 import io.relaymem.consensus.port.SnapshotDescriptor;
@@ -46,7 +47,8 @@ public final class ProgressReports {
                         DiskStatus.min(report.legacyStatus(), report.raftStatus()),
                         report.appliedIndex(),
                         committedCount - report.historyIndex() + report.pendingEntryCount(),
-                        upgrade.getVersions(nodeId)));
+                        upgrade.getVersions(nodeId),
+                        peers.hasHint(nodeId, Envelope.IMPAIRED)));
             }
         }
         long logBytes = 0;

@@ -39,5 +39,6 @@ public record ReplicaProgress(
             DiskStatus status,
             long appliedIndex,
             long lagEntries,
-            NodeVersions versions) {}
+            NodeVersions versions,
+            boolean impaired) {}
 }

@@ -69,6 +69,7 @@ class MessageCodecTest {
                             HISTORY_END,
                             message,
                             NodeVersions.FIRST,
+                            0,
                             0));
             coveredTypes.add(message.getClass());
         }
@@ -79,8 +80,17 @@ class MessageCodecTest {
     void versionsFollowTheBytesThatTheFirstVersionReads() {
         NodeVersions versions = new NodeVersions(3, 2, 1);
         for (Message message : createSamples()) {
-            Envelope envelope =
-                    new Envelope(3, -17, GENERATIONS, DISK_GENERATIONS, ORIGIN, HISTORY_END, message, versions, 77);
+            Envelope envelope = new Envelope(
+                    3,
+                    -17,
+                    GENERATIONS,
+                    DISK_GENERATIONS,
+                    ORIGIN,
+                    HISTORY_END,
+                    message,
+                    versions,
+                    77,
+                    Envelope.IMPAIRED);
             ByteBuffer bytes = ByteBuffer.allocate(MessageCodec.getMaxEncodedSize(envelope))
                     .order(ByteOrder.LITTLE_ENDIAN);
             MessageCodec.encode(envelope, bytes);
@@ -121,7 +131,7 @@ class MessageCodecTest {
 
     private static ByteBuffer encode(Message message) {
         Envelope envelope = new Envelope(
-                3, -17, GENERATIONS, DISK_GENERATIONS, ORIGIN, HISTORY_END, message, NodeVersions.FIRST, 0);
+                3, -17, GENERATIONS, DISK_GENERATIONS, ORIGIN, HISTORY_END, message, NodeVersions.FIRST, 0, 0);
         ByteBuffer output =
                 ByteBuffer.allocate(MessageCodec.getMaxEncodedSize(envelope)).order(ByteOrder.LITTLE_ENDIAN);
         MessageCodec.encode(envelope, output);

@@ -4,6 +4,7 @@ import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.port.ReplicaPorts;
 import io.relaymem.consensus.port.StateMachine;
+import io.relaymem.consensus.port.StoredLog;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.RecoveryDiagnosis;
@@ -36,6 +37,7 @@ public final class NodeCore implements AutoCloseable {
                 ports.random(),
                 ports.transport(),
                 storage.getWal(),
+                StoredLog.NONE,
                 storage.getSnapshots(),
                 storage.getCompaction(),
                 stateMachine,

@@ -146,6 +146,7 @@ class EntrySenderTest implements PeerListener {
                 new HistoryEnd(0, 0, 0, 0),
                 message,
                 versions,
+                0,
                 0);
     }
 

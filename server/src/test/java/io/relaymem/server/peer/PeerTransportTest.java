@@ -94,6 +94,7 @@ class PeerTransportTest {
                                 new HistoryEnd(0, 0, 0, 0),
                                 new Message.DigestReport(1, 2),
                                 NodeVersions.FIRST,
+                                0,
                                 0));
                 second.transport.flush();
                 LockSupport.parkNanos(20_000_000);
@@ -256,6 +257,7 @@ class PeerTransportTest {
                             new HistoryEnd(0, 0, 0, 0),
                             message,
                             versions,
+                            0,
                             0)));
         }
 

@@ -7,10 +7,12 @@ import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.WriteRequest;
+import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.message.RoundKind;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.MigrationAttempt;
 import io.relaymem.simulator.cluster.WriteAttempt;
@@ -22,6 +24,20 @@ import org.junit.jupiter.api.Test;
 
 /** Schedules that gave other systems two leaders, the wrong leader, or none. */
 class LeadershipTest extends Scenario {
+    @Test
+    void transferWithoutATargetAvoidsImpairedNodes() {
+        script.enterRaftPhase(A);
+        for (int nodeId : new int[] {B, C, E}) {
+            getNode(nodeId).callReplica(replica -> replica.setImpaired(true));
+        }
+        exchangeMessages();
+        assertThat(getNode(A).getReplica().getProgress().peers())
+                .extracting(ReplicaProgress.Peer::impaired)
+                .containsExactly(true, true, false, true);
+        getNode(A).callReplica(replica -> replica.requestTransfer(ClusterView.NO_NODE, _ -> {}));
+        script.runUntil("node D leads", () -> getState(D).isLeader(Layer.RAFT));
+    }
+
     @Test
     void pausedLeaderStopsClaimingWritesWithoutRunning() {
         script.enterRaftPhase(A);

@@ -274,7 +274,8 @@ class MovedDiskTest extends Scenario {
                         envelope.historyEnd(),
                         envelope.message(),
                         envelope.versions(),
-                        envelope.erasedIndex())));
+                        envelope.erasedIndex(),
+                        envelope.hints())));
         exchangeMessages();
     }
 
