@@ -87,6 +87,8 @@ class NodeTest {
                             .status())
                     .isEqualTo(200);
 
+            assertForwardsRespOnRequest(resp);
+
             assertThat(http.postJson("/v1/migration/finalize", "{}").body()).contains("MIGRATION_BLOCKED");
             assertThat(http.postJson("/v1/migration/start", "{}").body()).contains("\"phase\":\"shadow\"");
             assertThat(http.postJson("/v1/migration/check", "{}").parseJson().findValuesAsText("result"))
@@ -96,6 +98,50 @@ class NodeTest {
             assertThat(http.postJson("/v1/migration/handoff", "").body()).contains("\"phase\":\"raft\"", "\"fence\":{");
             assertThat(getElement(resp.callInline("MEM.GET foo m"), 2, 0, 2)).isEqualTo("forwarded");
         }
+    }
+
+    private static void assertForwardsRespOnRequest(SocketClient follower) throws IOException {
+        follower.sendLines(
+                "CLIENT FORWARD ON",
+                "MEM.REMEMBER bar m REQID r1 TEXT first",
+                "MEM.REMEMBER bar m REQID r2 TEXT second",
+                "MEM.GET bar m",
+                "CLIENT FORWARD OFF",
+                "MEM.FORGET bar m REQID r3",
+                "CLIENT FORWARD YES");
+        List<Object> replies = follower.readValues(7);
+
+        assertThat((Long) getElement(replies, 2, 1)).isGreaterThan((Long) getElement(replies, 1, 1));
+        assertThat(getElement(replies, 3, 2, 0, 2)).isEqualTo("second");
+        assertThat(replies.get(5)).asString().startsWith("-MOVED");
+        assertThat(replies.get(6)).asString().contains("CLIENT FORWARD", "ON or OFF");
+    }
+
+    @Test
+    void namesAPeerAsMasterWhileItLoadsOrHasNoQuorum() throws Exception {
+        List<NodeConfig> configs = TestConfigs.createConfigs(directory, 3, 100);
+        try (InProcessCluster cluster = new InProcessCluster(configs.subList(0, 1))) {
+            SocketClient resp = cluster.connectResp(1);
+            assertNamesPeerAsMaster(resp);
+
+            cluster.getNode(1).loadData();
+            Conditions.waitUntil(
+                    "the node reports its quorum problem",
+                    () -> resp.callInline("MEM.STATUS").toString().contains("a quorum needs"));
+            assertNamesPeerAsMaster(resp);
+        }
+    }
+
+    private static void assertNamesPeerAsMaster(SocketClient resp) throws IOException {
+        assertThat(resp.callInline("CLUSTER NODES"))
+                .asString()
+                .contains("myself,slave")
+                .containsOnlyOnce("master")
+                .doesNotContain("fail");
+        assertThat((List<?>) getElement(resp.callInline("CLUSTER SLOTS"), 0))
+                .as("a slot range and three nodes")
+                .hasSize(5);
+        assertThat(resp.callInline("INFO")).asString().contains("role:slave");
     }
 
     /** Each pipeline has held, large and incomplete requests. Closing the cluster checks for leaks. */

@@ -13,7 +13,7 @@ public interface ReplyFormat {
     /** Returns whether the request takes effect, and is answered, in the order of its connection. */
     boolean isOrdered();
 
-    /** Returns whether a follower forwards a write to the leader, because the protocol has no redirect. */
+    /** Returns whether a follower forwards a write to the leader, instead of redirecting the client. */
     boolean isForwardable();
 
     void encodeWriteResult(ReplyBuffer buffer, long epoch, long index, int count);

@@ -156,6 +156,8 @@ final class NamespaceOrder {
 
     /** The replica does not keep the order of forwarded writes, so they run one at a time. */
     private static boolean canOverlap(PendingRequest earlier, PendingRequest later) {
-        return earlier.kind.isWrite() ? later.kind.isWrite() && !later.format.isForwardable() : !later.kind.isWrite();
+        return earlier.kind.isWrite()
+                ? later.kind.isWrite() && !earlier.format.isForwardable() && !later.format.isForwardable()
+                : !later.kind.isWrite();
     }
 }

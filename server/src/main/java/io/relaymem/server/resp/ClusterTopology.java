@@ -2,7 +2,9 @@ package io.relaymem.server.resp;
 
 import io.relaymem.api.HashSlots;
 import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.consensus.view.Phase;
 import io.relaymem.server.config.FleetNode;
+import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.SlotRange;
 import io.relaymem.server.fleet.FleetRouter;
@@ -15,6 +17,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +39,7 @@ record ClusterTopology(
     }
 
     boolean isMaster() {
-        return getMasterId() == config.nodeId();
+        return selectMasterId() == config.nodeId();
     }
 
     void writeSlots(RespWriter writer) {
@@ -131,7 +134,7 @@ record ClusterTopology(
                 config.clusterName(),
                 listOwnSlots(),
                 config.nodes().stream().map(FleetNode::fromAddress).toList(),
-                getMasterId(),
+                selectMasterId(),
                 view.epoch(),
                 view.unavailableNodeMask() | zones.computeDrainedNodeMask()));
         shards.sort(Comparator.comparingInt(shard -> shard.slots().getFirst().first()));
@@ -151,9 +154,28 @@ record ClusterTopology(
         }
     }
 
-    /** Clients fail if a slot has no master. Without a leader this node stands in: it holds writes, then redirects. */
-    private int getMasterId() {
-        return view.leader() == ClusterView.NO_NODE ? config.nodeId() : view.leader();
+    /**
+     * Clients fail if a slot has no master. During an election this node is named: it holds writes, then redirects. A node
+     * that is loading or has no quorum cannot redirect, and clients would stay on it. It names a peer that may know a leader,
+     * at random, because that peer may be down.
+     */
+    private int selectMasterId() {
+        if (view.leader() != ClusterView.NO_NODE) {
+            return view.leader();
+        }
+        int[] candidateIds = config.nodes().stream()
+                .mapToInt(NodeAddress::id)
+                .filter(nodeId -> nodeId != config.nodeId() && mayKnowLeader(nodeId))
+                .toArray();
+        return candidateIds.length == 0
+                ? config.nodeId()
+                : candidateIds[ThreadLocalRandom.current().nextInt(candidateIds.length)];
+    }
+
+    private boolean mayKnowLeader(int peerId) {
+        return view.quorumProblem() == null
+                ? view.phase() == Phase.UNKNOWN
+                : (view.unavailableNodeMask() & (1 << peerId)) != 0;
     }
 
     private String formatNode(Shard shard, FleetNode node) {

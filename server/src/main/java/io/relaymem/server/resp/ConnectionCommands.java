@@ -127,7 +127,11 @@ record ConnectionCommands(
                 yield RespWriter::writeOk;
             }
             case "UNORDERED" -> {
-                setUnordered(getUpperCase(2));
+                setUnordered(parseSwitch());
+                yield RespWriter::writeOk;
+            }
+            case "FORWARD" -> {
+                session.forwardsWrites = parseSwitch();
                 yield RespWriter::writeOk;
             }
             default -> throw createUnknownSubcommand();
@@ -157,11 +161,18 @@ record ConnectionCommands(
         });
     }
 
-    private void setUnordered(String mode) {
-        if (mode.equals("ON")) {
+    private boolean parseSwitch() {
+        return switch (getUpperCase(2)) {
+            case "ON" -> true;
+            case "OFF" -> false;
+            default ->
+                throw RequestErrors.createMismatch("CLIENT " + getUpperCase(1), "ON or OFF", arguments.quoteText(2));
+        };
+    }
+
+    private void setUnordered(boolean isUnordered) {
+        if (isUnordered) {
             session.enableUnordered();
-        } else if (!mode.equals("OFF")) {
-            throw RequestErrors.createMismatch("CLIENT UNORDERED", "ON or OFF", arguments.quoteText(2));
         } else if (session.isUnordered()) {
             throw RequestErrors.createInvalid("CLIENT UNORDERED cannot be turned off; open another connection");
         }

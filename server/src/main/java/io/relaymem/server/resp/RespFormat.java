@@ -10,9 +10,14 @@ import io.relaymem.server.reply.ReplyFormat;
  * The RESP encoding of one command's reply.
  *
  * @param sequenceNumber the command's number after {@code CLIENT UNORDERED ON}, or {@link #ORDERED}
+ * @param isForwardable whether {@code CLIENT FORWARD ON} was in force
  */
-record RespFormat(boolean resp3, long sequenceNumber) implements ReplyFormat {
+record RespFormat(boolean resp3, long sequenceNumber, boolean isForwardable) implements ReplyFormat {
     static final long ORDERED = -1;
+
+    RespFormat(boolean resp3, long sequenceNumber) {
+        this(resp3, sequenceNumber, /* isForwardable= */ false);
+    }
 
     /** Writes what precedes the reply's value, and returns the writer for that value. */
     RespWriter beginReply(ReplyBuffer buffer) {
@@ -27,11 +32,6 @@ record RespFormat(boolean resp3, long sequenceNumber) implements ReplyFormat {
     @Override
     public boolean isOrdered() {
         return sequenceNumber == ORDERED;
-    }
-
-    @Override
-    public boolean isForwardable() {
-        return false;
     }
 
     @Override

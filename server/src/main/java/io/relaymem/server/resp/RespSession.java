@@ -13,6 +13,7 @@ final class RespSession {
     final ClientIdentity identity;
     final ClientSession requests;
     boolean resp3;
+    boolean forwardsWrites;
     byte @Nullable [] clientName;
 
     private long nextSequenceNumber = RespFormat.ORDERED;
@@ -24,7 +25,7 @@ final class RespSession {
 
     /** Returns the format of the next command's reply. */
     RespFormat createFormat() {
-        return new RespFormat(resp3, isUnordered() ? nextSequenceNumber++ : RespFormat.ORDERED);
+        return new RespFormat(resp3, isUnordered() ? nextSequenceNumber++ : RespFormat.ORDERED, forwardsWrites);
     }
 
     boolean isUnordered() {
