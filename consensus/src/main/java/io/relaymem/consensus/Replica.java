@@ -426,6 +426,11 @@ public final class Replica {
         return view == null ? null : view.withLaggingPeers(peers.getClock().findLaggingPeers());
     }
 
+    /** Returns the cluster time that an entry of this node would get now. */
+    public long getTimestampMs() {
+        return peers.getClock().getTimestampMs();
+    }
+
     public Generations getGenerations() {
         return state.getHardState().generations();
     }

@@ -1,6 +1,7 @@
 package io.relaymem.consensus.log;
 
 import io.relaymem.consensus.request.NamespaceHashes;
+import io.relaymem.consensus.request.ReadSubmission;
 
 /**
  * Finds a namespace's last write in one log without reading the entries. A recall does this while its node has a
@@ -38,7 +39,7 @@ final class RecentWrites {
 
     /** Records the log's new last entry, which is not an expiry entry. */
     void addEntry(long index, EntryType type, long key) {
-        if (type == EntryType.WALL_OFFSET) {
+        if (type == EntryType.WALL_OFFSET || (type == EntryType.WRITE && key == ReadSubmission.ALL_NAMESPACES)) {
             addExpiry(index, new int[0]);
             return;
         }

@@ -11,7 +11,9 @@ public final class NamespaceHashes {
     private NamespaceHashes() {}
 
     public static long createHash(long nameHash, int slot) {
-        return ((long) slot << SLOT_SHIFT) | (nameHash & (-1L >>> SLOT_BITS));
+        long hash = ((long) slot << SLOT_SHIFT) | (nameHash & (-1L >>> SLOT_BITS));
+        // Barriers and reports read only the slot and the low 32 bits, so nodes without this rule agree.
+        return hash == ReadSubmission.ALL_NAMESPACES ? hash | (1L << Integer.SIZE) : hash;
     }
 
     public static int getSlot(long namespaceHash) {

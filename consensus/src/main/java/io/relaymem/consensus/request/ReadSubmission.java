@@ -7,7 +7,7 @@ import java.util.function.LongPredicate;
  * {@link #refuse} once, on its thread, possibly during submission. Neither may call the replica.
  */
 public interface ReadSubmission {
-    /** The hash of a recall that waits for the writes of every namespace. A namespace with this hash only waits longer. */
+    /** The hash of a recall that waits for the writes of every namespace, and of a write for which every recall waits. */
     long ALL_NAMESPACES = Long.MIN_VALUE;
 
     /** Returns the same hash as {@link WriteSubmission#getNamespaceHash}. */

@@ -9,6 +9,7 @@ import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.HardState;
+import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.LastWriteTable;
 import io.relaymem.consensus.view.ReportView;
@@ -130,7 +131,13 @@ public final class ReportPublisher {
 
     private void coverEntry(LastWriteTable table, Entry entry, long historyIndex) {
         switch (entry.getType()) {
-            case WRITE -> table.raiseNamespaceBound(entry.getKey(), historyIndex);
+            case WRITE -> {
+                if (entry.getKey() == ReadSubmission.ALL_NAMESPACES) {
+                    table.raiseGlobalBound(historyIndex);
+                } else {
+                    table.raiseNamespaceBound(entry.getKey(), historyIndex);
+                }
+            }
             case EXPIRE -> {
                 int[] slots = ExpirySlots.decodeSlots(entry);
                 if (slots.length == 0) {

@@ -3,6 +3,7 @@ package io.relaymem.consensus.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.consensus.request.NamespaceHashes;
+import io.relaymem.consensus.request.ReadSubmission;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -24,6 +25,16 @@ class RecentWritesTest {
                 .isEqualTo(3);
         assertThat(writes.findLastWrite(NamespaceHashes.createHash(99, 6), 0, 2))
                 .isEqualTo(2);
+    }
+
+    @Test
+    void writeToAllNamespacesCountsForEachNamespace() {
+        RecentWrites writes = new RecentWrites(64);
+        writes.addEntry(1, EntryType.WRITE, ReadSubmission.ALL_NAMESPACES);
+        writes.addEntry(2, EntryType.WRITE, NamespaceHashes.createHash(0, NamespaceHashes.SLOT_COUNT / 2));
+
+        assertThat(writes.findLastWrite(NamespaceHashes.createHash(99, 4), 0, 2))
+                .isEqualTo(1);
     }
 
     @Test
